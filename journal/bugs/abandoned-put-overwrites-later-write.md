@@ -3,7 +3,7 @@
 - **Kind:** lost data
 - **State:** narrowed
 - **Found by:** independent model-run testing of clients and connectors
-- **Cases:** clients/abandoned-put-overwrites-later-write, later-bytes-make-old-put-fresh, pause-after-age-is-taken
+- **Cases:** clients/abandoned-put-overwrites-later-write, later-bytes-make-old-put-fresh, pause-after-age-is-taken, closed-pipeline-overwrites-later-write, pause-after-response-makes-next-put-fresh, full-pipeline-refused-long-after-a-gap
 
 ## How it showed
 
@@ -24,6 +24,13 @@ It first used the kernel's date of the connection's last byte. Independent model
 - A wait behind other requests counted, so 888 of 1,500 pipelined puts got 503 from a healthy node. Now each prompt response starts the time anew, while the caller's machine acknowledges them.
 - Without Netty's epoll library there was no date at all. A node now refuses to start without it.
 
+The second form trusted an empty socket, and independent model-run testing showed three faults in that too:
+
+- What did not fit a paused node's socket waited in the caller's kernel, with the close behind it, and was dated as fresh. A batch replaced 400 keys that were written 7 s after its caller had closed.
+  Now, once a request has waited 4 s, the connection's next write gets 503 and ends the connection. Reads go on, and 1 s of quiet shows that nothing is held back.
+- A pipeline that stayed full got 503 for tens of thousands of fresh puts after one gap. The same close ends that.
+- A response was dated after it was written, so a pause just then made the next put fresh. It is now dated before.
+
 Refusing writes for a fixed while after a stall was dropped on paper, since it has no right length. Looking only for the caller's close misses a caller whose machine died.
 A date alone is not enough either: the end of a long body waits in the buffer of a caller that has closed, and arrives fresh. The close comes with it, so a write whose caller has closed is not begun.
 
@@ -33,15 +40,18 @@ A request that is held on the way looks the same as a fresh one. For that a call
 
 ## Tests
 
-`AbandonedWriteTest`, with a closed connection, an open one, a long body, later requests and no epoll, `PipelinedWritesTest`, and `QuarryClientTest.aForwardedWritesTimeRunsFromWhenItsAgeWasTaken`.
+`AbandonedWriteTest`, with a closed connection, an open one, a long body, later requests and no epoll, `PipelinedWritesTest`, with a backlog, a pause after a response and a slow body, and `QuarryClientTest.aForwardedWritesTimeRunsFromWhenItsAgeWasTaken`.
 
 ## Cost
 
 One system call for each HTTP write and connection, and ten timers a second on each loop that has served HTTP. A write may have 0.1 s less than its 5 s. A caller that shuts its side of the connection straight after sending, and so never got a reply, may no longer get its write.
 A write that comes late in a long pause, on a connection from before it, gets 503 though it is fresh. Nodes no longer start on unsupported systems that have no epoll.
+After a gap of 4 s a pipelining writer must reconnect and send its unanswered requests again. That includes a gap that it causes itself, by not reading responses.
 
 ## What remains
 
-A leader of 0.1.0 ignores the bound. A caller that gives up on a pipelined write, but stays connected and is still being answered, looks the same as one that waits for it.
+A leader of 0.1.0 ignores the bound. A caller that gives up on a pipelined write, but stays connected and is still being answered, looks the same as one that waits for it (`aPipelinedWriteIsAsOldAsItsRequest`, expected to fail).
+So does one whose close waits behind its requests, until a response draws a reset. That can take a gap of just under 4 s, which is why the manual has it wait 10 s, not 5 s.
+Ending connections at gaps of 1 s would keep 5 s, but would end healthy pipelines of slow requests. It was not tried.
 
 Without a deadline, a request held by a proxy or the network can take effect late (`aWriteWithNoDeadlineThatWasHeldOnTheWayIsRefused`, expected to fail). A Java write that ended as unknown has no bound against other clients' writes, and the manual promises none.

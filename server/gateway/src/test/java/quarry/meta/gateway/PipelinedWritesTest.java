@@ -1,24 +1,43 @@
 package quarry.meta.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 
+/** Scripts run on the node's event loop, so one that sleeps is a pause of the node. */
 class PipelinedWritesTest extends JsonFixture {
   private static final String BODY = "{\"bucket\":\"logs\",\"key\":\"k\"}";
+  private static final Duration SHORT_PAUSE = Duration.ofSeconds(2);
+  private static final String STAT = request("stat", "keep-alive");
+
+  private final Socket caller = new Socket();
+
+  @AfterEach
+  void hangUp() throws IOException {
+    caller.close();
+  }
 
   @Test
   void aWaitBehindPromptAnswersIsNoPartOfAWritesTime() throws IOException {
     node.script(
         _ -> {
-          try {
-            Thread.sleep(Limits.HTTP_WRITE_TIME.dividedBy(50));
-          } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
-          }
+          sleep(Limits.HTTP_WRITE_TIME.dividedBy(50));
           return Replies.ok(1);
         });
 
@@ -28,9 +47,145 @@ class PipelinedWritesTest extends JsonFixture {
     assertThat(node.ageNanos.getLast()).isLessThan(Limits.HTTP_WRITE_TIME.toNanos());
   }
 
+  /** The caller's kernel hands over what it has held only as the node makes room. */
+  @Test
+  void aWriteThatFollowsAnOldBacklogIsRefusedAndEndsTheConnection() throws IOException {
+    node.script(
+        _ -> {
+          int served = node.requests.size();
+          if (served == 1) {
+            sleep(Limits.HTTP_WRITE_TIME);
+          } else if (served <= 8) {
+            write(served < 8 ? STAT : delete("keep-alive"));
+            sleep(Duration.ofMillis(150));
+          } else {
+            write(request("stat", "close"));
+          }
+          return Replies.ok(1);
+        });
+
+    connect(endpoint);
+    write(STAT + STAT);
+    String responses = readUntilClosed();
+
+    assertThat(node.ageNanos).as("ages of the writes that were begun").isEmpty();
+    assertThat(node.requests).as("reads that were served").hasSize(8);
+    assertThat(responses.substring(responses.lastIndexOf("HTTP/1.1")))
+        .startsWith("HTTP/1.1 503")
+        .contains("connection: close", "waited too long");
+  }
+
+  @Test
+  void aConnectionThatHasBeenQuietSinceItsBacklogTakesWrites() throws Exception {
+    CountDownLatch served = new CountDownLatch(2);
+    node.script(
+        _ -> {
+          if (node.requests.size() == 1) {
+            sleep(Limits.HTTP_WRITE_TIME);
+          }
+          served.countDown();
+          return Replies.ok(1);
+        });
+
+    connect(endpoint);
+    write(STAT + STAT);
+    served.await();
+    sleep(Duration.ofSeconds(3));
+    write(delete("close"));
+
+    assertThat(readUntilClosed()).doesNotContain("HTTP/1.1 503");
+    assertThat(node.ageNanos).hasSize(1);
+  }
+
+  @Test
+  void aSlowBodyIsNoBacklog() throws IOException {
+    String request = delete("close");
+    int bodyAt = request.length() - BODY.length();
+
+    connect(endpoint);
+    write(request.substring(0, bodyAt));
+    for (int i = bodyAt; i < request.length(); i++) {
+      sleep(Limits.HTTP_WRITE_TIME.dividedBy(BODY.length()));
+      write(request.substring(i, i + 1));
+    }
+
+    assertThat(readUntilClosed()).startsWith("HTTP/1.1 200");
+    assertThat(node.ageNanos.getFirst()).isLessThan(Limits.HTTP_WRITE_TIME.toNanos());
+  }
+
+  @Test
+  void aPauseJustAfterAResponseIsPartOfTheNextWritesTime() throws IOException {
+    ChannelOutboundHandlerAdapter pauseOnceSent =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void flush(ChannelHandlerContext context) {
+            context.flush();
+            context.pipeline().remove(this);
+            PipelinedWritesTest.this.write(delete("close"));
+            sleep(SHORT_PAUSE);
+          }
+        };
+    JsonApi api = new JsonApi(node, credentials, new PrometheusRegistry());
+
+    connect(
+        node.listen((pipeline, budget) -> api.install(pipeline.addLast(pauseOnceSent), budget)));
+    write(STAT);
+    String responses = readUntilClosed();
+
+    assertThat(node.ageNanos).allMatch(age -> age >= SHORT_PAUSE.toNanos(), "counts the pause");
+    assertThat(responses.split("HTTP/1.1 ")).as("two responses").hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/abandoned-put-overwrites-later-write.md",
+      withExceptions = AssertionError.class)
+  void aPipelinedWriteIsAsOldAsItsRequest() throws IOException {
+    node.script(
+        _ -> {
+          sleep(Limits.HTTP_WRITE_TIME.dividedBy(50));
+          return Replies.ok(1);
+        });
+
+    ScriptedNode.raw(endpoint, STAT.repeat(54) + delete("close"));
+
+    assumeThat(node.ageNanos).hasSize(1);
+    assertThat(node.ageNanos.getFirst()).isGreaterThan(Limits.HTTP_WRITE_TIME.toNanos());
+  }
+
+  private void connect(URI to) throws IOException {
+    caller.setSoTimeout(60_000);
+    caller.setTcpNoDelay(true);
+    caller.connect(new InetSocketAddress(to.getHost(), to.getPort()));
+  }
+
+  private void write(String bytes) {
+    try {
+      caller.getOutputStream().write(bytes.getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String readUntilClosed() throws IOException {
+    return new String(caller.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private static void sleep(Duration time) {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   private static String delete(String connection) {
+    return request("delete", connection);
+  }
+
+  private static String request(String operation, String connection) {
     return """
-    POST /v1/delete HTTP/1.1\r
+    POST /v1/%s HTTP/1.1\r
     Host: localhost\r
     Connection: %s\r
     Content-Type: application/json\r
@@ -38,6 +193,6 @@ class PipelinedWritesTest extends JsonFixture {
     \r
     %s\
     """
-        .formatted(connection, BODY.length(), BODY);
+        .formatted(operation, connection, BODY.length(), BODY);
   }
 }

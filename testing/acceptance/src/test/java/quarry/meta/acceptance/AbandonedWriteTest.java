@@ -3,12 +3,14 @@ package quarry.meta.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -93,18 +95,23 @@ class AbandonedWriteTest {
         send(unaccepted, "stat", "", STAT);
 
         cluster.process(listener.id()).resume();
-        List<Integer> statuses =
-            List.of(nextStatus(unaccepted), nextStatus(used), nextStatus(used));
+        List<Integer> statuses = List.of(nextStatus(unaccepted), nextStatus(used));
+        assertThatIOException()
+            .as("the connection ends with the first refusal")
+            .isThrownBy(() -> nextStatus(used))
+            .isNotInstanceOf(SocketTimeoutException.class);
 
         assertThat(keys.stream().map(this::etagOf)).containsExactly("new", "new", "new");
         assertThat(statuses).containsOnly(503);
       }
-      nextStatus(used);
-      Thread.sleep(WAIT_MS);
-      send(used, "put", "", put("fresh", "new"));
-      send(used, "put", "", put("fresh", "newer"));
-      assertThat(List.of(nextStatus(used), nextStatus(used))).containsOnly(200);
     }
+    try (Socket idle = connect(listener)) {
+      Thread.sleep(WAIT_MS);
+      send(idle, "put", "", put("fresh", "new"));
+      send(idle, "put", "", put("fresh", "newer"));
+      assertThat(List.of(nextStatus(idle), nextStatus(idle))).containsOnly(200);
+    }
+    assertThat(keys.stream().map(this::etagOf)).containsExactly("new", "new", "new");
   }
 
   @Test

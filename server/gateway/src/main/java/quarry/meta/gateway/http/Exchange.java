@@ -192,6 +192,13 @@ public final class Exchange {
   }
 
   private Request withAge(Request change) {
+    if (connection.age.fellBehind()) {
+      HttpUtil.setKeepAlive(head, false);
+      throw new Refusal(
+          503,
+          "Unavailable",
+          "requests on this connection waited too long; send the write again on a new one");
+    }
     LeaderTime.Builder age = LeaderTime.newBuilder().setClock(System.nanoTime());
     age.setNanos(connection.age.nanos(head));
     return change.toBuilder().setDecideBy(age).build();

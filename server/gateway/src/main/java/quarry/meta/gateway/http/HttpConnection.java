@@ -174,6 +174,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     boolean keepAlive = !draining && bodyFollows && HttpUtil.isKeepAlive(request);
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
     budget.beginSending(response.content().readableBytes());
+    long sentAfter = System.nanoTime();
     channel
         .writeAndFlush(request.method().equals(HttpMethod.HEAD) ? withoutBody(response) : response)
         .addListener(
@@ -181,7 +182,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
               budget.finishSending(account, bytes);
               if (keepAlive && !draining && written.isSuccess()) {
                 owesReply = false;
-                age.onResponded();
+                age.onResponded(sentAfter);
                 decoder.resume();
               } else if (inBody && bodyFollows && written.isSuccess()) {
                 closeAfterBody = true;

@@ -18,6 +18,10 @@ import quarry.meta.protocol.Limits;
  * caller has moved on. For a pipelined request it runs from the response before, as long as
  * responses come promptly.
  *
+ * <p>What does not fit the socket waits in the caller's kernel, and its close waits behind that.
+ * Such bytes arrive looking fresh. So once a request has waited long, no date on its connection is
+ * trusted until the connection has been quiet.
+ *
  * <p>It comes before TLS in one connection's pipeline. Event loop only.
  */
 final class WriteAge extends ChannelInboundHandlerAdapter {
@@ -26,6 +30,9 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
 
   /** Less than all, since the caller sees a longer wait than the node does. */
   private static final long PROMPT_NANOS = ALL_NANOS * 4 / 5;
+
+  /** A caller's kernel that has had room to send for this long holds nothing back. */
+  private static final long QUIET_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final int TCP_ESTABLISHED = 1;
 
@@ -46,6 +53,8 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   /** When the time of the request that is being served began. */
   private long startedAt;
 
+  private boolean fellBehind;
+
   WriteAge(Channel channel) {
     this.channel = channel;
     this.polls = LoopPolls.of(channel.eventLoop());
@@ -63,8 +72,12 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     // Reading is off while whole requests wait in the decoder.
     if (channel.config().isAutoRead()) {
-      if (polls.beganAfter() - activeAt > 0) {
+      long quietNanos = polls.beganAfter() - activeAt;
+      if (quietNanos > 0) {
         unreadAfter = polls.beganAfter();
+      }
+      if (quietNanos >= QUIET_NANOS) {
+        fellBehind = false;
       }
       undecodedAfter = unreadAfter;
     }
@@ -83,13 +96,23 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   /** Call for each part of a request. */
   void onDecoded() {
     startedAt = later(undecodedAfter, promptResponseAt);
+    fellBehind |= !isPrompt();
   }
 
-  void onResponded() {
-    long now = System.nanoTime();
-    if (now - startedAt < PROMPT_NANOS) {
-      promptResponseAt = now;
+  /** Takes a time from before the response was written, since the caller may have it at once. */
+  void onResponded(long sentAfter) {
+    if (isPrompt()) {
+      promptResponseAt = sentAfter;
     }
+  }
+
+  /** Whether requests on this connection may be of any age. */
+  boolean fellBehind() {
+    return fellBehind;
+  }
+
+  private boolean isPrompt() {
+    return System.nanoTime() - startedAt < PROMPT_NANOS;
   }
 
   /** Of the request that is being served. May throw a refusal. */
