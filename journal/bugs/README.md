@@ -113,6 +113,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A command that keeps asking shuts out an operator who is far away](waiting-command-starves-a-far-operator.md) |
 | open | [A restored `node.json` from before two removals stops a roll call at format level 1](restored-configuration-stops-level-1.md) |
 | open | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
 | open | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |

@@ -38,5 +38,6 @@ One more round trip for each operator's request. Requests that are made together
   `DelayedAdminTest.aDelayedRequestOfAnOlderClientIsRefused` is expected to fail.
 - No node can tell a JSON request that was held on its way to it from a new one, unless it has `x-quarry-deadline`.
   `DelayedAdminTest.aJsonRequestWithNoDeadlineThatWasHeldOnTheWayIsRefused` is expected to fail.
+- A node goes on forwarding a JSON request for its 5 s though the caller has closed, and fetches a new pass for it. So it can undo one that the caller sends sooner than that.
 - A delayed request can still take effect just before the next one, within its 5 s. By the code, if that falls between the look and the request of a second `credentials rotate --overlap`,
   two secrets are logged, and the old keys lose their overlap. The new keys work.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Cause;
@@ -67,6 +68,20 @@ class AdminFenceTest {
 
     ask(delayed.setDecideBy(fresh));
     assertThat(carriedOut).containsExactly("first");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/waiting-command-starves-a-far-operator.md",
+      withExceptions = AssertionError.class)
+  void aFarOperatorGetsInBesideOneWhoKeepsAsking() {
+    Request.Builder far = withPass("far");
+    for (int roundTrip = 0; roundTrip < 20 && !carriedOut.contains("far"); roundTrip++) {
+      ask(withPass("near"));
+      far.setDecideBy(ask(far).getLeaderTime());
+    }
+
+    assertThat(carriedOut).contains("far");
   }
 
   private Request.Builder withPass(String fingerprint) {
