@@ -9,6 +9,9 @@
 
 A listener was down or cut off while every voter that it knew was replaced and stopped. It never became ready. At format level 1, a voter that had missed two removals kept the others waiting after a power cut.
 
+Seed 52857 of `--voters` at `c4899580` is such a listener. l5 restarts at 0.43 s with an empty log and knows only v1, which it cannot reach. v2 is added, and v1 is removed and stopped at 0.81 s.
+Other listeners still ask l5 to feed them, but only with requests sent before the faults end. Asking such callers in return was not built: an empty listener cannot tell whether they are of its voters' history.
+
 ## Cause
 
 The listener has no address at which a member answers, and nodes do not call listeners. The voter's `voters` names a node that the log does not, which at level 1 is also how an old log looks.

@@ -7,12 +7,13 @@
 
 ## How it showed
 
-Nobody was elected after a power cut, and `status` said that one voter's configuration "records a voter that this log does not know". Nothing was lost. Two seeds of `--voters` at `c4899580` met it.
+Nobody was elected after a power cut, and `status` said that one voter's configuration "records a voter that this log does not know". Nothing was lost. Three seeds met it at `c4899580`, the first two with `--voters`.
 
 | Seed | Schedule |
 |---|---|
 | 462459 | v1 and v2 of five are removed by 1.3 s. At 1.4 s v5 returns on an old disk, with the configuration that lists all five. It is not verified again before v3 loses power at 2.5 s, so a roll call is needed |
 | 183097 | v4 and v2 of four are removed by 2.1 s. At 2.2 s v1 starts to leave, and v3, now the only voter, is killed. At 4.4 s v1 gets back the configuration that lists all four. v3 loses power at 5.5 s, and its roll call needs v1 |
+| 511213 | v3's folder is moved at 4.1 s. v5 and v2 of five are removed by 18.5 s. At 38.2 s v3 goes back once more to a folder that it left, whose configuration lists all five, while v1 and v4 need a roll call |
 
 ## Cause
 
