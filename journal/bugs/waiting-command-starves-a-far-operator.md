@@ -15,7 +15,7 @@
 
 ## Fix
 
-None has been tried. A request that is refused with nothing done need end no pass, but that is known only after it has been queued. The passes were kept, since the bug that they mend can lock every caller out.
+None has been tried. One pass for each subject (a voter, a class, the secret, the lead) would let unrelated requests past each other. The passes were kept, since the bug that they mend can lock every caller out.
 
 ## Tests
 
