@@ -176,6 +176,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 |---|---|
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | open | [An S3 SDK's hidden retry is a new write](sdk-retry-is-a-new-write.md) |
+| open | [Closing a pipelined connection discards the answers of writes that happened](close-discards-answers.md) |
 | open | [Release 0.2.0 takes half-fetched first entries for a gap](half-fetched-first-entries.md) |
 | narrowed | [A voter overwrote an operator's edit of `node.json`](voter-overwrites-edit-of-its-configuration.md) |
 | narrowed | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
