@@ -55,3 +55,6 @@ So does one whose close waits behind its requests, until a response draws a rese
 Ending connections at gaps of 1 s would keep 5 s, but would end healthy pipelines of slow requests. It was not tried.
 
 Without a deadline, a request held by a proxy or the network can take effect late (`aWriteWithNoDeadlineThatWasHeldOnTheWayIsRefused`, expected to fail). A Java write that ended as unknown has no bound against other clients' writes, and the manual promises none.
+
+Repeated pauses of under 4 s each, with a capped receive buffer, let a closed pipeline's first batch overwrite writes of 12 s later (`short-pauses-let-closed-pipeline-overwrite`, which has no test yet).
+Each short read dates the rest of the body anew. The untried fix is to add up the time for which the node left bytes unread.
