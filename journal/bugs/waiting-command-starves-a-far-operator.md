@@ -1,7 +1,7 @@
 # A command that keeps asking shuts out an operator who is far away
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the passes for operators' requests
 - **Cases:** waiting-command-starves-a-far-operator
 
@@ -15,16 +15,17 @@
 
 ## Fix
 
-None has been tried. One pass for each subject (a voter, a class, the secret, the lead) would let unrelated requests past each other. The passes were kept, since the bug that they mend can lock every caller out.
+A caller whose pass has failed it joins a line, and the leader takes up nobody before the head of that line, not even a client of an older release. Every request that is taken up still ends every pass.
+In the client, each call has its own pass, since a pass now also tells its caller's place.
+
+The first idea was one pass for each subject. It was not built. Changes of different voters, the lead and revocations all bear on each other, so they would have been one subject,
+and a waiting `voter add` would still have shut out the `voter remove` that it waits for.
 
 ## Tests
 
-`AdminFenceTest.aFarOperatorGetsInBesideOneWhoKeepsAsking` is expected to fail.
+`AdminFenceTest`, `DelayedAdminTest.aFarOperatorGetsInBesideOneWhoKeepsAsking` and `WriteRoutingTest.eachAdminChangeCarriesItsOwnPassOnce`.
 
 ## Cost
 
-None.
-
-## What remains
-
-All of it. Stop the other command, or run this one nearer to the leader.
+An operator's request waits up to two round trips of each caller before it in the line, and keeps asking meanwhile. A caller that dies in the line holds the others up for 2 s.
+One whose round trip is over 2 s keeps no place.

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +72,30 @@ class DelayedAdminTest {
     send(removal().setDecideBy(pass));
 
     assertThat(admin.storageClasses()).contains("GOLD");
+  }
+
+  @Test
+  void aFarOperatorGetsInBesideOneWhoKeepsAsking() throws Exception {
+    admin.addStorageClass("GOLD");
+    AtomicBoolean done = new AtomicBoolean();
+    CompletableFuture<?> near =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!done.get()) {
+                admin.addStorageClass("SILVER");
+              }
+            },
+            Thread::startVirtualThread);
+
+    Reply far = send(removal().setDecideBy(LeaderTime.getDefaultInstance()));
+    for (int roundTrip = 0; roundTrip < 20 && far.hasLeaderTime(); roundTrip++) {
+      Thread.sleep(500);
+      far = send(removal().setDecideBy(far.getLeaderTime()));
+    }
+    done.set(true);
+    near.join();
+
+    assertThat(admin.storageClasses()).contains("SILVER").doesNotContain("GOLD");
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -30,6 +31,9 @@ public abstract class Call {
   Request request;
 
   long deadline;
+
+  /** What the last reply asked an operator's request to carry. It names no clock if none did. */
+  LeaderTime pass = LeaderTime.getDefaultInstance();
 
   /** Attempts that await a reply: one, and any hedges or superseded ones. */
   int liveAttempts;

@@ -227,8 +227,8 @@ public final class Dispatcher {
     settle(attempt);
     if (call.kind != Call.Kind.ADMIN) {
       router.leaderClock.onReply(reply, now);
-    } else if (reply.hasLeaderTime()) {
-      router.adminPass = reply.getLeaderTime();
+    } else {
+      call.pass = reply.getLeaderTime();
     }
     ReplyOutcome verdict = ReplyOutcome.of(call, reply);
     if (attempt.superseded && !ReplyOutcome.isDecided(reply.getError())) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 
 /** Sends each call to the right node, and holds it while there is none. */
@@ -37,9 +36,6 @@ final class Router {
   private boolean readsGoFirst;
 
   private final List<ArrayDeque<Call>> queues = List.of(others, retries, writes, reads, held);
-
-  /** What the leader last asked an operator's request to carry. At first it names no clock. */
-  LeaderTime adminPass = LeaderTime.getDefaultInstance();
 
   /** The time of the input being handled. */
   private long now;
@@ -138,7 +134,7 @@ final class Router {
       link.remote.onSent(call, now);
     }
     if (call.kind == Call.Kind.ADMIN) {
-      call.request = call.request.toBuilder().setDecideBy(adminPass).build();
+      call.request = call.request.toBuilder().setDecideBy(call.pass).build();
     } else if (call.request.hasDecideBy()) {
       call.request = call.request.toBuilder().setDecideBy(leaderClock.boundFor(call)).build();
     }

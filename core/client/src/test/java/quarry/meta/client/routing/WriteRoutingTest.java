@@ -291,6 +291,27 @@ class WriteRoutingTest {
   }
 
   @Test
+  void eachAdminChangeCarriesItsOwnPassOnce() {
+    first.script =
+        request ->
+            request.getDecideBy().getClock() != 0
+                ? Replies.unavailable("busy")
+                : Replies.unavailable("late").toBuilder()
+                    .setCause(Cause.TOO_LATE)
+                    .setLeaderTime(
+                        LeaderTime.newBuilder().setClock(7).setNanos(first.writes.size()))
+                    .build();
+    for (String id : List.of("v2", "v3")) {
+      cluster.start(Request.newBuilder().setAdmin(Admin.newBuilder().setRemoveVoter(id)).build());
+    }
+    cluster.run(500);
+
+    assertThat(first.writes.stream().map(Request::getDecideBy).filter(pass -> pass.getClock() != 0))
+        .hasSizeGreaterThan(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void closingTellsSentWritesFromUnsentOnes() {
     Result sent = startAndLose();
     cluster.run(5);

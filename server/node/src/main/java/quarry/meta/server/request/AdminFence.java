@@ -2,6 +2,8 @@ package quarry.meta.server.request;
 
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -18,10 +20,20 @@ import quarry.meta.protocol.wire.Request;
  * <p>Each carries a pass as its {@code decide_by}. The leader hands those out with its refusals,
  * and all of them end when it takes up any operator's request, or stops leading. A caller that
  * still waits sends its request again with the new pass. One that has moved on does not.
+ *
+ * <p>A near caller that keeps asking would end each pass of a far one. So callers that have been
+ * overtaken form a line, and nobody goes before its head. A place in it never replaces a pass.
  */
 public final class AdminFence implements RequestHandler {
   /** Bounds how late a request can be when no other has come since. */
   static final Duration PASS_LIFE = Duration.ofSeconds(5);
+
+  /** The longest round trip that keeps a place in the line, and so what a lost caller costs. */
+  static final Duration PLACE_LIFE = Duration.ofSeconds(2);
+
+  private static final int MAX_LINE = 256;
+
+  private static final Reply NOT_NEXT = Replies.unavailable("another operator's request is next");
 
   private static final Reply TOO_LATE =
       Replies.unavailable("the request reached the leader too late, or after another operator's")
@@ -39,6 +51,12 @@ public final class AdminFence implements RequestHandler {
   private long passTerm;
   private long passId;
 
+  /** When the newest pass expires. No two expire together, so that time tells whose a pass is. */
+  private long lastEnd;
+
+  /** When the newest pass of each caller in the line expires. */
+  private final List<Long> line = new ArrayList<>();
+
   /**
    * @param leadingTerm is 0 while this node does not lead
    */
@@ -51,6 +69,7 @@ public final class AdminFence implements RequestHandler {
     this.leadingTerm = leadingTerm;
     this.notLeader = notLeader;
     this.nanoClock = nanoClock;
+    this.lastEnd = nanoClock.getAsLong();
   }
 
   @Override
@@ -68,21 +87,45 @@ public final class AdminFence implements RequestHandler {
     if (leading != passTerm) {
       passTerm = leading;
       endPasses();
+      line.clear();
     }
     LeaderTime pass = request.getDecideBy();
     long now = nanoClock.getAsLong();
+    line.removeIf(end -> !isRecent(end, now));
+    int place = pass.getClock() == 0 ? -1 : line.indexOf(pass.getNanos());
     // Clients of releases up to 0.2.0 carry none.
-    if (!request.hasDecideBy()
-        || (leading != 0 && pass.getClock() == passId && now - pass.getNanos() <= 0)) {
+    boolean isValid =
+        !request.hasDecideBy()
+            || (leading != 0 && pass.getClock() == passId && now - pass.getNanos() <= 0);
+    if (isValid && (line.isEmpty() || place == 0)) {
+      if (place == 0) {
+        line.removeFirst();
+      }
       endPasses();
       next.handle(request, done);
     } else if (leading == 0) {
       done.accept(notLeader.get());
+    } else if (!request.hasDecideBy()) {
+      done.accept(NOT_NEXT);
     } else {
-      LeaderTime.Builder fresh =
-          LeaderTime.newBuilder().setClock(passId).setNanos(now + PASS_LIFE.toNanos());
-      done.accept(TOO_LATE.toBuilder().setLeaderTime(fresh).build());
+      done.accept(TOO_LATE.toBuilder().setLeaderTime(replace(pass, place, now)).build());
     }
+  }
+
+  /** A caller's first request only fetches a pass. If that one fails it, it joins the line. */
+  private LeaderTime replace(LeaderTime pass, int place, long now) {
+    long end = now + PASS_LIFE.toNanos();
+    lastEnd = end - lastEnd > 0 ? end : lastEnd + 1;
+    if (place >= 0) {
+      line.set(place, lastEnd);
+    } else if (pass.getClock() != 0 && isRecent(pass.getNanos(), now) && line.size() < MAX_LINE) {
+      line.add(lastEnd);
+    }
+    return LeaderTime.newBuilder().setClock(passId).setNanos(lastEnd).build();
+  }
+
+  private static boolean isRecent(long passEnd, long now) {
+    return now - (passEnd - PASS_LIFE.toNanos()) <= PLACE_LIFE.toNanos();
   }
 
   private void endPasses() {

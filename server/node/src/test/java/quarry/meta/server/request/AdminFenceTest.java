@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Cause;
@@ -71,9 +70,6 @@ class AdminFenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/waiting-command-starves-a-far-operator.md",
-      withExceptions = AssertionError.class)
   void aFarOperatorGetsInBesideOneWhoKeepsAsking() {
     Request.Builder far = withPass("far");
     for (int roundTrip = 0; roundTrip < 20 && !carriedOut.contains("far"); roundTrip++) {
@@ -82,6 +78,69 @@ class AdminFenceTest {
     }
 
     assertThat(carriedOut).contains("far");
+  }
+
+  @Test
+  void aFarOperatorGetsInBesideAnOldClientThatKeepsAsking() {
+    Request.Builder far = withPass("far");
+    ask(rotation("old"));
+    askAgain(far);
+
+    Reply heldOff = ask(rotation("old"));
+    ask(far);
+    ask(rotation("old"));
+
+    assertThat(heldOff.getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(heldOff.getCause()).isEqualTo(Cause.NO_CAUSE);
+    assertThat(carriedOut).containsExactly("old", "far", "old");
+  }
+
+  @Test
+  void overtakenCallersGoInOrderHoweverOftenEachAsks() {
+    Request.Builder far = withPass("far");
+    Request.Builder near = withPass("near");
+    ask(withPass("first"));
+    askAgain(far);
+    for (int i = 0; i < 20; i++) {
+      askAgain(near);
+    }
+
+    ask(far);
+    askAgain(near);
+    ask(near);
+
+    assertThat(carriedOut).containsExactly("first", "far", "near");
+  }
+
+  @Test
+  void aCallerThatLeavesTheLineHoldsOthersUpBrieflyAndCannotFollowThem() {
+    Request.Builder delayed = withPass("delayed");
+    ask(withPass("first"));
+    askAgain(delayed);
+
+    now += AdminFence.PLACE_LIFE.plusMillis(1).toNanos();
+    ask(withPass("later"));
+    ask(delayed);
+    ask(withPass("last"));
+
+    assertThat(carriedOut).containsExactly("first", "later", "last");
+  }
+
+  @Test
+  void aPlaceInTheLineIsNoPass() {
+    Request.Builder first = withPass("first");
+    Request.Builder delayed = withPass("delayed");
+    ask(withPass("other"));
+    askAgain(first);
+    askAgain(delayed);
+    ask(first);
+
+    assertThat(ask(delayed).getCause()).isEqualTo(Cause.TOO_LATE);
+    assertThat(carriedOut).containsExactly("other", "first");
+  }
+
+  private void askAgain(Request.Builder request) {
+    request.setDecideBy(ask(request).getLeaderTime());
   }
 
   private Request.Builder withPass(String fingerprint) {
