@@ -20,6 +20,7 @@ As process 1, the launcher runs the JVM as its child, and passes on the signals 
 ## Tests
 
 `LauncherTest.aContainersFirstProcessEndsAsKilledWhenItsHeapIsExhausted`, and `aContainersFirstProcessPassesOnItsExitCodeAndSignals` for what must not change.
+The second used to signal as soon as the JVM existed, and failed once when that was still starting and so exited with 1. It now waits until the command connects.
 
 ## Cost
 

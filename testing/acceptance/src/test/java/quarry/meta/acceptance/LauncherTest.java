@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,6 +26,7 @@ import quarry.meta.launcher.LoopbackPorts;
 class LauncherTest {
   private static final Path SCRIPT = Path.of("../../quarry-meta").toAbsolutePath();
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int SIGQUIT = 3;
   private static final List<String> AS_FIRST_PROCESS =
       List.of(
           "env",
@@ -74,16 +77,24 @@ class LauncherTest {
         .as(this::output)
         .isEqualTo(5);
 
-    Process waiting = start(AS_FIRST_PROCESS, "backup", "b.qmb", down, "--timeout=600");
-    await().atMost(PATIENCE).until(() -> waiting.descendants().anyMatch(LauncherTest::isJava));
-    long first = waiting.children().findFirst().orElseThrow().pid();
-    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + first).start().waitFor();
+    try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      String seeds = "--seeds=127.0.0.1:" + silent.getLocalPort();
+      Process waiting = start(AS_FIRST_PROCESS, "backup", "b.qmb", seeds, "--timeout=600");
+      silent.setSoTimeout((int) PATIENCE.toMillis());
+      // A JVM that gets a signal while it starts can exit with 1, so wait until the command runs.
+      silent.accept().close();
 
-    assertThat(exitCode(waiting)).as(this::output).isEqualTo(128 + signal);
+      signalFirstProcess(waiting, SIGQUIT);
+      await().atMost(PATIENCE).until(() -> output().contains("Full thread dump"));
+      signalFirstProcess(waiting, signal);
+
+      assertThat(exitCode(waiting)).as(this::output).isEqualTo(128 + signal);
+    }
   }
 
-  private static boolean isJava(ProcessHandle process) {
-    return process.info().command().orElse("").endsWith("/java");
+  private static void signalFirstProcess(Process unshare, int signal) throws Exception {
+    long first = unshare.children().findFirst().orElseThrow().pid();
+    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + first).start().waitFor();
   }
 
   private Process start(List<String> launcher, String... arguments) throws IOException {
