@@ -27,11 +27,12 @@ cluster id, which is that of the cluster that closed it. Loading the meter disca
 - After a gap the meter uses `Rewind` too, and so measures from where the log begins, or from the last reset in it. A log under load may be trimmed meanwhile, so a second
   try goes back half as far, and after that the meter goes on from the log's end.
 - `adopt` notes the former log, whose archive may then give the sums of the periods that the new log's first entry closed.
+- A damaged meter works its totals back to just before the entry that closed the last period. If it gets there, and that period is complete and of the same log, the open one is exact again.
 - Staged rows are discarded by a mirror's first write, not by its load.
 
 ## Tests
 
-`GapsTest`, and `WrongClocksTest.aGapThatHeldAResetIsNeverFilledAsExact`. The seeded tests and the simulator fill gaps too. Their checkers, and that of the fault tests,
+`GapsTest`, `DamagedMeterTest`, `DetachedLogTest`, and `WrongClocksTest.aGapThatHeldAResetIsNeverFilledAsExact`. The seeded tests and the simulator fill gaps too. Their checkers, and that of the fault tests,
 had held that no closed period changes. They now let an incomplete one become complete, and check it as a new one. The fault tests allow skipped indexes only after a period
 that they saw before it was filled, and only up to where it then ended.
 
@@ -42,8 +43,17 @@ After `adopt` or a gap the log is searched and read twice, and billing stalls me
 
 ## What remains
 
-Nothing is filled that 0.2.0 left incomplete, nor a database's first period, the period of a damaged meter, or a gap with a reset of the time in or after it.
+Nothing is filled that 0.2.0 left incomplete, nor a database's first period, or a gap with a reset of the time in or after it.
 `verify --archive` gives their sums, unless a wrong clock dated their writes. It needs one archive that holds the whole period, so not that of a restore itself.
-A log that a returning node has kept is served only to a cursor with a hash, and `LogStart` and `Rewind` have none. So once its first segment is trimmed, billing cannot use the rest. That was seen once, and has no test of its own.
+
+A damaged meter's period stays incomplete if its entries turn up only later, or if the period before it is incomplete: the entries before the one that closed that period may then be of a later time.
+`DamagedMeterTest.entriesThatTurnUpLaterMakeItExactToo` is expected to fail.
+
+A log that a returning node has kept is served only to a cursor with a hash, and `LogStart` and `Rewind` have none. So once the entry after the meter's is trimmed from it, billing cannot use the rest.
+
+- If it ends before the other logs begin, no fix is possible without an archive. Entries hold changes, and no totals are known at either end.
+- If it reaches them, the totals could be worked back through it. `DetachedLogTest.soAreLaterOnesThatLeadUpToTheOtherLogs` is expected to fail.
+
+ATTEMPTS
 
 `GapsTest.aDatabasesFirstPeriodIsFilledToo` is expected to fail. To fill it, every database that is begun on an old cluster would have to ask for the first entry for ever.

@@ -18,9 +18,18 @@ Only the meter's load looked for corruption, and only in the table of its pages.
 Any writer's transaction that meets a corrupt page hands the failure to `PageRepair`, which finds the relation that it names. An index of the bookkeeping is built again.
 The meter's row, its pages and the gaps are truncated, and the meter takes that for damage as before. The load's own repair is gone.
 
+Testing of the repair showed three more faults:
+
+- `SqlViewStore` blamed a view for a corrupt page in any relation that its transaction touched, and so withdrew a sound one. It now goes by the server's message.
+  A message that names nothing still counts against the view. One that names an unknown file does not, since a repair may just have replaced that file.
+- A lost row took the history's id with it, so the meter passed for an adopted one. It stored a backward gap under the index of a gap that had ended in the open period, whose closed periods were then never filled.
+  The id now comes back from the catalog, and the meter's commit replaces no stored gap. An earlier test had passed because the model's history had the id 0.
+- A meter that was damaged before any period had closed went on from `bucket_usage`. It now works back to the log's start. Pages without a row show that it is not a new one.
+
 ## Tests
 
-`CorruptPagesTest.onPostgresACorruptIndexOfTheBookkeepingCostsNothing`, `onPostgresACorruptRecordOfAGapDoesNotStopBillingAtTheNextGap` and `onPostgresTheMetersTablesCostOnlyTheOpenPeriod`.
+`CorruptPagesTest.onPostgresACorruptIndexOfTheBookkeepingCostsNothing`, `onPostgresACorruptRecordOfAGapDoesNotStopBillingAtTheNextGap` and `onPostgresTheMetersTablesCostNothingThatTheLogHolds`,
+which fails for `ledgerview_meter` if `PageRepair` leaves that table out. `onPostgresACorruptLeafOfTheBookkeepingWithdrawsNoSoundView`, and `DamagedMeterTest`.
 
 ## Cost
 
@@ -32,11 +41,3 @@ With the meter's row goes the periods' length, which is a day again unless `--bi
 A corrupt page in the rows of another table of the bookkeeping, such as the catalog or the closed periods, stalls whatever reads it until the database is restored. `status` gives PostgreSQL's error.
 Closed periods cannot be made again, and the catalog holds the history and the indexes that views must not fall below.
 `CorruptPagesTest.onPostgresACorruptPageOfTheCatalogDoesNotStopTheViews` is expected to fail.
-
-Testing of the repair showed three more:
-
-- `SqlViewStore` blames a view for a corrupt page in any relation that its transaction touched, so a sound view can be withdrawn and built again. It should go by the server's message.
-  `onPostgresACorruptLeafOfTheBookkeepingWithdrawsNoSoundView` is expected to fail.
-- A meter whose row is lost in the same period as the end of a gap stores a backward gap under that gap's index, and so replaces it. Its closed periods are then never filled.
-  That showed twice on real programs, and has no test: one that deleted the row on the model's log passed. A guard in `SqlGapStore.add` was dropped, since `narrow` must replace there. It belongs in `SqlPeriodStore`'s commit.
-- A meter that is damaged before any period has closed does not go back to the log's start.

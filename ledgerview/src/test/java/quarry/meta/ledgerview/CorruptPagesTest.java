@@ -208,9 +208,6 @@ class CorruptPagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/corrupt-index-stops-billing.md",
-      withExceptions = AssertionError.class)
   void onPostgresACorruptLeafOfTheBookkeepingWithdrawsNoSoundView() throws Exception {
     spoiltPage = 1;
     corruptOnPostgres(
@@ -278,7 +275,8 @@ class CorruptPagesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"ledgerview_meter", "ledgerview_meter_pages"})
-  void onPostgresTheMetersTablesCostOnlyTheOpenPeriod(String table) throws Exception {
+  void onPostgresTheMetersTablesCostNothingThatTheLogHolds(String table) throws Exception {
+    cluster.historyId = 7;
     cluster.clockMs = FakeCluster.START_MS - 5000;
     cluster.write();
     cluster.clockMs = FakeCluster.START_MS;
@@ -291,8 +289,8 @@ class CorruptPagesTest {
       run(mirror, 100);
     }
 
-    String periods = "SELECT sum(byte_ms) FROM usage_periods WHERE complete = 1";
-    assertThat(query(url, periods)).containsExactly("300000");
+    String periods = "SELECT sum(byte_ms) FROM usage_periods WHERE complete = 1 GROUP BY period";
+    assertThat(query(url, periods)).containsExactly("300000", "300000");
   }
 
   @Test

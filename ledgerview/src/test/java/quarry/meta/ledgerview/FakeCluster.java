@@ -51,6 +51,16 @@ final class FakeCluster implements Source {
     }
   }
 
+  /** What a node kept of a log when it copied a checkpoint. It goes only to a cursor with a hash. */
+  record Detached(FakeCluster log, long afterIndex, long lastIndex) {
+    boolean serves(ReadChanges read) {
+      long after = read.getAfterIndex();
+      return after >= afterIndex
+          && after < lastIndex
+          && read.getAfterHash() == log.hashes.get((int) after);
+    }
+  }
+
   /** 2027-01-01T00:00:00Z. */
   static final long START_MS = 1_798_761_600_000L;
 
@@ -97,6 +107,8 @@ final class FakeCluster implements Source {
 
   /** Without it, one replica's answer to a read of changes stands for that of all. */
   @Nullable RoutedReads client;
+
+  @Nullable Detached detached;
 
   /** Whether replies wait for {@link #deliver}. */
   boolean delayed;
@@ -260,6 +272,10 @@ final class FakeCluster implements Source {
 
   private Reply changes(long applied, ReadChanges read) {
     long after = read.getAfterIndex();
+    if (after < compactedIndex && detached != null && detached.serves(read)) {
+      long last = Math.min(detached.lastIndex, after + PAGE_ITEMS);
+      return Replies.ok(Math.max(applied, last), detached.log.changePage(after, last));
+    }
     if (after < (random.nextDouble() < freshInstalls ? applied : compactedIndex)) {
       return Replies.error(ErrorCode.CURSOR_COMPACTED, "compacted");
     }

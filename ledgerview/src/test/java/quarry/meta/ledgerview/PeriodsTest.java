@@ -237,6 +237,7 @@ class PeriodsTest extends OnEachEngine {
     at(0, Op.put("a", 1));
     at(12);
     rig.settlePeriods(meter(TEN, null));
+    cluster.compact();
     rig.stopCheckingPeriods();
     rig.restored = true;
     Engine.execute(rig.url, edit);

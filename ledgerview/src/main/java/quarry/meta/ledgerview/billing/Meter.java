@@ -57,6 +57,12 @@ final class Meter {
     phase = MeterState.Phase.RESUMED;
   }
 
+  /** Begins the open period again, with what was held at its start. */
+  void restart(UsageAtIndex usage) {
+    accounts.replaceHoldings(usage.rows(), 0);
+    phase = MeterState.Phase.MEASURING;
+  }
+
   /** The rows of {@code bucket_usage} at its index. */
   List<ViewRow> holdings() {
     return accounts.holdings();

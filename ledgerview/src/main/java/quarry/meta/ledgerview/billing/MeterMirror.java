@@ -100,7 +100,7 @@ public final class MeterMirror {
     if (updater == null && (!standsBy || nowMs - seenSinceMs >= TAKE_OVER_AFTER_MS)) {
       PeriodStore.Stored stored = store.load();
       if (stored.damaged()) {
-        events.warned("the stored meter is damaged, so the open period is incomplete");
+        events.warned("the stored meter is damaged, so the open period is measured again");
       }
       updater = new MeterUpdater(source, store, stored, options, events);
       standsBy = false;
@@ -149,12 +149,13 @@ public final class MeterMirror {
       long index = driven.feed().index();
       UsageAtIndex known = store.bucketUsage(index);
       OpenPeriod open = driven.state().open();
-      if (known == null || open == null) {
+      if (known == null || (open == null && index == 0)) {
         resume(driven, known);
         retryAtMs = nowMs + RETRY_MS;
         return retryAtMs;
       }
-      rewind = new Rewind(source, options, known, index, open.timeMs());
+      long measuredUntilMs = open == null ? Long.MIN_VALUE : open.timeMs();
+      rewind = new Rewind(source, options, known, driven.wantedIndex(), measuredUntilMs);
     }
     long dueMs = rewind.advance(nowMs);
     UsageAtIndex result = rewind.result();
@@ -198,6 +199,10 @@ public final class MeterMirror {
 
   private void resume(MeterUpdater driven, @Nullable UsageAtIndex usage) {
     if (usage == null) {
+      return;
+    }
+    if (usage.index() < driven.feed().index()) {
+      driven.restart(usage);
       return;
     }
     OpenPeriod open = driven.state().open();

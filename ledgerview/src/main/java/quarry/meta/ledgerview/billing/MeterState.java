@@ -14,7 +14,11 @@ public record MeterState(PeriodLength length, Phase phase, @Nullable OpenPeriod 
     MEASURING,
     /** They are right at the meter's index, but what was held before the next entry is unknown. */
     RESUMED,
-    /** The meter needs the totals at some later index before it can go on. */
+    /**
+     * The meter needs totals before it can go on. If it was damaged, it stands at the open period's
+     * first entry, and that period is complete if the totals from before this entry would do. At 0 it
+     * has not seen its log yet.
+     */
     LOST
   }
 

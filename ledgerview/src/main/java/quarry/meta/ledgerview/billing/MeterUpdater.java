@@ -91,6 +91,22 @@ final class MeterUpdater {
     return meter.state();
   }
 
+  /** The earliest index whose totals a meter that has none can go on from. */
+  long wantedIndex() {
+    OpenPeriod open = state().open();
+    boolean mayBeExact =
+        state().phase() == MeterState.Phase.LOST
+            && feed.index() > 0
+            && (open == null || open.complete());
+    return mayBeExact ? feed.index() - 1 : feed.index();
+  }
+
+  /** For a damaged meter that has the totals from before its open period's first entry. */
+  void restart(UsageAtIndex usage) {
+    meter.restart(usage);
+    feed = new MeterFeed(source, pacing, usage.index(), usage.history());
+  }
+
   /** Skips to a later index. Only after {@link #flush}. */
   void resume(UsageAtIndex usage) {
     boolean isAdopted =
@@ -139,7 +155,8 @@ final class MeterUpdater {
       return nowMs;
     }
     if (feed.receive(nowMs)) {
-      uncommitted |= !meter.awaitsTime();
+      // After a restart it has yet to pass the entry that closed the last period.
+      uncommitted |= !meter.awaitsTime() && feed.index() >= version.index();
       return nowMs;
     }
     return Math.min(feed.dueMs(), uncommitted ? nextCommitMs : Long.MAX_VALUE);

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.sql;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 import org.slf4j.Logger;
@@ -26,6 +27,9 @@ final class PageRepair {
         AND t.relname = ANY (string_to_array(?, ','))
         AND ARRAY[r.relname::text, pg_relation_filepath(r.oid)] && string_to_array(?, ' ')
       """;
+
+  /** The end of a path, with the numbers of a database and of a relation's file. */
+  private static final Pattern FILE = Pattern.compile("/\\d+/\\d+\\b");
 
   private record Relation(String table, boolean isIndex) {}
 
@@ -79,13 +83,7 @@ final class PageRepair {
 
   /** Mends the part of the bookkeeping that a failure names, if it can be done without it. */
   void mendBookkeeping(DatabaseException failure) throws SQLException {
-    List<Relation> named =
-        sql.query(
-            NAMED_RELATIONS,
-            row -> new Relation(row.getString(1), row.getBoolean(2)),
-            String.join(",", Schema.BOOKKEEPING),
-            serverMessageOf(failure).replaceAll("[^\\w/.]+", " "));
-    for (Relation relation : named) {
+    for (Relation relation : named(failure, Schema.BOOKKEEPING)) {
       if (relation.isIndex) {
         LOG.warn("an index of {} has a corrupt page, and is built again", relation.table);
         waitForLocksWithoutLimit();
@@ -100,6 +98,24 @@ final class PageRepair {
         sql.update("TRUNCATE " + relation.table);
       }
     }
+  }
+
+  /**
+   * Whether the corrupt page may be in a view's table. A file that is not among that table's is of
+   * another, or has been replaced since. Some messages name nothing, and so leave the table in doubt.
+   */
+  boolean mayBeInView(DatabaseException failure, String view) throws SQLException {
+    return !named(failure, List.of(RowTable.nameFor(view))).isEmpty()
+        || (!FILE.matcher(serverMessageOf(failure)).find()
+            && named(failure, Schema.BOOKKEEPING).isEmpty());
+  }
+
+  private List<Relation> named(DatabaseException failure, List<String> tables) throws SQLException {
+    return sql.query(
+        NAMED_RELATIONS,
+        row -> new Relation(row.getString(1), row.getBoolean(2)),
+        String.join(",", tables),
+        serverMessageOf(failure).replaceAll("[^\\w/.]+", " "));
   }
 
   /** The driver's own text for a batch quotes the statement, which names sound tables too. */

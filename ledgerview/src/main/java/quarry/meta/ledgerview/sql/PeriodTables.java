@@ -98,6 +98,17 @@ public final class PeriodTables {
         .orElse(null);
   }
 
+  /** Whether the database has adopted another cluster or log since it closed the period. */
+  boolean isOfFormerLog(ClosedPeriod period) throws SQLException {
+    String query =
+        """
+        SELECT 1 FROM ledgerview_periods WHERE period = ?
+          AND (cluster_id NOT IN (SELECT cluster_id FROM ledgerview_meta)
+            OR (cluster_id, history_id) IN (SELECT * FROM ledgerview_former_logs))
+        """;
+    return !sql.query(query, _ -> 1, period.number()).isEmpty();
+  }
+
   /** The highest number that has been closed, even if that period is not here. */
   long closedCount() throws SQLException {
     return Math.max(

@@ -25,7 +25,14 @@ final class SqlGapStore implements GapStore {
     this.connection = connection;
   }
 
-  static void add(Sql sql, Gap gap) throws SQLException {
+  /** A meter that was damaged goes back, and so may skip to where a stored gap ends. That stays. */
+  static void addIfNew(Sql sql, Gap gap) throws SQLException {
+    if (!indexes(sql).contains(gap.lastIndex())) {
+      add(sql, gap);
+    }
+  }
+
+  private static void add(Sql sql, Gap gap) throws SQLException {
     forget(sql, gap.lastIndex());
     insert(sql, gap.lastIndex(), GapCodec.encode(gap));
     List<Long> indexes = indexes(sql);

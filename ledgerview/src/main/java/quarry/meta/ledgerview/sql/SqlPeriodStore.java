@@ -56,11 +56,14 @@ final class SqlPeriodStore implements PeriodStore {
   /** A new database is measured from the log's first entry, if that can still be read. */
   private static MeterRow create(Sql sql) throws SQLException {
     MeterRow.create(sql, MeterState.Phase.MEASURING);
-    if (new PeriodTables(sql).lastClosed() == null) {
-      new MeterPages().clear(sql);
-    } else {
+    if (new PeriodTables(sql).lastClosed() != null
+        || !sql.query("SELECT 1 FROM ledgerview_meter_pages LIMIT 1", _ -> 1).isEmpty()) {
       // The row was deleted, which the next load must take for damage.
-      sql.update("UPDATE ledgerview_meter SET checksum = -1");
+      sql.update(
+          """
+          UPDATE ledgerview_meter SET checksum = -1, history_id = coalesce(
+            (SELECT max(history_id) FROM ledgerview_generations WHERE history_id <> 0), 0)
+          """);
     }
     return MeterRow.lock(sql);
   }
@@ -92,16 +95,11 @@ final class SqlPeriodStore implements PeriodStore {
 
   private static Stored load(Sql sql, MeterPages pages) throws SQLException {
     MeterRow row = MeterRow.lock(sql);
-    ClosedPeriod last = new PeriodTables(sql).lastClosed();
     Map<Integer, ByteString> accounts = pages.read(sql);
     boolean damaged = !row.isWhole(pages.checksum());
     if (damaged) {
       pages.clear(sql);
-      MeterState lost = new MeterState(row.state().length(), MeterState.Phase.LOST, after(last));
-      // Its own index cannot be trusted, but it must not go back into a closed period.
-      boolean sameLog = last != null && last.historyId() == row.history().id();
-      long index = last != null && sameLog ? last.lastIndex() + 1 : 0;
-      MeterRow.write(sql, index, new History(row.history().id(), 0), lost, 0);
+      restartOpenPeriod(sql, row);
       sql.update(
           "UPDATE ledgerview_meter"
               + " SET writes = writes + 1, committed_at_ms = NULL, last_entry_ms = NULL");
@@ -123,11 +121,24 @@ final class SqlPeriodStore implements PeriodStore {
         damaged);
   }
 
-  /** The period that follows a closed one, with nothing measured in it. */
-  private static @Nullable OpenPeriod after(@Nullable ClosedPeriod last) {
-    return last == null
-        ? null
-        : new OpenPeriod(last.endMs(), last.lastIndex() + 1, last.endMs(), 0, false);
+  /**
+   * Puts the meter at the open period's first entry, or at 0 if that is of another log. Its own
+   * index cannot be trusted, and it must not go back into a closed period.
+   */
+  private static void restartOpenPeriod(Sql sql, MeterRow row) throws SQLException {
+    PeriodTables periods = new PeriodTables(sql);
+    ClosedPeriod last = periods.lastClosed();
+    long index = periods.closedCount() == 0 ? 1 : 0;
+    OpenPeriod open = null;
+    if (last != null) {
+      boolean sameLog = last.historyId() == row.history().id() && !periods.isOfFormerLog(last);
+      index = sameLog ? last.lastIndex() + 1 : 0;
+      // After a gap, entries before the one that closed a period may be of a later time.
+      boolean mayBeExact = sameLog && last.complete();
+      open = new OpenPeriod(last.endMs(), last.lastIndex() + 1, last.endMs(), 0, mayBeExact);
+    }
+    MeterState lost = new MeterState(row.state().length(), MeterState.Phase.LOST, open);
+    MeterRow.write(sql, index, new History(row.history().id(), 0), lost, 0);
   }
 
   /** Turns the meter to another log. It keeps what it has measured of the open period. */
@@ -196,7 +207,7 @@ final class SqlPeriodStore implements PeriodStore {
           MeterRow.writeLastEntryMs(sql, commit.lastEntryMs());
           new PeriodTables(sql).closeStaged();
           if (commit.gap() != null) {
-            SqlGapStore.add(sql, commit.gap());
+            SqlGapStore.addIfNew(sql, commit.gap());
           }
           for (TimeStep step : commit.timeSteps()) {
             new TimeTables(sql).add(step);

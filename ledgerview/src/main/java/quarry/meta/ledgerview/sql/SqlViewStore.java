@@ -109,7 +109,12 @@ final class SqlViewStore implements ViewStore {
   /** A corrupt page would trouble every generation, so it stops each mirror until it is gone. */
   private DatabaseException noted(DatabaseException failure) {
     if (failure.isCorruption() && own.dialect().canTruncate()) {
-      own.update(sql -> new Catalog(sql, view).markCorrupt());
+      own.update(
+          sql -> {
+            if (new PageRepair(sql).mayBeInView(failure, view)) {
+              new Catalog(sql, view).markCorrupt();
+            }
+          });
     }
     return failure;
   }
@@ -133,7 +138,7 @@ final class SqlViewStore implements ViewStore {
     try {
       return commitIfSound(expected, next, changes);
     } catch (DatabaseException e) {
-      if (e.isCorruption() && expected.published()) {
+      if (e.isCorruption() && !own.dialect().canTruncate() && expected.published()) {
         own.update(sql -> new Catalog(sql, view).markDamaged(expected.number()));
       }
       throw noted(e);

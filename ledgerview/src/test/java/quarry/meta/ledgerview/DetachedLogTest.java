@@ -1,0 +1,80 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.ledgerview.FakeCluster.Detached;
+import quarry.meta.ledgerview.FakeCluster.Op;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.view.BucketUsage;
+
+/**
+ * Billing from what a returning node has kept. Entry N has the time of N - 1 s, and periods last 10
+ * s. The meter stands at entry 5, and the other nodes' logs begin after entry 100.
+ */
+class DetachedLogTest extends OnEachEngine {
+  private static final int ENTRIES = 201;
+
+  @BeforeEach
+  void fallBehind() throws Exception {
+    write(cluster, 5, 1);
+    rig.settlePeriods(start());
+    write(cluster, ENTRIES, 1);
+    cluster.regain(100);
+  }
+
+  @Test
+  void entriesThatFollowTheMeterAreMeasured() throws Exception {
+    cluster.detached = new Detached(cluster, 5, 110);
+
+    assertThat(completePeriods()).isEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/billing-gap-is-never-filled.md",
+      withExceptions = AssertionError.class)
+  void soAreLaterOnesThatLeadUpToTheOtherLogs() throws Exception {
+    cluster.detached = new Detached(cluster, 25, 110);
+
+    assertThat(completePeriods()).isEqualTo(17);
+  }
+
+  @Test
+  void thoseThatEndTooEarlyCostNothingOfTheOtherLogs() throws Exception {
+    cluster.detached = new Detached(cluster, 25, 90);
+
+    assertThat(completePeriods()).isEqualTo(9);
+  }
+
+  @Test
+  void thoseOfAnotherLogAreNeverSummed() throws Exception {
+    FakeCluster other = new FakeCluster(cluster.clusterId(), rig.random);
+    write(other, ENTRIES, 1000);
+    cluster.detached = new Detached(other, 25, 110);
+
+    assertThat(completePeriods()).isEqualTo(9);
+  }
+
+  /** The rig checks each period's sums against the writes. */
+  private int completePeriods() throws Exception {
+    MirrorProcess mirror = start();
+    rig.pollUnchecked(200, mirror);
+    rig.settlePeriods(mirror);
+    return rig.query("SELECT period FROM billing_periods WHERE complete = 1").size();
+  }
+
+  private MirrorProcess start() {
+    return rig.start(List.of(new BucketUsage())).withMeter(new PeriodLength(10_000), null);
+  }
+
+  private static void write(FakeCluster log, int lastIndex, long scale) {
+    log.entryGapMs = 1000;
+    while (log.head() < lastIndex) {
+      log.write(Op.put("a", scale * (log.head() + 1)));
+    }
+  }
+}
