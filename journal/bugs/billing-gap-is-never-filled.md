@@ -54,6 +54,12 @@ A log that a returning node has kept is served only to a cursor with a hash, and
 - If it ends before the other logs begin, no fix is possible without an archive. Entries hold changes, and no totals are known at either end.
 - If it reaches them, the totals could be worked back through it. `DetachedLogTest.soAreLaterOnesThatLeadUpToTheOtherLogs` is expected to fail.
 
-ATTEMPTS
+Two fixes were tried, both on the model's log only. Each passed that test, and failed others of `DetachedLogTest`:
+
+1. Serve the stretch without a hash. Another log's entries were then summed, and a stretch that ends too early cost part of the other logs.
+2. Let a new field of `ReadChanges` ask for it, after `Rewind` has reached the other logs' start. Follow its chain of hashes, and use it only if that arrives at a hash of those logs.
+   This summed nothing foreign. But a stretch that was trimmed meanwhile, as it is under writes, made the meter lose its totals again, and so part of the other logs.
+
+The second should be safe in `GapFiller`, where a failure costs nothing. Beside the new field, each gap would then have to store the totals at its end. That was not built.
 
 `GapsTest.aDatabasesFirstPeriodIsFilledToo` is expected to fail. To fill it, every database that is begun on an old cluster would have to ask for the first entry for ever.

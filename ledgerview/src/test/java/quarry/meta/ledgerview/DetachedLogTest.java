@@ -50,6 +50,19 @@ class DetachedLogTest extends OnEachEngine {
     assertThat(completePeriods()).isEqualTo(9);
   }
 
+  /** They are the first to go when the returning node's new log needs the room. */
+  @Test
+  void norDoThoseThatAreTrimmedMeanwhile() throws Exception {
+    MirrorProcess mirror = start();
+    for (int start = 25; start < 100; start++) {
+      cluster.detached = new Detached(cluster, start, 110);
+      rig.pollUnchecked(1, mirror);
+    }
+    mirror.close();
+
+    assertThat(completePeriods()).isGreaterThanOrEqualTo(9);
+  }
+
   @Test
   void thoseOfAnotherLogAreNeverSummed() throws Exception {
     FakeCluster other = new FakeCluster(cluster.clusterId(), rig.random);

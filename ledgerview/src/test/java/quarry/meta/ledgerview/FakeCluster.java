@@ -51,7 +51,9 @@ final class FakeCluster implements Source {
     }
   }
 
-  /** What a node kept of a log when it copied a checkpoint. It goes only to a cursor with a hash. */
+  /**
+   * What a node kept of a log when it copied a checkpoint. It goes only to a cursor with a hash.
+   */
   record Detached(FakeCluster log, long afterIndex, long lastIndex) {
     boolean serves(ReadChanges read) {
       long after = read.getAfterIndex();

@@ -16,8 +16,8 @@ public record MeterState(PeriodLength length, Phase phase, @Nullable OpenPeriod 
     RESUMED,
     /**
      * The meter needs totals before it can go on. If it was damaged, it stands at the open period's
-     * first entry, and that period is complete if the totals from before this entry would do. At 0 it
-     * has not seen its log yet.
+     * first entry, and that period is complete if the totals from before this entry would do. At 0
+     * it has not seen its log yet.
      */
     LOST
   }

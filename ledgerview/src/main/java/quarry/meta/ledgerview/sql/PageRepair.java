@@ -102,7 +102,8 @@ final class PageRepair {
 
   /**
    * Whether the corrupt page may be in a view's table. A file that is not among that table's is of
-   * another, or has been replaced since. Some messages name nothing, and so leave the table in doubt.
+   * another, or has been replaced since. Some messages name nothing, and so leave the table in
+   * doubt.
    */
   boolean mayBeInView(DatabaseException failure, String view) throws SQLException {
     return !named(failure, List.of(RowTable.nameFor(view))).isEmpty()
