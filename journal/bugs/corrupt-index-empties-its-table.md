@@ -19,7 +19,7 @@ It reads only the server's own message.
 
 ## Tests
 
-`CorruptPagesTest.onPostgresACorruptLeafOfAnIndexDoesNotEmptyItsTable`. `onPostgresTheMetersTablesCostOnlyTheOpenPeriod` had come to leave out the damaged period, and checks it again.
+`CorruptPagesTest.onPostgresACorruptLeafOfAnIndexDoesNotEmptyItsTable`. `onPostgresTheMetersTablesCostNothingThatTheLogHolds` had come to leave out the damaged period, and checks it again.
 
 ## Cost
 
