@@ -30,6 +30,7 @@ public interface StateMachine {
     Eras eras = Lineage.erasOf(before);
     long term = before.getPosition().getTerm();
     for (Entry entry : entries) {
+      long namedAt = next.getMembership().getIndex();
       switch (entry.getKind()) {
         case DATA, BARRIER -> {}
         case MEMBERSHIP -> next.setMembership(HashChain.membershipOf(entry));
@@ -39,8 +40,11 @@ public interface StateMachine {
                     .formatted(entry.getIndex(), entry.getKindValue()));
       }
       if (entry.getTerm() != term || entry.getKind() == Entry.Kind.MEMBERSHIP) {
+        long lastBegan = eras.getFirstIndexes(eras.getFirstIndexesCount() - 1);
+        boolean followsElection =
+            entry.getTerm() == term && entry.getIndex() == lastBegan + 1 && lastBegan != namedAt;
         term = entry.getTerm();
-        eras = Lineage.extend(eras, entry.getIndex(), term, next.getMembership());
+        eras = Lineage.extend(eras, entry.getIndex(), term, next.getMembership(), followsElection);
       }
     }
     return next.setEras(eras).build();

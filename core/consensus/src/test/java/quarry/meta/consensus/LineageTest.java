@@ -3,7 +3,9 @@ package quarry.meta.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.Lineage.Verdict;
 import quarry.meta.consensus.wire.Entry;
@@ -60,6 +62,60 @@ class LineageTest {
     }
     assertThat(Lineage.judge(fork, state)).isEqualTo(Verdict.SAME_LOG);
     assertThat(Lineage.judge(fork, elect(state))).isEqualTo(Verdict.FORGOTTEN);
+  }
+
+  @Test
+  void aRestartOutlastsAnyNumberOfElectionsAndOfSingleReboots() {
+    StateMetadata wentBack = age(write(name(elect(fork), "after going back"), 1000));
+
+    assertThat(
+            List.of(
+                write(fork, 2),
+                write(name(elect(fork), "after a power cut"), 20),
+                age(fork),
+                write(fork, 20).toBuilder().clearEras().build()))
+        .allMatch(left -> Lineage.judge(left, wentBack) == Verdict.OTHER_LOG);
+    assertThat(Lineage.judge(fork, wentBack)).isEqualTo(Verdict.FORGOTTEN);
+  }
+
+  /** Each of two nodes now and then runs a release that keeps no eras, or begins without any. */
+  @Test
+  void noStateOfALogIsEverTakenForAnother() {
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      int stepsBetweenReleases = seed % 2 == 0 ? 2000 : 20 * seed;
+      StateMetadata[] nodes = {fork, fork};
+      List<StateMetadata> earlier = new ArrayList<>();
+      for (int step = 0; step < 1200; step++) {
+        int kind = random.nextInt(3);
+        for (int node = 0; node < nodes.length; node++) {
+          StateMetadata was = nodes[node];
+          StateMetadata now =
+              kind == 0 ? elect(was) : kind == 1 ? name(was, "start " + step) : write(was, 1);
+          nodes[node] =
+              switch (random.nextInt(stepsBetweenReleases)) {
+                case 0 -> now.toBuilder().setEras(was.getEras()).build();
+                case 1 -> now.toBuilder().clearEras().build();
+                default -> now;
+              };
+        }
+        earlier.add(nodes[0]);
+        for (int pick = 0; pick < 10; pick++) {
+          assertThat(Lineage.judge(earlier.get(random.nextInt(earlier.size())), nodes[1]))
+              .as("seed %d, step %d", seed, step)
+              .isIn(Verdict.SAME_LOG, Verdict.FORGOTTEN);
+        }
+      }
+    }
+  }
+
+  /** Elections and reboots of single voters, until all earlier eras are forgotten. */
+  private static StateMetadata age(StateMetadata state) {
+    StateMetadata after = state;
+    for (int round = 0; round < 2 * Lineage.MAX_ERAS; round++) {
+      after = name(write(elect(after), 1), "reboot " + round);
+    }
+    return after;
   }
 
   private static StateMetadata elect(StateMetadata state) {

@@ -95,13 +95,26 @@ class TwoHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/listener-overwrites-last-copy.md",
-      withExceptions = AssertionError.class)
   void itKeepsTheLastCopyThoughItWasDownUntilTheVotersForgotTheFork() {
     Survivor survivor = survivorOf(beforeTheFork(), 30);
     Story story = afterGoingBack();
     holdElections(story, 70);
+    write(story, 200);
+
+    assertRefusesAndKeepsItsData(story, survivor);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/listener-overwrites-last-copy.md",
+      withExceptions = AssertionError.class)
+  void itKeepsTheLastCopyThoughItWasDownUntilTheVotersForgotThatRestart() {
+    Survivor survivor = survivorOf(beforeTheFork(), 30);
+    Story story = afterGoingBack();
+    write(story, 40);
+    for (int restart = 0; restart < 70; restart++) {
+      cutPower(story);
+    }
     write(story, 200);
     Machine listener = restore(story, survivor);
     story.world.runFor(10 * SECONDS);
@@ -244,10 +257,14 @@ class TwoHistoriesTest {
   private static Story afterGoingBack() {
     Story story = beforeTheFork();
     story.cluster.machine("l1").kill();
+    cutPower(story);
+    return story;
+  }
+
+  private static void cutPower(Story story) {
     story.cluster.voters().forEach(Machine::cutPower);
     story.cluster.voters().forEach(Machine::start);
     story.write();
-    return story;
   }
 
   /** Lets the listener find that the voters are behind it. */
