@@ -3,6 +3,8 @@ package quarry.meta.simulation.fault;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import quarry.meta.consensus.VoterReplica;
 import quarry.meta.consensus.raft.AdminResult;
@@ -18,6 +20,9 @@ import quarry.meta.simulation.world.World;
 /** Adds and removes voters, one at a time, asking again until the change is committed. */
 public final class Operator {
   private static final long RETRY_NANOS = 120 * World.MILLIS;
+  private static final long LASTING_NANOS = 10 * World.SECONDS;
+  private static final Pattern UNFINISHED_REMOVAL =
+      Pattern.compile("If this lasts, run 'quarry-meta voter remove (\\w+)' first");
 
   private final Cluster cluster;
   private final World world;
@@ -145,10 +150,13 @@ public final class Operator {
     world.trace("operator removes " + machine.id());
     Node node = machine.node();
     Probe probe = node != null && node.isLeading() ? Probe.LEADER_REMOVED : Probe.VOTER_REMOVED;
+    long since = world.now();
     persist(
         voter -> {
-          if (voter.removeVoter(machine.id()).message().contains("out of \"voters\"")) {
-            world.after(0, this::dropLastRemoved);
+          Matcher unfinished = UNFINISHED_REMOVAL.matcher(askToRemove(voter, machine.id()));
+          if (unfinished.find() && world.now() - since > LASTING_NANOS) {
+            world.trace("operator finishes the removal of " + unfinished.group(1));
+            askToRemove(voter, unfinished.group(1));
           }
         },
         () -> !cluster.isMember(machine) || cluster.voters().equals(List.of(machine)),
@@ -158,6 +166,14 @@ public final class Operator {
             machine.kill();
           }
         });
+  }
+
+  private String askToRemove(VoterReplica leader, String id) {
+    String answer = leader.removeVoter(id).message();
+    if (answer.contains("out of \"voters\"")) {
+      world.after(0, this::dropLastRemoved);
+    }
+    return answer;
   }
 
   /** Does what a refused removal asks for, and no more. */
