@@ -1,7 +1,7 @@
 # Closing a pipelined connection discards the answers of writes that happened
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of how HTTP writes are dated
 - **Cases:** close-discards-answers-of-done-writes
 
@@ -12,20 +12,22 @@ No release had this: it came with [the close after a wait of 4 s](abandoned-put-
 
 ## Cause
 
-`HttpConnection.send` closes with unread requests in the socket, so the kernel drops the responses that it has not yet sent.
+`HttpConnection.send` closed with unread requests in the socket, so the kernel dropped the responses that it had not yet sent.
 
 ## Fix
 
-None has been tried, but the manual now says that those outcomes are unknown. Shut the output, and drop the input until the caller closes or a time limit passes.
+`LingeringClose` shuts the output, after TLS's own close, and drops the input until the caller closes or 30 s have passed.
+Every close that follows a response goes that way: one that the response announces, one after a refused or malformed body, and that of an idle connection when the node stops.
 
 ## Tests
 
-None yet.
+`PipelinedWritesTest.aCallerThatReadsLateGetsEveryResponseBeforeTheClose`. On real processes, a late reader got 4 of 13 answers before, and gets all 13 now.
 
 ## Cost
 
-None.
+A caller that never closes keeps its connection's place for 30 s more. A node with open HTTP connections takes 0.25 s longer to stop, or up to 5 s if a caller goes on sending.
 
 ## What remains
 
-All of it. Read responses while you send.
+A caller that has not read its responses can still lose them if it sends after those 30 s, or after 0.25 s of silence at a node that is stopping.
+So can one that is evicted for being slow or for want of memory. It sees a broken connection, and the manual calls those outcomes unknown.

@@ -54,12 +54,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   private boolean inBody;
   private boolean owesReply;
 
-  /**
-   * Closing under a caller that is still sending would reset the connection, and lose the reply.
-   */
+  /** A body may take longer to arrive than a close lingers. */
   private boolean closeAfterBody;
 
   private boolean draining;
+  private boolean closing;
 
   /** What has been taken for the decoder's input. */
   private long inputBytes;
@@ -91,7 +90,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (!channel.isActive()) {
+    if (closing || !channel.isActive()) {
       return;
     }
     age.onDecoded();
@@ -136,13 +135,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
       decoder.pause();
     }
     if (closeAfterBody) {
-      channel.close();
+      closeAfterResponses();
     }
   }
 
   private void refuseMalformed(@Nullable Exchange current, HttpObject message) {
     if (current == null) {
-      channel.close();
+      closeAfterResponses();
       return;
     }
     current.bodyFollows = false;
@@ -180,16 +179,28 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         .addListener(
             written -> {
               budget.finishSending(account, bytes);
-              if (keepAlive && !draining && written.isSuccess()) {
+              if (!written.isSuccess()) {
+                channel.close();
+              } else if (keepAlive && !draining) {
                 owesReply = false;
                 age.onResponded(sentAfter);
                 decoder.resume();
-              } else if (inBody && bodyFollows && written.isSuccess()) {
+              } else if (inBody && bodyFollows) {
                 closeAfterBody = true;
               } else {
-                channel.close();
+                closeAfterResponses();
               }
             });
+  }
+
+  private void closeAfterResponses() {
+    if (!closing) {
+      closing = true;
+      inBody = false;
+      budget.setReceiving(false);
+      decoder.discard();
+      LingeringClose.begin(channel, () -> draining);
+    }
   }
 
   private static FullHttpResponse withoutBody(FullHttpResponse response) {
@@ -227,7 +238,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
   private void closeIfIdle() {
     if (!owesReply && !inBody && !decoder.isAwaitingMore()) {
-      channel.close();
+      closeAfterResponses();
     }
   }
 

@@ -24,6 +24,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   private final Channel channel;
   private final Runnable onReadingResumed;
   private boolean paused;
+  private boolean discarding;
 
   /** Consumed since the last head or piece of a body was passed on. */
   private int headerBytes;
@@ -50,6 +51,13 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
   }
 
+  /** Drops what waits, and decodes nothing more. */
+  void discard() {
+    discarding = true;
+    headerBytes = 0;
+    resume();
+  }
+
   private void resumeReading() {
     if (!channel.config().isAutoRead()) {
       onReadingResumed.run();
@@ -70,7 +78,10 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
-    if (paused) {
+    if (discarding) {
+      in.skipBytes(in.readableBytes());
+      return;
+    } else if (paused) {
       channel.config().setAutoRead(false);
       return;
     }
