@@ -3,7 +3,7 @@
 - **Kind:** lost data
 - **State:** narrowed
 - **Found by:** independent model-run testing of clients and connectors
-- **Cases:** clients/abandoned-put-overwrites-later-write, later-bytes-make-old-put-fresh, pause-after-age-is-taken, closed-pipeline-overwrites-later-write, pause-after-response-makes-next-put-fresh, full-pipeline-refused-long-after-a-gap
+- **Cases:** clients/abandoned-put-overwrites-later-write, later-bytes-make-old-put-fresh, pause-after-age-is-taken, closed-pipeline-overwrites-later-write, pause-after-response-makes-next-put-fresh, full-pipeline-refused-long-after-a-gap, short-pauses-let-closed-pipeline-overwrite
 
 ## How it showed
 
@@ -36,17 +36,23 @@ A date alone is not enough either: the end of a long body waits in the buffer of
 
 The first form passed that age on as a duration. Independent model-run testing of it paused a busy listener between there and the client, where the time went uncounted. The client now counts from the same reading of the clock.
 
+The third form judged each wait alone. In independent model-run testing, pauses of under 4 s each, with a receive buffer of 256 KiB, let a closed pipeline's first batch overwrite writes of 12 s later.
+Each short read dated the rest of the body anew. Now the times for which the node left bytes unread add up, and 4 s of them count as one wait of 4 s.
+The sum starts again at each response, which draws a reset from a caller that has closed, so a full pipeline gathers none. Waits of up to 0.2 s are left out, so a slow body gathers none either.
+Dating a request from its first byte is simpler, but would refuse every slow body. On real processes the batch overwrote in 3 of 4 rounds before, and in none of 4 after.
+
 A request that is held on the way looks the same as a fresh one. For that a caller can send `x-quarry-deadline`. S3's `x-amz-date` cannot serve, since it may be 15 minutes off.
 
 ## Tests
 
-`AbandonedWriteTest`, with a closed connection, an open one, a long body, later requests and no epoll, `PipelinedWritesTest`, with a backlog, a pause after a response and a slow body, and `QuarryClientTest.aForwardedWritesTimeRunsFromWhenItsAgeWasTaken`.
+`AbandonedWriteTest`, with a closed connection, an open one, a long body, later requests and no epoll, `PipelinedWritesTest`, with a backlog, a pause after a response, short pauses and a slow body, and `QuarryClientTest.aForwardedWritesTimeRunsFromWhenItsAgeWasTaken`.
 
 ## Cost
 
 One system call for each HTTP write and connection, and ten timers a second on each loop that has served HTTP. A write may have 0.1 s less than its 5 s. A caller that shuts its side of the connection straight after sending, and so never got a reply, may no longer get its write.
 A write that comes late in a long pause, on a connection from before it, gets 503 though it is fresh. Nodes no longer start on unsupported systems that have no epoll.
 After a gap of 4 s a pipelining writer must reconnect and send its unanswered requests again. That includes a gap that it causes itself, by not reading responses.
+A long write gets 503 too, pipelined or not, if the node stalls for 4 s in all while it arrives.
 
 ## What remains
 
@@ -54,7 +60,6 @@ A leader of 0.1.0 ignores the bound. A caller that gives up on a pipelined write
 So does one whose close waits behind its requests, until a response draws a reset. That can take a gap of just under 4 s, which is why the manual has it wait 10 s, not 5 s.
 Ending connections at gaps of 1 s would keep 5 s, but would end healthy pipelines of slow requests. It was not tried.
 
-Without a deadline, a request held by a proxy or the network can take effect late (`aWriteWithNoDeadlineThatWasHeldOnTheWayIsRefused`, expected to fail). A Java write that ended as unknown has no bound against other clients' writes, and the manual promises none.
+Stalls of under 0.2 s each count as time that a body needs to cross the network, which the manual adds to those 10 s.
 
-Repeated pauses of under 4 s each, with a capped receive buffer, let a closed pipeline's first batch overwrite writes of 12 s later (`short-pauses-let-closed-pipeline-overwrite`, which has no test yet).
-Each short read dates the rest of the body anew. The untried fix is to add up the time for which the node left bytes unread.
+Without a deadline, a request held by a proxy or the network can take effect late (`aWriteWithNoDeadlineThatWasHeldOnTheWayIsRefused`, expected to fail). A Java write that ended as unknown has no bound against other clients' writes, and the manual promises none.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -13,6 +14,11 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +120,53 @@ class PipelinedWritesTest extends JsonFixture {
   }
 
   @Test
+  void shortPausesWithinOneRequestAddUp() throws IOException {
+    String request = delete("close");
+    int bodyAt = request.length() - BODY.length();
+
+    connectPausingBefore(List.of(request.substring(bodyAt).split("(?<=\\G..)")));
+    write(request.substring(0, bodyAt));
+
+    assertThat(readUntilClosed()).startsWith("HTTP/1.1 503").contains("waited too long");
+    assertThat(node.requests).isEmpty();
+  }
+
+  @Test
+  void shortPausesBetweenPromptAnswersDoNotAddUp() throws IOException {
+    List<String> requests = new ArrayList<>(Collections.nCopies(14, delete("keep-alive")));
+    requests.add(delete("close"));
+
+    connectPausingBefore(requests);
+    write(STAT);
+
+    assertThat(readUntilClosed()).doesNotContain("HTTP/1.1 503");
+    assertThat(node.ageNanos).hasSize(requests.size());
+  }
+
+  @Test
+  void aCallerThatReadsLateGetsEveryResponseBeforeTheClose() throws Exception {
+    int answered = 100;
+    CountDownLatch served = new CountDownLatch(answered);
+    node.script(
+        _ -> {
+          served.countDown();
+          return Replies.ok(1);
+        });
+
+    caller.setReceiveBufferSize(1);
+    connect(endpoint);
+    write(delete("keep-alive").repeat(answered - 1) + delete("close") + STAT);
+    served.await();
+    for (int i = 0; i < 5; i++) {
+      sleep(Duration.ofMillis(100));
+      write(delete("keep-alive"));
+    }
+
+    assertThat(readUntilClosed().split("HTTP/1.1 200")).hasSize(1 + answered);
+    assertThat(node.requests).hasSize(answered);
+  }
+
+  @Test
   void aPauseJustAfterAResponseIsPartOfTheNextWritesTime() throws IOException {
     ChannelOutboundHandlerAdapter pauseOnceSent =
         new ChannelOutboundHandlerAdapter() {
@@ -151,6 +204,24 @@ class PipelinedWritesTest extends JsonFixture {
 
     assumeThat(node.ageNanos).hasSize(1);
     assertThat(node.ageNanos.getFirst()).isGreaterThan(Limits.HTTP_WRITE_TIME.toNanos());
+  }
+
+  /** Each read makes room for the next piece, which then waits through a pause of the node. */
+  private void connectPausingBefore(List<String> pieces) throws IOException {
+    Queue<String> held = new ArrayDeque<>(pieces);
+    ChannelInboundHandlerAdapter pauses =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelReadComplete(ChannelHandlerContext context) {
+            context.fireChannelReadComplete();
+            if (!held.isEmpty()) {
+              write(held.remove());
+              sleep(Duration.ofMillis(400));
+            }
+          }
+        };
+    JsonApi api = new JsonApi(node, credentials, new PrometheusRegistry());
+    connect(node.listen((pipeline, budget) -> api.install(pipeline.addLast(pauses), budget)));
   }
 
   private void connect(URI to) throws IOException {

@@ -105,7 +105,8 @@ class AbandonedWriteTest {
         assertThat(statuses).containsOnly(503);
       }
     }
-    try (Socket idle = connect(listener)) {
+    try (Socket idle = send(listener, "put", "", put("warm", "newer"))) {
+      assertThat(nextStatus(idle)).isEqualTo(200);
       Thread.sleep(WAIT_MS);
       send(idle, "put", "", put("fresh", "new"));
       send(idle, "put", "", put("fresh", "newer"));

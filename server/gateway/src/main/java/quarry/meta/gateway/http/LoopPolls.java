@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** When an event loop last looked at all of its sockets. Event loop only. */
 final class LoopPolls {
-  private static final long PERIOD_MS = 100;
+  static final long PERIOD_MS = 100;
   private static final ThreadLocal<@Nullable LoopPolls> OF_THREAD = new ThreadLocal<>();
 
   private long beganAfter = System.nanoTime();

@@ -20,7 +20,8 @@ import quarry.meta.protocol.Limits;
  *
  * <p>What does not fit the socket waits in the caller's kernel, and its close waits behind that.
  * Such bytes arrive looking fresh. So once a request has waited long, no date on its connection is
- * trusted until the connection has been quiet.
+ * trusted until the connection has been quiet. Its waits add up, since each read between two pauses
+ * lets in more such bytes.
  *
  * <p>It comes before TLS in one connection's pipeline. Event loop only.
  */
@@ -33,6 +34,9 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
 
   /** A caller's kernel that has had room to send for this long holds nothing back. */
   private static final long QUIET_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** On a loop that runs freely, bytes can seem to have waited for up to one period. */
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(2 * LoopPolls.PERIOD_MS);
 
   private static final int TCP_ESTABLISHED = 1;
 
@@ -48,10 +52,17 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   /** The last byte of each request that is yet to be decoded came after this. */
   private long undecodedAfter;
 
+  private long responseAt;
   private long promptResponseAt;
+
+  /** For how long the node has left bytes unread, since the last response or quiet. */
+  private long stalledNanos;
 
   /** When the time of the request that is being served began. */
   private long startedAt;
+
+  /** The same, or earlier if the stalls while it arrived were longer in all. */
+  private long waitingSince;
 
   private boolean fellBehind;
 
@@ -64,8 +75,11 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
         channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataSent() : 0;
     unreadAfter = activeAt - MILLISECONDS.toNanos(queuedMs);
     undecodedAfter = unreadAfter;
+    responseAt = unreadAfter;
     promptResponseAt = unreadAfter;
     startedAt = unreadAfter;
+    waitingSince = unreadAfter;
+    countStall(unreadAfter);
   }
 
   @Override
@@ -78,7 +92,9 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
       }
       if (quietNanos >= QUIET_NANOS) {
         fellBehind = false;
+        stalledNanos = 0;
       }
+      countStall(later(activeAt, polls.beganAfter()));
       undecodedAfter = unreadAfter;
     }
     boolean emptiedSocket = ((ByteBuf) bytes).isWritable();
@@ -90,12 +106,14 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   }
 
   void onReadingResumed() {
+    countStall(responseAt);
     activeAt = System.nanoTime();
   }
 
   /** Call for each part of a request. */
   void onDecoded() {
     startedAt = later(undecodedAfter, promptResponseAt);
+    waitingSince = earlier(startedAt, System.nanoTime() - stalledNanos);
     fellBehind |= !isPrompt();
   }
 
@@ -104,6 +122,9 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
     if (isPrompt()) {
       promptResponseAt = sentAfter;
     }
+    // A response draws a reset from a caller that has closed.
+    responseAt = sentAfter;
+    stalledNanos = 0;
   }
 
   /** Whether requests on this connection may be of any age. */
@@ -112,7 +133,14 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   }
 
   private boolean isPrompt() {
-    return System.nanoTime() - startedAt < PROMPT_NANOS;
+    return System.nanoTime() - waitingSince < PROMPT_NANOS;
+  }
+
+  private void countStall(long since) {
+    long nanos = System.nanoTime() - since;
+    if (nanos > STALL_NANOS) {
+      stalledNanos += nanos;
+    }
   }
 
   /** Of the request that is being served. May throw a refusal. */
@@ -139,6 +167,10 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
 
   private static long later(long one, long other) {
     return one - other > 0 ? one : other;
+  }
+
+  private static long earlier(long one, long other) {
+    return one - other < 0 ? one : other;
   }
 
   private static long nanosUntilDeadline(HttpRequest head) {
