@@ -17,7 +17,7 @@ No release had this: it came with [the close after a wait of 4 s](abandoned-put-
 ## Fix
 
 `LingeringClose` shuts the output, after TLS's own close, and drops the input until the caller closes or 30 s have passed.
-Every close that follows a response goes that way: one that the response announces, one after a refused or malformed body, and that of an idle connection when the node stops.
+Every close that follows a response goes that way: one that the response announces, one after a refused or malformed body, and that of an idle connection when a listener stops.
 
 ## Tests
 
@@ -25,9 +25,9 @@ Every close that follows a response goes that way: one that the response announc
 
 ## Cost
 
-A caller that never closes keeps its connection's place for 30 s more. A node with open HTTP connections takes 0.25 s longer to stop, or up to 5 s if a caller goes on sending.
+A caller that never closes keeps its connection's place for 30 s more. A listener with open HTTP connections takes 0.25 s longer to stop, or up to 5 s if a caller goes on sending.
 
 ## What remains
 
-A caller that has not read its responses can still lose them if it sends after those 30 s, or after 0.25 s of silence at a node that is stopping.
+A caller that has not read its responses can still lose them if it sends after those 30 s, or after 0.25 s of silence at a listener that is stopping. A voter that stops closes at once.
 So can one that is evicted for being slow or for want of memory. It sees a broken connection, and the manual calls those outcomes unknown.
