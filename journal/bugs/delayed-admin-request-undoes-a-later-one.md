@@ -22,11 +22,20 @@ JSON requests are forwarded through that library. The pass travels in `decide_by
 
 A deadline alone would not do: `voter add` may rightly wait for hours, and its first request would be valid for as long. A pass covers one attempt, and not the wait.
 
-The leader also takes some time over a change of voters. `ControlRequests` now holds off the opposite change of that voter meanwhile, which could otherwise be answered as having nothing to do. That part comes from reading the code, and has no test.
+The leader also takes some time over a change of voters. `ControlRequests` now holds off the opposite change of that voter meanwhile, which could otherwise be answered as having nothing to do. That part comes from reading the code.
+
+Two more ways were read from the code, and then shown on real processes:
+
+- A node went on forwarding a JSON request for its 5 s though the caller had closed, and fetched a new pass for it. The client library now asks before each attempt whether the caller's connection has closed.
+- A delayed rotation took effect between the look and the request of a second `credentials rotate --overlap`. Two secrets were logged, and the old keys lost their overlap at once.
+  Before it looks, the command now makes a request that changes nothing: it adds the storage class `STANDARD`. That ends the earlier pass, and commits after whatever was taken up before it.
+
+The passes let [one command shut out another](waiting-command-starves-a-far-operator.md).
 
 ## Tests
 
-`DelayedAdminTest.aRequestThatArrivesAfterALaterOneIsRefused`, `AdminFenceTest` and `WriteRoutingTest.adminChangeCarriesTheLeadersPassAndIsNotHeldOnceItIsLost`.
+`DelayedAdminTest.aRequestThatArrivesAfterALaterOneIsRefused`, `AbandonedAdminTest`, `AdminFenceTest` and `WriteRoutingTest.adminChangeCarriesTheLeadersPassAndIsNotHeldOnceItIsLost`.
+The first test of the hold on an opposite change looked for a wrong answer, and passed without the hold, since that takes a rare order of two timers. It now checks the refusal itself.
 
 ## Cost
 
@@ -38,6 +47,4 @@ One more round trip for each operator's request. Requests that are made together
   `DelayedAdminTest.aDelayedRequestOfAnOlderClientIsRefused` is expected to fail.
 - No node can tell a JSON request that was held on its way to it from a new one, unless it has `x-quarry-deadline`.
   `DelayedAdminTest.aJsonRequestWithNoDeadlineThatWasHeldOnTheWayIsRefused` is expected to fail.
-- A node goes on forwarding a JSON request for its 5 s though the caller has closed, and fetches a new pass for it. So it can undo one that the caller sends sooner than that.
-- A delayed request can still take effect just before the next one, within its 5 s. By the code, if that falls between the look and the request of a second `credentials rotate --overlap`,
-  two secrets are logged, and the old keys lose their overlap. The new keys work.
+- A node learns that a JSON caller has gone only from its close. If that is lost on the way, or a proxy keeps its own connection open, the node goes on trying for the request's 5 s.

@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
@@ -80,6 +81,10 @@ record Revoker(Authority authority, QuarryClient client) {
 
   /** A leader of an older release does not say. */
   private boolean mayBeLogged(String fingerprint) {
+    if (leaderStatus().getFormatLevel() >= FormatLevel.SECOND) {
+      // This changes nothing. But an earlier run's request commits before it, or is refused.
+      client.admin().addStorageClass(StorageClasses.STANDARD);
+    }
     NodeStatus leader = leaderStatus();
     // Once this read is answered, the leader has applied every change that was acknowledged.
     client.at(leader.getAddress()).readIndex();

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import quarry.meta.protocol.ObjectPages;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ChangePage;
@@ -180,8 +181,17 @@ public final class AsyncSession {
    * error is a reply. A write without a write id gets one. The session's staleness is not applied.
    */
   public CompletableFuture<Reply> send(Request request) {
-    return scope.call(
-        scope.tie(request), (reply, from) -> reply.toBuilder().clearId().build(), true);
+    return send(request, () -> false);
+  }
+
+  /**
+   * As {@link #send(Request)}, on behalf of another caller.
+   *
+   * @param hasGone asked on an I/O thread before each attempt at an operator's request; true ends
+   *     the call, so that it cannot follow that caller's next one
+   */
+  public CompletableFuture<Reply> send(Request request, BooleanSupplier hasGone) {
+    return scope.forward(request, hasGone);
   }
 
   private CompletableFuture<Receipt> write(Write.Builder write) {

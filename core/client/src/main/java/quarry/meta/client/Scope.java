@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.transport.IoThreads;
@@ -102,7 +103,7 @@ record Scope(
    */
   <T> CompletableFuture<T> read(Request.Builder request, Decoder<T> decoder, boolean decodeErrors) {
     long seen = request.hasMaxStalenessMs() ? request.getMinIndex() : index.get();
-    return start(request.build(), seen, decoder, decodeErrors);
+    return start(request.build(), seen, decoder, decodeErrors, () -> false);
   }
 
   <T> CompletableFuture<T> read(Request.Builder request, Decoder<T> decoder) {
@@ -116,13 +117,23 @@ record Scope(
 
   /** Sends the request; with {@code decodeErrors}, every reply goes to the decoder. */
   <T> CompletableFuture<T> call(Request request, Decoder<T> decoder, boolean decodeErrors) {
-    return start(request, 0, decoder, decodeErrors);
+    return start(request, 0, decoder, decodeErrors, () -> false);
+  }
+
+  /** Sends a request in wire form for another caller. Any reply is the result. */
+  CompletableFuture<Reply> forward(Request request, BooleanSupplier hasGone) {
+    return start(tie(request), 0, (reply, from) -> reply.toBuilder().clearId().build(), true, hasGone);
   }
 
   private <T> CompletableFuture<T> start(
-      Request request, long seen, Decoder<T> decoder, boolean decodeErrors) {
+      Request request, long seen, Decoder<T> decoder, boolean decodeErrors, BooleanSupplier hasGone) {
     return lanes.start(
         new PendingCall<T>(request, timeoutNanos, node, retry) {
+          @Override
+          protected boolean isAbandoned() {
+            return hasGone.getAsBoolean();
+          }
+
           @Override
           protected T decode(Reply reply, String address) throws InvalidProtocolBufferException {
             if (reply.getIndex() < seen && reply.getIndex() != 0) {

@@ -2,11 +2,13 @@ package quarry.meta.requests;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.BudgetedCall;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -32,7 +34,7 @@ public final class Forwarder implements RequestHandler {
 
   /** Sends a request through the client library. */
   public interface Client {
-    void send(Request request, Duration timeout, Consumer<Reply> done);
+    void send(Request request, Duration timeout, BooleanSupplier hasGone, Consumer<Reply> done);
   }
 
   private final RequestHandler local;
@@ -56,16 +58,18 @@ public final class Forwarder implements RequestHandler {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
+    BooleanSupplier hasGone = () -> done instanceof BudgetedCall call && call.isAbandoned();
     if (!request.hasAdmin() && !request.hasWrite()) {
       local.handle(request, done);
     } else if (spentNanos(request) >= TIMEOUT.toNanos()) {
       done.accept(NO_TIME_LEFT);
     } else if (request.hasAdmin()) {
-      send(withoutAge(request), TIMEOUT.minusNanos(spentNanos(request)), done);
+      send(withoutAge(request), TIMEOUT.minusNanos(spentNanos(request)), hasGone, done);
     } else if (admit()) {
       send(
           withoutAge(request),
           TIMEOUT.minusNanos(spentNanos(request)),
+          hasGone,
           reply -> {
             try {
               done.accept(reply);
@@ -92,11 +96,11 @@ public final class Forwarder implements RequestHandler {
    * A request that names no history is meant for this node's. If it names another, only this node
    * can tell which of the two is behind.
    */
-  private void send(Request request, Duration timeout, Consumer<Reply> done) {
+  private void send(Request request, Duration timeout, BooleanSupplier hasGone, Consumer<Reply> done) {
     long own = writtenHistoryId != 0 ? writtenHistoryId : historyId.getAsLong();
     long named = request.getHistoryId();
     if (own == 0) {
-      client.send(request, timeout, done);
+      client.send(request, timeout, hasGone, done);
       return;
     } else if (named != 0 && named != own) {
       if (named == historyId.getAsLong()) {
@@ -109,6 +113,7 @@ public final class Forwarder implements RequestHandler {
     client.send(
         request.toBuilder().setHistoryId(own).build(),
         timeout,
+        hasGone,
         reply -> {
           if (reply.getError() == ErrorCode.OK) {
             writtenHistoryId = own;

@@ -28,7 +28,7 @@ class ForwarderTest {
       new Forwarder(
           (_, done) -> done.accept(Replies.unavailable("judged by the node")),
           () -> historyId,
-          (request, timeout, done) -> {
+          (request, timeout, _, done) -> {
             histories.add(request.getHistoryId());
             timeouts.add(timeout);
             forwarded.add(done);
@@ -49,7 +49,7 @@ class ForwarderTest {
   void theClientLearnsWhenTheAgeWasTaken() {
     List<Request> sent = new ArrayList<>();
     var age = LeaderTime.newBuilder().setClock(7).setNanos(1);
-    new Forwarder((_, _) -> {}, () -> 0, (request, _, _) -> sent.add(request))
+    new Forwarder((_, _) -> {}, () -> 0, (request, _, _, _) -> sent.add(request))
         .handle(WRITE.toBuilder().setDecideBy(age).build(), replies::add);
 
     assertThat(sent).extracting(request -> request.getDecideBy().getClock()).containsExactly(7L);

@@ -128,8 +128,8 @@ final class FrontEnds {
         new Forwarder(
             new LeadersView(requests, cluster),
             host.replica.gate()::historyId,
-            (request, timeout, done) ->
-                cluster.withTimeout(timeout).async().send(request).thenAccept(done));
+            (request, timeout, hasGone, done) ->
+                cluster.withTimeout(timeout).async().send(request, hasGone).thenAccept(done));
     openParts.keep(() -> forwarder.stop().join());
     Credentials credentials = access.httpCredentials();
     NativePort nativePort =

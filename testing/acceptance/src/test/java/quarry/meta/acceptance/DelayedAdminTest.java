@@ -3,11 +3,7 @@ package quarry.meta.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import com.google.protobuf.MessageLite;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -29,10 +26,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterFile.Node;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.protocol.FormatLevel;
-import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.wire.Admin;
-import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -163,20 +157,8 @@ class DelayedAdminTest {
 
   /** Sends one attempt, exactly as it is given. */
   private Reply send(Request.Builder request) throws IOException {
-    URI address = URI.create("tcp://" + voter.address());
-    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
-      socket.setSoTimeout(30_000);
-      Hello.Builder hello = Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION);
-      exchange(socket, hello.setNewestLevel(FormatLevel.NEWEST).build());
-      return Reply.parseFrom(exchange(socket, request.build()));
+    try (NativeSocket socket = new NativeSocket(SocketFactory.getDefault(), voter.address())) {
+      return socket.ask(request);
     }
-  }
-
-  private static byte[] exchange(Socket socket, MessageLite message) throws IOException {
-    DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-    out.writeInt(message.getSerializedSize());
-    message.writeTo(out);
-    DataInputStream in = new DataInputStream(socket.getInputStream());
-    return in.readNBytes(in.readInt());
   }
 }

@@ -90,6 +90,11 @@ public abstract class Call {
     return submittedAt;
   }
 
+  /** Whether nobody waits for it any longer, so that it must not be sent again. */
+  protected boolean isAbandoned() {
+    return false;
+  }
+
   /** The reply for a write that may have happened. */
   protected static Reply outcomeUnknown(String why) {
     return Replies.error(

@@ -211,6 +211,9 @@ final class Router {
 
   /** Returns false if the call must wait. */
   private boolean trySend(Call call) {
+    if (call.kind == Call.Kind.ADMIN && call.isAbandoned()) {
+      call.finish(ReplyOutcome.giveUp(call, "The caller has gone"), "");
+    }
     if (call.done) {
       return true;
     }

@@ -45,6 +45,6 @@ public final class HttpWrites {
     return new Forwarder(
         node::handle,
         node.replica().gate()::historyId,
-        (request, _, done) -> client.send(request, timeoutNanos, done));
+        (request, _, _, done) -> client.send(request, timeoutNanos, done));
   }
 }

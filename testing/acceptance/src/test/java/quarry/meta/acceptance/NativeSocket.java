@@ -1,0 +1,58 @@
+package quarry.meta.acceptance;
+
+import com.google.protobuf.MessageLite;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import javax.net.SocketFactory;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.wire.Hello;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+/** A connection to a node's native port that sends each request exactly as it is given. */
+final class NativeSocket implements AutoCloseable {
+  private final Socket socket;
+
+  NativeSocket(SocketFactory sockets, String address) throws IOException {
+    URI uri = URI.create("tcp://" + address);
+    socket = sockets.createSocket(uri.getHost(), uri.getPort());
+    socket.setSoTimeout(30_000);
+    Hello.Builder hello = Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION);
+    send(hello.setNewestLevel(FormatLevel.NEWEST).build());
+    readFrame();
+  }
+
+  Reply ask(Request.Builder request) throws IOException {
+    send(request.build());
+    return receive();
+  }
+
+  /** Sends them in one write. */
+  void send(MessageLite... messages) throws IOException {
+    ByteArrayOutputStream frames = new ByteArrayOutputStream();
+    for (MessageLite message : messages) {
+      new DataOutputStream(frames).writeInt(message.getSerializedSize());
+      message.writeTo(frames);
+    }
+    frames.writeTo(socket.getOutputStream());
+  }
+
+  Reply receive() throws IOException {
+    return Reply.parseFrom(readFrame());
+  }
+
+  private byte[] readFrame() throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    return in.readNBytes(in.readInt());
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}
