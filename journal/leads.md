@@ -4,7 +4,6 @@ What independent model-run testing suspected from the code and did not show. The
 
 ## The core
 
-- EIO while listing a folder is an `UncheckedIOException` (`Disk.list`), which `Node.live` does not catch: the process should exit.
 - Power cuts in the second half of a large conversion, at its switch, and in the conversion of a 0.1.0 listener's own store.
 - A bad sector under a compaction, and under the source of a voter's checkpoint.
 
@@ -68,7 +67,7 @@ What independent model-run testing suspected from the code and did not show. The
 
 - `Discovery.endedHistory` is undone only by a majority of the other history's voters. If those are elsewhere, a client may ignore the live history for good.
 - `VoterRecord.configuredVoters` stays as at the start, so a voter that has run for long may report old names to a roll call.
-- `ConfirmedRequest.removeUnconfirmed` hides the reason for a refused removal while half of the voters are down.
+- `ConfirmedRequest.removeUnconfirmed` hides the reason for a refused removal while half of the voters are down. That is left so: the leader may have been deposed, and its reason false.
 - A newcomer that is added under another spelling of its address, and reboots before its promotion, should ask for `--moved` while the roll call waits for it.
 - Elections churned for 75 s after a power cut of voters that were short of processor time, while `JitWarmUp` ran. Seen once.
 - An archiver whose cluster is replaced under another authority logs one warning and waits, where the runbook says that it exits.
