@@ -24,6 +24,7 @@ and a waiting `voter add` would still have shut out the `voter remove` that it w
 ## Tests
 
 `AdminFenceTest`, `DelayedAdminTest.aFarOperatorGetsInBesideOneWhoKeepsAsking` and `WriteRoutingTest.eachAdminChangeCarriesItsOwnPassOnce`.
+In the original case, on real processes, the far `voter remove` now takes 4 s, and the waiting `upgrade` then succeeds.
 
 ## Cost
 

@@ -122,11 +122,16 @@ record Scope(
 
   /** Sends a request in wire form for another caller. Any reply is the result. */
   CompletableFuture<Reply> forward(Request request, BooleanSupplier hasGone) {
-    return start(tie(request), 0, (reply, from) -> reply.toBuilder().clearId().build(), true, hasGone);
+    return start(
+        tie(request), 0, (reply, from) -> reply.toBuilder().clearId().build(), true, hasGone);
   }
 
   private <T> CompletableFuture<T> start(
-      Request request, long seen, Decoder<T> decoder, boolean decodeErrors, BooleanSupplier hasGone) {
+      Request request,
+      long seen,
+      Decoder<T> decoder,
+      boolean decodeErrors,
+      BooleanSupplier hasGone) {
     return lanes.start(
         new PendingCall<T>(request, timeoutNanos, node, retry) {
           @Override

@@ -96,7 +96,8 @@ public final class Forwarder implements RequestHandler {
    * A request that names no history is meant for this node's. If it names another, only this node
    * can tell which of the two is behind.
    */
-  private void send(Request request, Duration timeout, BooleanSupplier hasGone, Consumer<Reply> done) {
+  private void send(
+      Request request, Duration timeout, BooleanSupplier hasGone, Consumer<Reply> done) {
     long own = writtenHistoryId != 0 ? writtenHistoryId : historyId.getAsLong();
     long named = request.getHistoryId();
     if (own == 0) {
