@@ -94,6 +94,11 @@ final class RunCommand implements Callable<Integer> {
       description = "Begin on the jars of 0.1.0 in this folder, and upgrade in a run of its own.")
   private @Nullable Path oldLib;
 
+  @Option(
+      names = "--operators",
+      description = "Also back up, restore, import, bill, delete buckets and harm copies of files.")
+  private boolean operators;
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     Rig.Shape shape =
@@ -144,6 +149,9 @@ final class RunCommand implements Callable<Integer> {
     try (Recorder recorder = new Recorder(history);
         Workload workload = new Workload(rig.target(), recorder, traffic.seed, traffic.large)) {
       workload.start(traffic.rate);
+      if (operators && !upgrade) {
+        workload.startOperators(dir.toAbsolutePath().resolve("operators"));
+      }
       PrintWriter out = spec.commandLine().getOut();
       Nemesis nemesis = new Nemesis(rig, workload, recorder, kinds, traffic.seed, out);
       boolean well =

@@ -2,7 +2,9 @@ package quarry.meta.faults.check;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.History;
@@ -13,6 +15,7 @@ final class Facts {
   final List<Event.Write> writes = new ArrayList<>();
   final List<Event.Fault> faults = new ArrayList<>();
   private final List<Event.OldRelease> oldReleases = new ArrayList<>();
+  private final Set<Class<?>> kinds = new HashSet<>();
   Log log = new Log(0);
   long lagLimitUs;
 
@@ -26,6 +29,10 @@ final class Facts {
       throw new IOException("the history does not begin in format " + Event.Start.FORMAT);
     }
     return facts;
+  }
+
+  boolean hasAny(Class<? extends Event> kind) {
+    return kinds.contains(kind);
   }
 
   /** Whether a node of 0.1.0 answered a call with no Java client between them to make up for it. */
@@ -47,6 +54,7 @@ final class Facts {
   }
 
   private void add(Event event) {
+    kinds.add(event.getClass());
     if (event instanceof Event.Operation operation && operation.call().answered()) {
       frontier.add(operation.call().endUs(), operation.call().index());
       if (!(operation instanceof Event.Changes)) {

@@ -10,8 +10,13 @@ public record Contents(long objects, long checksum) {
 
   /** The same with one more object behind the others. An export has no versions. */
   public Contents with(Item item) {
+    return withVersioned(item.at(item.key(), 0));
+  }
+
+  /** As {@link #with}, but the version counts. */
+  public Contents withVersioned(Item item) {
     CRC32C crc = new CRC32C();
-    crc.update(item.at(item.key(), 0).toString().getBytes(UTF_8));
+    crc.update(item.toString().getBytes(UTF_8));
     return new Contents(objects + 1, checksum * 31 + crc.getValue());
   }
 }

@@ -2,6 +2,7 @@ package quarry.meta.faults.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.View.class),
   @JsonSubTypes.Type(Event.Periods.class),
   @JsonSubTypes.Type(Event.Export.class),
+  @JsonSubTypes.Type(Event.Restore.class),
+  @JsonSubTypes.Type(Event.Import.class),
+  @JsonSubTypes.Type(Event.Bill.class),
+  @JsonSubTypes.Type(Event.Dispute.class),
+  @JsonSubTypes.Type(Event.ClosedAgain.class),
+  @JsonSubTypes.Type(Event.BucketCall.class),
   @JsonSubTypes.Type(Event.Audit.class),
   @JsonSubTypes.Type(Event.OldRelease.class),
   @JsonSubTypes.Type(Event.Fault.class),
@@ -103,6 +110,72 @@ public sealed interface Event {
         @Nullable Long timeMs,
         @Nullable String bucket,
         boolean deleted) {}
+  }
+
+  /**
+   * A backup, and what a new cluster held that was restored from it. The call begins with the
+   * backup's first attempt, and its index is the file's.
+   *
+   * @param asked the index that was asked of the archive, or null for a backup of the cluster
+   * @param found by bucket, with versions
+   */
+  record Restore(Call call, @Nullable Long asked, Map<String, Contents> found)
+      implements Operation {}
+
+  /**
+   * An import that was run until it said that it was done. All of a run's go to one bucket.
+   *
+   * @param given its rows, and the puts that raced it
+   * @param found all of the bucket afterwards
+   */
+  record Import(Call call, List<Row> given, List<Row> found) implements Operation {
+    /** An object. Those of one key that differ have different times. */
+    public record Row(String key, String etag, long size, long modifiedMs) {}
+  }
+
+  /**
+   * A bill for the closed part of a month.
+   *
+   * @param exact whether it had no note that something is missing from that part
+   * @param byteMs as in a {@link Period}
+   */
+  record Bill(Call call, long fromMs, long untilMs, boolean exact, Map<String, BigInteger> byteMs)
+      implements Operation {}
+
+  /** One run of {@code ledgerview verify --archive}. */
+  record Dispute(Call call, List<Finding> findings) implements Operation {
+    /**
+     * Something that it held against a period.
+     *
+     * @param complete whether the database calls the period exact
+     * @param account of the row that differs, or null if the period is said to be damaged
+     * @param byteMs what it gave as the row's true sum, or null if the bucket is not the run's
+     */
+    public record Finding(
+        long startMs,
+        long endMs,
+        boolean complete,
+        @Nullable String account,
+        @Nullable BigInteger byteMs) {}
+  }
+
+  /** The periods of a mirror that has gone on from an old copy of the database. */
+  record ClosedAgain(Call call, List<Period> periods) implements Operation {}
+
+  /**
+   * One of the few calls on a short-lived bucket, which has at most one key.
+   *
+   * @param listed whether a listing showed the key
+   */
+  record BucketCall(Call call, String bucket, Action action, boolean listed) implements Operation {
+    /** The first two are of the bucket, and the next two of the key. */
+    public enum Action {
+      CREATE,
+      DELETE,
+      PUT,
+      REMOVE,
+      LIST
+    }
   }
 
   /** Something that was tried once, and had to succeed. The problem is empty if it did. */

@@ -107,8 +107,7 @@ final class Auditor implements Actor {
     Output verified = Output.of(List.of("archive", folder.toString(), "--verify"));
     // Nodes keep seconds of log, and the archiver is away for longer. GapWatcher judges
     // each gap in the entries, and PinWatcher each gap in the bases.
-    boolean sound =
-        verified.code() == 0 || verified.text().contains("Nothing is damaged, but it has a gap.");
+    boolean sound = findsNoDamage(verified);
     recorder.record(new Event.Audit("the archive's bases", String.join("; ", pins.problems())));
     recorder.record(new Event.Audit("archive --verify", sound ? "" : verified.text()));
     String database = target.ledgerview();
@@ -116,6 +115,11 @@ final class Auditor implements Actor {
       Output views = Output.of(List.of("ledgerview", "verify", "--database", database, seeds()));
       recorder.record(new Event.Audit("ledgerview verify", views.code() == 0 ? "" : views.text()));
     }
+  }
+
+  static boolean findsNoDamage(Output verified) {
+    return verified.code() == 0
+        || verified.text().contains("Nothing is damaged, but it has a gap.");
   }
 
   private void export(Event.Export.Asked asked) {
@@ -131,7 +135,7 @@ final class Auditor implements Actor {
         // Rightly refused: the deletes up to the archive's end are not all known.
         return;
       }
-      long index = done ? read(asked.bucket(), found) : 0;
+      long index = done ? read(file, asked.bucket(), found) : 0;
       ErrorCode outcome = done ? ErrorCode.OK : ErrorCode.UNAVAILABLE;
       Call call =
           new Call(asked.archived() ? "archive" : "live", "", startUs, endUs, outcome, index);
@@ -164,10 +168,10 @@ final class Auditor implements Actor {
   }
 
   /** Fills in what the file has of the run's buckets, and returns its index. */
-  private long read(@Nullable String only, Map<String, Contents> found) throws IOException {
+  long read(Path export, @Nullable String only, Map<String, Contents> found) throws IOException {
     (only == null ? buckets : List.of(only)).forEach(bucket -> found.put(bucket, Contents.EMPTY));
     try (MappingIterator<JsonNode> rows =
-        History.JSON.readerFor(JsonNode.class).readValues(file.toFile())) {
+        History.JSON.readerFor(JsonNode.class).readValues(export.toFile())) {
       long index = rows.next().required("index").asLong();
       while (rows.hasNext()) {
         JsonNode row = rows.next();
@@ -178,7 +182,7 @@ final class Auditor implements Actor {
       }
       return index;
     } finally {
-      Files.delete(file);
+      Files.delete(export);
     }
   }
 

@@ -53,7 +53,24 @@ final class PeriodReader implements Actor, AutoCloseable {
     return readAfter(0);
   }
 
+  synchronized boolean hasSeenAny() {
+    return readUntilMs > 0;
+  }
+
+  /** A reader of the same periods in another database. */
+  PeriodReader in(String database) throws SQLException {
+    return new PeriodReader(database, buckets, recorder, startIndex);
+  }
+
   private long readAfter(long endMs) {
+    Event.Periods read = peekAfter(endMs);
+    recorder.record(read);
+    readUntilMs = read.periods().isEmpty() ? readUntilMs : read.periods().getLast().endMs();
+    return read.call().index();
+  }
+
+  /** Reads without recording. */
+  synchronized Event.Periods peekAfter(long endMs) {
     long startUs = recorder.nowUs();
     long index = 0;
     ErrorCode outcome = ErrorCode.OK;
@@ -75,9 +92,7 @@ final class PeriodReader implements Actor, AutoCloseable {
       periods.clear();
     }
     Call call = new Call("sql", "", startUs, recorder.nowUs(), outcome, index);
-    recorder.record(new Event.Periods(call, endMs, periods));
-    readUntilMs = periods.isEmpty() ? readUntilMs : periods.getLast().endMs();
-    return index;
+    return new Event.Periods(call, endMs, periods);
   }
 
   private void add(ResultSet row, List<Period> periods) throws SQLException {

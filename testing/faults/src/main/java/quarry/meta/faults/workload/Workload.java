@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
@@ -78,6 +79,7 @@ public final class Workload implements AutoCloseable {
   private final @Nullable PeriodReader periods;
   private final @Nullable Auditor auditor;
   private @Nullable Revoker revoker;
+  private final List<Chore> chores = new ArrayList<>();
   private int callers;
 
   /** Makes the run's buckets, among them a {@link WideKeyspace} if the run is large. */
@@ -182,6 +184,21 @@ public final class Workload implements AutoCloseable {
     traffic.start(revoker, PROBE_PERIOD);
   }
 
+  /** Adds operators' work, on a cluster with an archive and a mirror. It needs a new folder. */
+  public void startOperators(Path folder) throws IOException {
+    PeriodReader closed = requireNonNull(periods);
+    Supplier<Desk> desk = () -> new Desk(target, buckets, recorder, folder, random.split());
+    chores.add(new Backups(desk.get(), client.readIndex()));
+    chores.add(new Imports(desk.get(), client.newSession(), witness));
+    chores.add(new ArchiveCopies(desk.get(), requireNonNull(auditor), client.readIndex()));
+    if (!requireNonNull(target.ledgerview()).startsWith("jdbc:")) {
+      chores.add(new MirrorCopies(desk.get(), closed));
+    }
+    chores.add(new Bills(desk.get(), closed));
+    chores.forEach(chore -> traffic.start(chore, Chore.PERIOD));
+    traffic.start(new BucketRaces(desk.get(), client, witness), BucketRaces.PERIOD);
+  }
+
   /** Adds hundreds of workers that never rest, until the crew is stopped. */
   public Crew startCrowd() {
     Crew crowd = new Crew();
@@ -217,6 +234,9 @@ public final class Workload implements AutoCloseable {
     }
     if (auditor != null) {
       auditor.finish();
+    }
+    for (Chore chore : chores) {
+      chore.finish();
     }
     // Others may be writing, and a view may have got ahead of the witness.
     Patience.await(
