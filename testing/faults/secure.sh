@@ -46,7 +46,10 @@ empty() {
 mkdir "$dir"
 "$quarry" init "$dir/cluster" --voters "$seeds" --memory 64MiB >/dev/null
 cp "$dir/cluster/listener/revoked.txt" "$dir/revoked-at-first.txt"
-for id in listener-1 listener-2; do cp -a "$dir/cluster/listener" "$dir/$id"; done
+for id in listener-1 listener-2; do
+  cp -a "$dir/cluster/listener" "$dir/$id"
+  ln -sf ../cluster/listener/access-keys.secret "$dir/$id" # So that a rotation reaches it.
+done
 trap 'kill -KILL "${pids[@]}" 2>/dev/null' EXIT
 for node in "${!nodes[@]}"; do start "$node" --create; done
 await_whole

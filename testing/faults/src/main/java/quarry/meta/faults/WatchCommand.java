@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.faults.history.Recorder;
@@ -54,10 +55,20 @@ final class WatchCommand implements Callable<Integer> {
       description = "The folder that 'init' made, to add and revoke credentials named faults-*.")
   private @Nullable Path authority;
 
+  @Option(
+      names = "--operators",
+      description =
+          "With --authority: also add a tenant, and rotate the root secret, which ends every"
+              + " earlier token. The nodes and --credentials must read theirs from that folder.")
+  private boolean operators;
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     traffic.validate(spec.commandLine());
     cluster.requireNamed(spec.commandLine());
+    if (operators && authority == null) {
+      throw new ParameterException(spec.commandLine(), "--operators needs --authority");
+    }
     PrintWriter out = spec.commandLine().getOut();
     Target target =
         new Target(
@@ -75,6 +86,9 @@ final class WatchCommand implements Callable<Integer> {
       workload.start(traffic.rate);
       if (authority != null) {
         workload.startRevoking(authority);
+        if (operators) {
+          workload.startRotating(authority);
+        }
       }
       out.printf(
           "Recording, with %d nodes that must all serve at the end%n", target.nodes().size());

@@ -16,6 +16,7 @@ import java.security.KeyStore;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -36,18 +37,33 @@ final class JsonTransport implements AutoCloseable {
   static final String GATEWAY_TIMEOUT = "504";
 
   private final HttpClient http;
-  private final @Nullable String token;
+  private final @Nullable Path credentials;
+  private volatile @Nullable String token;
 
   JsonTransport(@Nullable Path credentials) throws IOException {
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (credentials != null) {
+      builder.sslContext(trusting(new CredentialFolder(credentials)));
+    }
+    this.credentials = credentials;
+    token = tokenIn(credentials);
+    http = builder.build();
+  }
+
+  /** Takes the token that its folder has now, and returns whether that is a new one. */
+  boolean reloadToken() throws IOException {
+    String old = token;
+    token = tokenIn(credentials);
+    return !Objects.equals(old, token);
+  }
+
+  private static @Nullable String tokenIn(@Nullable Path credentials) throws IOException {
     Properties secrets = new Properties();
     if (credentials != null) {
-      CredentialFolder folder = new CredentialFolder(credentials);
-      secrets.load(new StringReader(folder.readSecret(Authority.KEYS_FILE)));
-      builder.sslContext(trusting(folder));
+      String text = new CredentialFolder(credentials).readSecret(Authority.KEYS_FILE);
+      secrets.load(new StringReader(text));
     }
-    token = secrets.getProperty("QUARRY_META_TOKEN");
-    http = builder.build();
+    return secrets.getProperty("QUARRY_META_TOKEN");
   }
 
   /** Whom the cluster takes for the author of its writes. A short key carries no name. */
@@ -110,6 +126,9 @@ final class JsonTransport implements AutoCloseable {
 
   /** An error that the workload should never meet counts as an internal one. */
   private static ErrorCode code(String error) {
+    if (error.equals("Unauthorized")) {
+      return ErrorCode.ACCESS_DENIED;
+    }
     String name = error.replaceAll("(?<=.)([A-Z])", "_$1").toUpperCase(Locale.ROOT);
     boolean known = ErrorCode.getDescriptor().findValueByName(name) != null;
     return known ? ErrorCode.valueOf(name) : ErrorCode.INTERNAL;

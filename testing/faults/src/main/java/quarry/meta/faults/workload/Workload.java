@@ -79,6 +79,7 @@ public final class Workload implements AutoCloseable {
   private final @Nullable PeriodReader periods;
   private final @Nullable Auditor auditor;
   private @Nullable Revoker revoker;
+  private @Nullable Tenant tenant;
   private final List<Chore> chores = new ArrayList<>();
   private int callers;
 
@@ -184,6 +185,12 @@ public final class Workload implements AutoCloseable {
     traffic.start(revoker, PROBE_PERIOD);
   }
 
+  /** Adds a tenant, and rotates the root secret in the folder that {@code init} made. */
+  public void startRotating(Path authority) throws IOException {
+    tenant = new Tenant(new Desk(target, buckets, recorder, authority, random.split()), json);
+    traffic.start(tenant, PROBE_PERIOD);
+  }
+
   /** Adds operators' work, on a cluster with an archive and a mirror. It needs a new folder. */
   public void startOperators(Path folder) throws IOException {
     PeriodReader closed = requireNonNull(periods);
@@ -216,6 +223,9 @@ public final class Workload implements AutoCloseable {
     traffic.stop();
     if (revoker != null) {
       revoker.finish();
+    }
+    if (tenant != null) {
+      tenant.finish();
     }
     List<Target.Node> unread = new ArrayList<>(target.nodes());
     Patience.await(
@@ -276,7 +286,8 @@ public final class Workload implements AutoCloseable {
         json;
         views;
         periods;
-        Revoker _ = revoker) {
+        Revoker _ = revoker;
+        Tenant _ = tenant) {
       traffic.stop();
       witnesses.stop();
     } catch (InterruptedException e) {
