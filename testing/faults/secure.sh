@@ -44,7 +44,7 @@ empty() {
 }
 
 mkdir "$dir"
-"$quarry" init "$dir/cluster" --voters "$seeds" --memory 64MiB >/dev/null
+"$quarry" init "$dir/cluster" --voters "$seeds" --host 127.0.0.1 --memory 64MiB >/dev/null
 cp "$dir/cluster/listener/revoked.txt" "$dir/revoked-at-first.txt"
 for id in listener-1 listener-2; do
   cp -a "$dir/cluster/listener" "$dir/$id"
