@@ -108,7 +108,8 @@ final class Backups implements Chore {
       Map<String, Contents> found = new TreeMap<>();
       for (String bucket : desk.buckets()) {
         Contents contents = Contents.EMPTY;
-        for (ObjectInfo object : client.listAll(ListQuery.of(bucket).fullRecords()).objects().toList()) {
+        for (ObjectInfo object :
+            client.listAll(ListQuery.of(bucket).fullRecords()).objects().toList()) {
           contents = contents.withVersioned(NativeApi.item(object));
         }
         found.put(bucket, contents);

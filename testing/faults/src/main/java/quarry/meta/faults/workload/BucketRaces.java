@@ -17,7 +17,9 @@ import quarry.meta.client.Session;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Event.BucketCall.Action;
 
-/** Lets a few clients make, fill, empty, list and delete one bucket at once, a new one each time. */
+/**
+ * Lets a few clients make, fill, empty, list and delete one bucket at once, a new one each time.
+ */
 final class BucketRaces implements Actor {
   static final Duration PERIOD = Duration.ofMillis(100);
 

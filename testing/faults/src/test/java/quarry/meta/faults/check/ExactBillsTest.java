@@ -18,7 +18,9 @@ import quarry.meta.faults.history.Period;
 import quarry.meta.faults.history.Step;
 import quarry.meta.protocol.wire.ErrorCode;
 
-/** Ten bytes are held from 200 ms to 1,200 ms: 8,000 byte-ms in one period, and 2,000 in the next. */
+/**
+ * Ten bytes are held from 200 ms to 1,200 ms: 8,000 byte-ms in one period, and 2,000 in the next.
+ */
 class ExactBillsTest {
   private static final String ACCOUNT = Period.account(Story.BUCKET, "STANDARD");
   private static final Period FIRST = new Period(0, 1000, 1, 9, true, sums(8000));
