@@ -22,18 +22,38 @@ with `trustIndex` in JSON, or `--trust-index` for `watch`. In Java that is makin
 
 Starting a restored log's indexes far above the old ones would not help: voters that went back to old disks do not know that they did.
 
+A Java session is told by its **era** (`Lineage`). Each reply to it names the era of the reply's index, and its reads and writes send the newest such pair back. `HistoryGuard` refuses one
+if the node has committed another era at that index. It looks again when the reply is ready, since the log may have passed the index meanwhile. A node that is behind, or has forgotten
+the era, refuses nothing. A leader answers writes before it applies them, so it takes its last era to include the log's tail.
+
+Release 0.2.0 refuses unknown fields in a request, and 0.1.0 ignores them. The client therefore sends the pair only to a node whose `Welcome` says that it knows eras.
+
 ## Tests
 
-`SavedPositionsTest`. In the simulation's `TwoHistoriesTest`, `aSessionOfTheLogThatTheVotersLeftIsToldSo` and `soIsAStreamThatStartsFromItsToken` are expected to fail.
+`SavedPositionsTest`, `OldDisksTest` on real processes, `HistoryGuardTest`, `SeenEraTest`, and in the simulation's `TwoHistoriesTest`, `aSessionOfTheLogThatTheVotersLeftIsToldSo`.
+There, `soIsASessionThatResumesFromItsToken` and `soIsAStreamThatStartsFromItsToken` are expected to fail.
 
 ## Cost
 
 Programs that send `afterIndex`, run `watch --after INDEX` or call `readChanges` with an index must change.
 
+A session's request is about 16 bytes longer and its reply 9, and the node builds that reply twice. The effect on throughput was not measured. Requests in wire form, JSON and S3 carry neither.
+A session that has seen lost entries now stays refused, where it used to go on once the new log had passed it.
+
 ## What remains
 
 Stored tokens keep working, and two kinds have no hash: those of 0.1.0, and a session's. A stream that starts from one is not told that all voters went back to old disks,
-once the new log has passed its index. From its first page on it has the hash. Nor is a session told, or a caller that sends `minIndex`.
+once the new log has passed its index. From its first page on it has the hash. A session that resumes from any token is not told either, nor a caller that sends `minIndex`.
 
-For a token that is stored already, no fix exists: its request is the same from either log. A new session could be told if every reply named the era of its index, and every request
-sent it back. That changes the protocol and the token, and was not built.
+For a token that is stored already, no fix exists: its request is the same from either log. A new token could hold the era, but tokens pass between programs and nodes of different releases.
+Four forms were tried on a healthy node of 0.2.0, whose client has the same parser, and it refused each:
+
+| The era is | 0.2.0 answers |
+|---|---|
+| In a `v3:` token, or after the index | `InvalidArgument` |
+| A further field before the index, or in the place of the hash | `WrongCluster` |
+
+The hash at the session's index would fit the present token. But a node would have to find it for every reply, and for each resumed session read it from a log that may be gone. That was not built.
+
+A live session is also not told if the node has had 64 eras since the session's last reply, or about what it saw only through nodes of 0.2.0 or earlier.
+Calls that overlap an election or a change of membership may leave its era behind, until its next call.

@@ -19,6 +19,7 @@ import quarry.meta.protocol.wire.Request;
  * A session's position and settings, and the step from a request to a result under them.
  *
  * @param index the highest index that the session has seen; shared by all views of it
+ * @param era shared likewise
  * @param origin names the only cluster and history that may answer, as far as it knows them
  * @param maxStalenessMs negative for linearizable reads
  * @param node if not null, the only node that reads go to
@@ -26,6 +27,7 @@ import quarry.meta.protocol.wire.Request;
 record Scope(
     IoThreads lanes,
     AtomicLong index,
+    SeenEra era,
     Cursor origin,
     long timeoutNanos,
     int maxStalenessMs,
@@ -37,34 +39,50 @@ record Scope(
   }
 
   Scope(IoThreads lanes, Duration timeout) {
-    this(lanes, new AtomicLong(), Cursor.ANYWHERE, positiveNanos(timeout), -1, null, true);
+    this(
+        lanes,
+        new AtomicLong(),
+        new SeenEra(),
+        Cursor.ANYWHERE,
+        positiveNanos(timeout),
+        -1,
+        null,
+        true);
   }
 
   /** A session of its own, which has seen everything up to a cursor. */
   Scope startingAt(Cursor start) {
     return new Scope(
-        lanes, new AtomicLong(start.index()), start, timeoutNanos, maxStalenessMs, node, retry);
+        lanes,
+        new AtomicLong(start.index()),
+        new SeenEra(),
+        start,
+        timeoutNanos,
+        maxStalenessMs,
+        node,
+        retry);
   }
 
   /** The same session, for calls that only a cursor's cluster and history may answer. */
   Scope within(Cursor cursor) {
-    return new Scope(lanes, index, cursor, timeoutNanos, maxStalenessMs, node, retry);
+    return new Scope(lanes, index, era, cursor, timeoutNanos, maxStalenessMs, node, retry);
   }
 
   Scope withTimeout(Duration timeout) {
-    return new Scope(lanes, index, origin, positiveNanos(timeout), maxStalenessMs, node, retry);
+    return new Scope(
+        lanes, index, era, origin, positiveNanos(timeout), maxStalenessMs, node, retry);
   }
 
   Scope withMaxStalenessMs(int millis) {
-    return new Scope(lanes, index, origin, timeoutNanos, millis, node, retry);
+    return new Scope(lanes, index, era, origin, timeoutNanos, millis, node, retry);
   }
 
   Scope at(String address) {
-    return new Scope(lanes, index, origin, timeoutNanos, maxStalenessMs, address, retry);
+    return new Scope(lanes, index, era, origin, timeoutNanos, maxStalenessMs, address, retry);
   }
 
   Scope withoutRetries() {
-    return new Scope(lanes, index, origin, timeoutNanos, maxStalenessMs, node, false);
+    return new Scope(lanes, index, era, origin, timeoutNanos, maxStalenessMs, node, false);
   }
 
   /** The hash is 0 if it is unknown. */
@@ -78,7 +96,7 @@ record Scope(
    * and nodes judge those faster that name no index.
    */
   Request.Builder newRead() {
-    Request.Builder request = request();
+    Request.Builder request = era.addTo(request());
     if (maxStalenessMs >= 0) {
       request.setMaxStalenessMs(maxStalenessMs).setMinIndex(index.get());
     }
@@ -112,7 +130,7 @@ record Scope(
 
   /** Sends the request; any error code fails the result. */
   <T> CompletableFuture<T> call(Request.Builder request, Decoder<T> decoder) {
-    return call(request.build(), decoder, false);
+    return call((request.hasWrite() ? era.addTo(request) : request).build(), decoder, false);
   }
 
   /** Sends the request; with {@code decodeErrors}, every reply goes to the decoder. */
@@ -147,6 +165,7 @@ record Scope(
             // Any node tells of itself, even one that is left over from another history.
             if (!request.hasGetStatus() && !request.hasDiscover()) {
               advanceTo(reply);
+              era.onReply(request, reply);
             }
             return decoder.decode(decodeErrors ? reply : checked(reply), address);
           }

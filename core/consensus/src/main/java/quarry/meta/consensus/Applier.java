@@ -5,7 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.check.KnownEras;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Eras;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.protocol.FormatLevel;
@@ -32,6 +37,9 @@ final class Applier {
   private DiskAllowance space;
   private StateMetadata submitted;
   private volatile StateMetadata applied;
+  private Consumer<KnownEras> eraReader = known -> {};
+  private Eras eras;
+  private @Nullable Membership led;
   private int outstanding;
   private long outstandingBytes;
   private boolean fetching;
@@ -47,6 +55,7 @@ final class Applier {
     this.checkpoints = host.checkpoints();
     this.submitted = stateMachine.stateMetadata();
     this.applied = submitted;
+    this.eras = Lineage.erasOf(submitted);
     this.nextCompactionNanos = host.clock().nanos();
     this.nextFlushNanos = nextCompactionNanos;
     joinLogToState();
@@ -56,7 +65,22 @@ final class Applier {
   void restart() {
     submitted = stateMachine.stateMetadata();
     applied = submitted;
+    eras = Lineage.erasOf(submitted);
     joinLogToState();
+    showEras();
+  }
+
+  void showErasTo(Consumer<KnownEras> reader) {
+    eraReader = reader;
+    showEras();
+  }
+
+  /** Takes the log's newest membership while this replica leads, and otherwise null. */
+  void onLeading(@Nullable Membership newest) {
+    if (led != null || newest != null) {
+      led = newest;
+      showEras();
+    }
   }
 
   DiskAllowance space() {
@@ -144,6 +168,8 @@ final class Applier {
     outstandingBytes += bytes;
     StateMetadata after = StateMachine.stateAfter(submitted, entries);
     submitted = after;
+    eras = after.getEras();
+    showEras();
     outstanding++;
     stateMachine.apply(
         entries,
@@ -153,6 +179,16 @@ final class Applier {
           outstandingBytes -= bytes;
           applied = after;
         });
+  }
+
+  /** A leader answers writes before it applies them, so its last era includes the log's tail. */
+  private void showEras() {
+    Position known = submitted.getPosition();
+    boolean tailIsOfLastEra =
+        led != null
+            && led.getIndex() <= known.getIndex()
+            && log.last().getTerm() == known.getTerm();
+    eraReader.accept(new KnownEras(eras, (tailIsOfLastEra ? log.last() : known).getIndex()));
   }
 
   private void compact(long now) {

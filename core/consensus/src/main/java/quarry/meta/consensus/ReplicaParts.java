@@ -47,6 +47,7 @@ final class ReplicaParts {
     this.voters = voters;
     this.progress = progress;
     this.checks = new ReadChecks(settings, host, voters, target);
+    applier.showErasTo(checks::onEras);
     this.backgroundRate = new BackgroundSendRate(host.clock().nanos());
     this.source = new CheckpointSource(settings, host, progress, voters, backgroundRate);
     this.tree = new RelayTree(settings, host, progress, voters, backgroundRate, new TreeOwner());

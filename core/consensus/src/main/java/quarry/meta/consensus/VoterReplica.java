@@ -258,6 +258,7 @@ public final class VoterReplica extends AbstractReplica {
     if (raft != null) {
       learnCommitted(raft, checks.newestAnswer());
     }
+    applier.onLeading(raft != null && raft.isLeader() ? raft.membership() : null);
     return Math.min(raftAt, parts.poll());
   }
 

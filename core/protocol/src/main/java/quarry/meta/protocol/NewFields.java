@@ -59,6 +59,8 @@ public final class NewFields {
           "Request.caller_key_id",
           "Request.caller_secret",
           "Request.packed_page",
+          "Request.seen_era",
+          "Request.seen_index",
           "Request.sender",
           "Request.decide_by");
 

@@ -18,6 +18,8 @@ public final class PlainStats {
 
   private static final int ID = Request.ID_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   private static final int HISTORY_ID = Request.HISTORY_ID_FIELD_NUMBER << 3 | WIRETYPE_FIXED64;
+  private static final int SEEN_INDEX = Request.SEEN_INDEX_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
+  private static final int SEEN_ERA = Request.SEEN_ERA_FIELD_NUMBER << 3 | WIRETYPE_FIXED64;
   private static final int STAT = Request.STAT_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int BUCKET = Stat.BUCKET_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int KEY = Stat.KEY_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
@@ -39,14 +41,18 @@ public final class PlainStats {
       return null;
     }
     Request.Builder request = Request.newBuilder().setStat(stat);
-    for (tag = in.readTag(); tag == ID || tag == HISTORY_ID; tag = in.readTag()) {
-      if (tag == ID) {
-        id = in.readUInt64();
-      } else {
-        request.setHistoryId(in.readFixed64());
+    for (tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      switch (tag) {
+        case ID -> id = in.readUInt64();
+        case HISTORY_ID -> request.setHistoryId(in.readFixed64());
+        case SEEN_INDEX -> request.setSeenIndex(in.readUInt64());
+        case SEEN_ERA -> request.setSeenEra(in.readFixed64());
+        default -> {
+          return null;
+        }
       }
     }
-    return tag == 0 ? request.setId(id).build() : null;
+    return request.setId(id).build();
   }
 
   private static @Nullable Stat readStat(CodedInputStream in) throws IOException {

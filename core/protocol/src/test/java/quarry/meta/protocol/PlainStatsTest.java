@@ -24,6 +24,8 @@ class PlainStatsTest {
   private static final Request STAT =
       Request.newBuilder()
           .setHistoryId(7)
+          .setSeenIndex(300)
+          .setSeenEra(8)
           .setStat(Stat.newBuilder().setBucket("abc").setKey(ByteString.copyFromUtf8("dir/é")))
           .build();
 

@@ -2,6 +2,7 @@ package quarry.meta.requests;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.check.KnownEras;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -11,7 +12,8 @@ import quarry.meta.protocol.wire.Request;
 /**
  * Keeps each caller to the history that it has seen. Voters that are created or restored again
  * under one cluster id begin another, in which the caller's indexes and write session mean
- * something else.
+ * something else. Voters that all go back to old disks keep the history's id, and are told by their
+ * eras.
  */
 public final class HistoryGuard {
   static final Reply OTHER =
@@ -37,22 +39,50 @@ public final class HistoryGuard {
     if (!differ(request, gate)) {
       return null;
     }
-    return gate.historyId() != 0 && gate.isServing() ? OTHER : NOT_YET;
+    boolean mayYetLearnId = request.getHistoryId() != 0 && gate.historyId() == 0;
+    return !mayYetLearnId && gate.isServing() ? OTHER : NOT_YET;
   }
 
-  /** Has the reply name this node's history, if the caller has asked. */
+  /** Has the reply name this node's history and its own era, if the caller has asked. */
   public static Consumer<Reply> telling(Request request, ReadGate gate, Consumer<Reply> done) {
-    return isAsked(request, gate)
-        ? reply -> done.accept(reply.toBuilder().setHistoryId(gate.historyId()).build())
-        : done;
+    return isAsked(request, gate) ? reply -> done.accept(told(request, gate, reply)) : done;
   }
 
   static boolean isAsked(Request request, ReadGate gate) {
-    return request.getHistoryId() == 0 && request.hasHistoryId() && gate.historyId() != 0;
+    return request.hasSeenEra() || (asksForId(request) && gate.historyId() != 0);
   }
 
   /** Whether the caller names a history that this node does not hold, or not yet. */
   static boolean differ(Request request, ReadGate gate) {
-    return request.getHistoryId() != 0 && request.getHistoryId() != gate.historyId();
+    return (request.getHistoryId() != 0 && request.getHistoryId() != gate.historyId())
+        || (request.hasSeenEra() && hasForked(request, gate, gate.appliedIndex()));
+  }
+
+  private static Reply told(Request request, ReadGate gate, Reply reply) {
+    // The log may have reached the caller's index only since the request was let in. A write has
+    // happened all the same, but gets no era, so that the caller's next request is refused.
+    if (hasForked(request, gate, reply.getIndex())) {
+      return request.hasWrite() ? reply : OTHER;
+    }
+    Reply.Builder told = reply.toBuilder();
+    if (asksForId(request)) {
+      told.setHistoryId(gate.historyId());
+    }
+    if (request.hasSeenEra()) {
+      told.setEra(gate.eraAt(reply.getIndex()));
+    }
+    return told.build();
+  }
+
+  private static boolean asksForId(Request request) {
+    return request.getHistoryId() == 0 && request.hasHistoryId();
+  }
+
+  private static boolean hasForked(Request request, ReadGate gate, long committedIndex) {
+    if (request.getSeenEra() == KnownEras.UNKNOWN || request.getSeenIndex() > committedIndex) {
+      return false;
+    }
+    long own = gate.eraAt(request.getSeenIndex());
+    return own != KnownEras.UNKNOWN && own != request.getSeenEra();
   }
 }

@@ -123,10 +123,25 @@ class TwoHistoriesTest {
   }
 
   @Test
+  void aSessionOfTheLogThatTheVotersLeftIsToldSo() {
+    Story old = beforeTheFork();
+    write(old, 30);
+    Reply seen = ask(old, Requests.list().toBuilder().setSeenEra(0));
+    Request.Builder read =
+        Requests.list().toBuilder().setSeenIndex(seen.getIndex()).setSeenEra(seen.getEra());
+    cutPower(old);
+    Story story = afterGoingBack();
+    write(story, 40);
+
+    assertThat(ask(old, read).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(ask(story, read).getError()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/bare-index-goes-on-in-another-log.md",
       withExceptions = AssertionError.class)
-  void aSessionOfTheLogThatTheVotersLeftIsToldSo() {
+  void soIsASessionThatResumesFromItsToken() {
     assertToldOfTheOtherLog(false);
   }
 
@@ -151,11 +166,15 @@ class TwoHistoriesTest {
     }
     Story story = afterGoingBack();
     write(story, (int) (old.committed() - story.committed()) + 1);
+
+    assertThat(ask(story, read).getError()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+  }
+
+  private static Reply ask(Story story, Request.Builder read) {
     List<Reply> replies = new ArrayList<>();
     node(story.leader()).handle(read.build(), replies::add);
     story.world.runFor(SECONDS);
-
-    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.WRONG_CLUSTER);
+    return replies.getFirst();
   }
 
   @Test

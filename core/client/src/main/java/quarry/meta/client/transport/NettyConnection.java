@@ -63,6 +63,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
 
   private boolean welcomed;
   private boolean oldNode;
+  private boolean knowsEras;
   private boolean closed;
 
   NettyConnection(
@@ -192,6 +193,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     } else {
       welcomed = true;
       oldNode = FormatLevel.of(welcome.getNewestLevel()) == FormatLevel.FIRST;
+      knowsEras = welcome.getKnowsEras();
       firstGreetings.onGreeted(this, () -> open(welcome));
     }
   }
@@ -227,7 +229,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     if (pending == null) {
       pending = Objects.requireNonNull(channel).alloc().ioBuffer(FIRST_BUFFER_BYTES);
     }
-    Frames.writeWithId(pending, oldNode ? checkedByOldNode(request) : request, id);
+    Request known =
+        knowsEras || !request.hasSeenEra()
+            ? request
+            : request.toBuilder().clearSeenIndex().clearSeenEra().build();
+    Frames.writeWithId(pending, oldNode ? checkedByOldNode(known) : known, id);
     if (nanos > 0 && pending.readableBytes() < GATHERED_BYTES) {
       if (first) {
         timer = bootstrap.config().group().schedule(this::flush, nanos, TimeUnit.NANOSECONDS);

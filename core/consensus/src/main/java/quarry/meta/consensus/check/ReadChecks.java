@@ -151,6 +151,10 @@ public final class ReadChecks {
     responder.poll(now);
   }
 
+  public void onEras(KnownEras known) {
+    gate.know(known);
+  }
+
   /** Releases the reads whose check names an entry that is applied. */
   public void confirm(StateMetadata applied) {
     long appliedIndex = applied.getPosition().getIndex();

@@ -35,6 +35,7 @@ public final class ReadGate {
   private volatile long nextCheckId = 1;
   private volatile long appliedIndex;
   private volatile long historyId;
+  private volatile KnownEras eras = KnownEras.NONE;
   private volatile @Nullable CheckStart confirmed;
 
   ReadGate(Clock clock, Duration maxLag) {
@@ -92,6 +93,11 @@ public final class ReadGate {
     return historyId;
   }
 
+  /** See {@link KnownEras#at}. */
+  public long eraAt(long committedIndex) {
+    return eras.at(committedIndex);
+  }
+
   /** Whether the replica is within its lag limit. */
   public boolean isServing() {
     return stalenessNanos() <= maxLagNanos;
@@ -127,6 +133,11 @@ public final class ReadGate {
   /** On the core thread, before the index at which the history begins is shown as applied. */
   void identify(long id) {
     historyId = id;
+  }
+
+  /** On the core thread, before readers can see any entry that it adds. */
+  void know(KnownEras known) {
+    eras = known;
   }
 
   void confirm(CheckStart check) {

@@ -2,6 +2,7 @@ package quarry.meta.consensus.check;
 
 import java.time.Duration;
 import quarry.meta.consensus.Clock;
+import quarry.meta.consensus.wire.Eras;
 
 /** A gate and a clock that a test moves by hand, in place of a replica. */
 public final class HandGate implements Clock {
@@ -26,6 +27,10 @@ public final class HandGate implements Clock {
 
   public void identify(long historyId) {
     gate.identify(historyId);
+  }
+
+  public void know(Eras eras, long throughIndex) {
+    gate.know(new KnownEras(eras, throughIndex));
   }
 
   public void pass(Duration time) {

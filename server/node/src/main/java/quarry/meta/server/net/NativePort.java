@@ -53,6 +53,7 @@ public final class NativePort {
         Welcome.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
             .setNewestLevel(FormatLevel.NEWEST)
+            .setKnowsEras(true)
             .setClusterId(clusterId)
             .setNodeId(nodeId)
             .setListener(peers.isOnListener())

@@ -1,0 +1,44 @@
+package quarry.meta.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+
+class SeenEraTest {
+  private final SeenEra seen = new SeenEra();
+
+  @Test
+  void aReplyThatIsEarlierOrHasNoEraChangesNothing() {
+    answer(request(), 10, 7);
+    answer(request(), 9, 6);
+    answer(request(), 11, 0);
+
+    assertSends(10, 7);
+  }
+
+  @Test
+  void onlyARequestWithTheNewestMarkLeadsIntoAnotherEra() {
+    Request delayed = request();
+    answer(request(), 10, 7);
+    answer(delayed, 11, 7);
+    answer(delayed, 20, 8);
+    assertSends(11, 7);
+
+    answer(request(), 21, 8);
+    assertSends(21, 8);
+  }
+
+  private Request request() {
+    return seen.addTo(Request.newBuilder()).build();
+  }
+
+  private void answer(Request request, long index, long era) {
+    seen.onReply(request, Reply.newBuilder().setIndex(index).setEra(era).build());
+  }
+
+  private void assertSends(long index, long era) {
+    assertThat(request()).returns(index, Request::getSeenIndex).returns(era, Request::getSeenEra);
+  }
+}
