@@ -73,5 +73,3 @@ What independent model-run testing suspected from the code and did not show. The
 - An archiver whose cluster is replaced under another authority logs one warning and waits, where the runbook says that it exits.
 - A node that cannot read a new `certificate.pem` says so only in its log.
 - Two builds of one version that are unpacked over each other pass the launcher's check.
-- `SmallNodeTest.theLargestJsonRequests...` once got a 504 among its 200s and 503s, at a load average of about 80 on 32 cores. At a load of 45 its batches had used 0.2 to 1.1 s of their 5 s
-  before they were forwarded, and needed as much again. `Forwarder` could wait a whole 5 s for the outcome, and still take the bound from the arrival.

@@ -61,7 +61,7 @@ public final class Limits {
   /** The page that a caller may ask for to have every bucket at one index: under 8 MB. */
   public static final int LONG_PAGE_BUCKETS = 100_000;
 
-  /** How long after its request arrived a JSON or S3 write is answered, a failover included. */
+  /** How long after its request arrived a JSON or S3 write may be decided, a failover included. */
   public static final Duration HTTP_WRITE_TIME = Duration.ofSeconds(5);
 
   /** Holds a full batch of the largest records. */

@@ -10,6 +10,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.BudgetedCall;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -22,7 +23,7 @@ import quarry.meta.protocol.wire.Request;
  * thread.
  */
 public final class Forwarder implements RequestHandler {
-  /** How long a forwarded write may take, a failover included. */
+  /** How long a write is awaited once it has been forwarded, a failover included. */
   public static final Duration TIMEOUT = Limits.HTTP_WRITE_TIME;
 
   private static final Reply STOPPING = Replies.unavailable("this node is stopping");
@@ -67,8 +68,8 @@ public final class Forwarder implements RequestHandler {
       send(withoutAge(request), TIMEOUT.minusNanos(spentNanos(request)), hasGone, done);
     } else if (admit()) {
       send(
-          withoutAge(request),
-          TIMEOUT.minusNanos(spentNanos(request)),
+          countedFromArrival(request),
+          TIMEOUT.plusNanos(spentNanos(request)),
           hasGone,
           reply -> {
             try {
@@ -136,6 +137,12 @@ public final class Forwarder implements RequestHandler {
 
   private static Request withoutAge(Request request) {
     return request.toBuilder().setDecideBy(request.getDecideBy().toBuilder().clearNanos()).build();
+  }
+
+  /** The client takes the bound from the call's start, so the longer wait does not move it. */
+  private static Request countedFromArrival(Request write) {
+    long arrival = write.getDecideBy().getClock() - spentNanos(write);
+    return write.toBuilder().setDecideBy(LeaderTime.newBuilder().setClock(arrival)).build();
   }
 
   private synchronized boolean admit() {

@@ -35,24 +35,24 @@ class ForwarderTest {
           });
 
   @Test
-  void aWriteGetsOnlyWhatIsLeftOfItsCallersTime() {
+  void aWriteWithTimeLeftIsAwaitedForAWholeTimeoutMore() {
     for (int spent : List.of(0, 2, 5)) {
       var nanos = LeaderTime.newBuilder().setNanos(Duration.ofSeconds(spent).toNanos());
       forwarder.handle(WRITE.toBuilder().setDecideBy(nanos).build(), replies::add);
     }
 
-    assertThat(timeouts).containsExactly(Duration.ofSeconds(5), Duration.ofSeconds(3));
+    assertThat(timeouts).containsExactly(Duration.ofSeconds(5), Duration.ofSeconds(7));
     assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.UNAVAILABLE);
   }
 
   @Test
-  void theClientLearnsWhenTheAgeWasTaken() {
+  void theClientCountsAWritesTimeFromItsArrival() {
     List<Request> sent = new ArrayList<>();
     var age = LeaderTime.newBuilder().setClock(7).setNanos(1);
     new Forwarder((_, _) -> {}, () -> 0, (request, _, _, _) -> sent.add(request))
         .handle(WRITE.toBuilder().setDecideBy(age).build(), replies::add);
 
-    assertThat(sent).extracting(request -> request.getDecideBy().getClock()).containsExactly(7L);
+    assertThat(sent).extracting(request -> request.getDecideBy().getClock()).containsExactly(6L);
   }
 
   @Test

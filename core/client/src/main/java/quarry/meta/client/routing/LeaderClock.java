@@ -2,12 +2,14 @@ package quarry.meta.client.routing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 
 /**
  * Turns a call's deadline into a time that the leader's clock will have passed by then. A write
- * that carries it as {@code decide_by} is decided before the call ends, or never.
+ * that carries it as {@code decide_by} is decided before the call ends, or never. However long the
+ * call waits for its outcome, that is also within {@link Limits#HTTP_WRITE_TIME} of its start.
  *
  * <p>This assumes that over any interval the leader's clock falls behind this one by at most a
  * second and a tenth of the interval. Nothing is assumed of what either clock reads.
@@ -39,7 +41,8 @@ final class LeaderClock {
   }
 
   private long allowanceNanos(Call call) {
-    long interval = call.deadline - heardAt;
+    long onlyWaiting = Math.max(0, call.timeoutNanos - Limits.HTTP_WRITE_TIME.toNanos());
+    long interval = call.deadline - onlyWaiting - heardAt;
     return interval - interval / DRIFT_DIVISOR - MARGIN_NANOS;
   }
 }

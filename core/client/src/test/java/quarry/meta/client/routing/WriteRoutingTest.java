@@ -371,6 +371,18 @@ class WriteRoutingTest {
   }
 
   @Test
+  void aLongerWaitForTheOutcomeGivesNoLaterBound() {
+    Call write =
+        new Call(BOUNDED_WRITE, 8_000_000_000L) {
+          @Override
+          protected void complete(Reply reply, String address) {}
+        };
+    write.deadline = write.timeoutNanos;
+
+    assertThat(new LeaderClock().boundFor(write).getNanos()).isEqualTo(3_500_000_000L);
+  }
+
+  @Test
   void aBoundedWriteThatIsAlwaysLateIsUnavailable() {
     first.script = request -> tooLate(LeaderTime.newBuilder().setClock(7).build());
     first.answersEveryMs = 500;
