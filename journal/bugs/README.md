@@ -113,7 +113,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
-| open | [A command that keeps asking shuts out an operator who is far away](waiting-command-starves-a-far-operator.md) |
 | open | [A restored `node.json` from before two removals stops a roll call at format level 1](restored-configuration-stops-level-1.md) |
 | open | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
 | open | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |
@@ -131,7 +130,9 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A client kept the term of an earlier history](client-keeps-a-term-of-an-earlier-history.md) |
 | fixed | [A client that was revoked while away waited for ever](revoked-client-waits-for-ever.md) |
 | fixed | [A client's large batch never crosses a slow link](large-batch-never-crosses-slow-link.md) |
+| fixed | [A command that keeps asking shuts out an operator who is far away](waiting-command-starves-a-far-operator.md) |
 | fixed | [A damaged file before a gap stops the archiver](damaged-file-before-gap-stops-archiver.md) |
+| fixed | [A disk error while a folder is listed ends the node](error-in-a-folder-listing-ends-the-node.md) |
 | fixed | [A flush during a stall failed the store](flush-during-stall-fails-store.md) |
 | fixed | [A hung leader hands over, again and again, to a voter that cannot take over](handover-to-voter-that-is-behind.md) |
 | fixed | [A leader that sends heartbeats and no entries keeps the lead](leader-sends-heartbeats-and-no-entries.md) |
@@ -176,11 +177,11 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 |---|---|
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | open | [An S3 SDK's hidden retry is a new write](sdk-retry-is-a-new-write.md) |
-| open | [Closing a pipelined connection discards the answers of writes that happened](close-discards-answers.md) |
 | open | [Release 0.2.0 takes half-fetched first entries for a gap](half-fetched-first-entries.md) |
 | narrowed | [A voter overwrote an operator's edit of `node.json`](voter-overwrites-edit-of-its-configuration.md) |
 | narrowed | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
 | fixed | [A bill's CSV left classes such as `1/2` for spreadsheets to change](bill-csv-number-like-classes.md) |
+| fixed | [A busy node calls a write unknown while its leader is still at work on it](busy-node-gives-up-on-a-write-early.md) |
 | fixed | [A cluster's first month cannot be proved](first-month-cannot-be-proved.md) |
 | fixed | [A cluster's own export brings back a deleted bucket](own-export-revives-bucket.md) |
 | fixed | [A leader hands over on a stale offer](leader-trusts-stale-offer.md) |
@@ -188,6 +189,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A restore cannot be run again](restore-cannot-be-run-again.md) |
 | fixed | [A retry was told that its previous record was gone, though the cold log had it](retry-ignores-cold-log.md) |
 | fixed | [A trained cache ran the old code of a patched library](trained-cache-runs-patched-library.md) |
+| fixed | [Closing a pipelined connection discards the answers of writes that happened](close-discards-answers.md) |
 | fixed | [History that 0.2.0 let expire is listed as a gap](expired-history-is-listed-as-a-gap.md) |
 | fixed | [S3's CreateBucket accepted a dot next to a hyphen](s3-accepts-dot-next-to-hyphen.md) |
 | fixed | [The proxy gives 502 for an object with many metadata entries](proxy-refuses-many-headers.md) |

@@ -1,7 +1,7 @@
 # A busy node calls a write unknown while its leader is still at work on it
 
 - **Kind:** other
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** `SmallNodeTest`, at a load average of about 80 on 32 cores
 
 ## How it showed
@@ -25,6 +25,6 @@ Those batches had spent 0.9 to 1.5 s in being read and parsed. The node gave up 
 
 While there is no leader, the 503 or 504 of a write that had waited comes later by that wait. A leader of 0.1.0, which ignores the bound, can be sent the write that much later.
 
-## What remains
+## Limit
 
 A leader that is so short of processor time that it needs over 5 s for a write still causes a 504, as the manual says.
