@@ -31,8 +31,10 @@ class HistoryGuardTest {
     assertThat(List.of(seen(0, 0), seen(9, 6), seen(19, 7), seen(20, 8), seen(26, 9), seen(-1, 9)))
         .noneMatch(request -> HistoryGuard.differ(request, replica.gate));
     assertThat(List.of(seen(19, 8), seen(20, 7), seen(25, 9)))
-        .allMatch(
-            write -> HistoryGuard.OTHER.equals(HistoryGuard.objectionToWrite(write, replica.gate)));
+        .allSatisfy(
+            write ->
+                assertThat(HistoryGuard.objectionToWrite(write, replica.gate))
+                    .isEqualTo(HistoryGuard.OTHER));
   }
 
   @Test
