@@ -12,8 +12,8 @@ import java.nio.file.Path;
  * write, and every later read and write queues behind that one, as on a disk that hangs.
  */
 final class Volume implements AutoCloseable {
-  /** Sparse. A listener ends its pins when it has less than half of this free. */
-  private static final long BYTES = 2L << 30;
+  /** Sparse. It is under the 1 GiB that a listener likes to have spare. */
+  private static final long BYTES = 512L << 20;
 
   /** Thaws when its input ends, so that a rig that is killed leaves nothing frozen. */
   private static final String FREEZE =
