@@ -319,3 +319,30 @@ The runs on 762325a met every kind of fault between them, and the slowest recove
 the log, and served a new client in each of six floods. Eighteen revoked credentials were tried 740 times, and never served. Only the run with volumes was on a real disk.
 
 Seed 671629820 kept its whole log, and its archive had no gap. By hand, `ledgerview verify --archive` then recomputed 225 periods and found no difference.
+
+## Backups, imports, bills, buckets and tenants
+
+`--operators` brings in most of what the table above marks "No", after the rig that independent model-run testing wrote for 0.2.0. It found no fault of the product.
+[docs/testing.md](../docs/testing.md#what-the-rig-leaves-out) says what is still left out. Runs without the option draw the same choices as before.
+
+Imports and short-lived buckets stay out of the recorded log, where each change needs a recorded write. An import is judged by its bucket afterwards, which
+cannot show a row that was written twice. A short-lived bucket gets 14 calls, so every order can be tried. `reset-time` was left, since the checks of periods rely on a time that never falls.
+
+Each new check has a unit test with planted lies. On real processes, one byte-millisecond was added to two rows of a closed period. The checks of `bill`, of
+`verify --archive` and of the second mirror all objected. That run had also paused the archiver for 45 s, and the two incomplete bills that followed were rightly accepted.
+
+**A fault of the rig.** Under `secure.sh` no JSON call had ever reached a listener, whose certificate did not name 127.0.0.1. Silence passes for a refusal, so
+the earlier runs say nothing about revoked tokens at listeners. The tenant's last round requires an answer from every node, and failed on it. The script now gives `init` that name.
+
+**Volumes have 512 MiB again.** No listener ended a pin for lack of room in the two runs below. Audits still lost pins in the first, and the cause of that was not traced.
+
+The runs had three voters, and four cores of a machine whose load average was 55 to 120. Recovery took up to 64 s.
+
+| Seed | Listeners | Options | Seconds | Faults | Result |
+|---|---|---|---|---|---|
+| 785775386 | 3 | `--large --volumes`, at 512 MiB | 300 | 19 | Passed |
+| 449590261 | 3 | `--operators --volumes`, at 512 MiB | 277 | 16 | Passed |
+| 95087304 | 2 | `--operators` | 207 | 11 | Passed |
+| 1 | 2 | As in `OperatorFaultsTest`, three times | 220 to 296 | 16 in the first | Passed. A fourth run was stopped unchecked |
+| | 2 | `secure.sh` with `--operators` | 329 | 5 | Failed, by the certificate above |
+| | 2 | The same, corrected | 162 | 3 | Passed |
