@@ -31,7 +31,7 @@ their copies. That is a minority, and every file is current. Yet C, D and E see 
 
 `MissedChangesTest.twoRemovalsAtTheFirstLevelLeaveNoConfigurationThatStopsARollCall`, and the tests there whose names begin with `atTheFirstLevel`. The seeds that had failed are in `SeedsTest`, and no sweep skips any. The simulated operator
 takes the one name out when a removal is refused for it, and the case does the same.
-It did not at first follow the later advice to finish an interrupted removal, so one ordinary seed in 25,000, and one in 5,000 with `--voters`, waited for ever at that refusal. It now follows it after 10 s, and all 14 such seeds pass.
+It did not at first follow the later advice to finish an interrupted removal, so one ordinary seed in 25,000, and one in 5,000 with `--voters`, waited for ever at that refusal. It now follows it after 10 s, and only for a voter whose removal it had asked for. All 27 such seeds pass.
 
 ## Cost
 

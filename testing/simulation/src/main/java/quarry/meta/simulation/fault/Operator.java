@@ -1,6 +1,8 @@
 package quarry.meta.simulation.fault;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -27,6 +29,7 @@ public final class Operator {
   private final Cluster cluster;
   private final World world;
   private final Assumptions assumptions;
+  private final Set<String> askedToRemove = new HashSet<>();
   private boolean busy;
 
   Operator(Cluster cluster, Assumptions assumptions) {
@@ -69,6 +72,7 @@ public final class Operator {
 
   void removeOnce() {
     String id = world.dice().pick(cluster.voters()).id();
+    askedToRemove.add(id);
     askLeaders(voter -> voter.removeVoter(id));
   }
 
@@ -87,6 +91,7 @@ public final class Operator {
           for (int changes = world.dice().between(1, 3); changes > 0; changes--) {
             Machine machine = world.dice().pick(voters);
             if (world.dice().chance(0.5)) {
+              askedToRemove.add(machine.id());
               voter.removeVoter(machine.id());
             } else {
               machine.start();
@@ -150,13 +155,13 @@ public final class Operator {
     world.trace("operator removes " + machine.id());
     Node node = machine.node();
     Probe probe = node != null && node.isLeading() ? Probe.LEADER_REMOVED : Probe.VOTER_REMOVED;
+    askedToRemove.add(machine.id());
     long since = world.now();
     persist(
         voter -> {
           Matcher unfinished = UNFINISHED_REMOVAL.matcher(askToRemove(voter, machine.id()));
           if (unfinished.find() && world.now() - since > LASTING_NANOS) {
-            world.trace("operator finishes the removal of " + unfinished.group(1));
-            askToRemove(voter, unfinished.group(1));
+            finishRemoval(voter, unfinished.group(1));
           }
         },
         () -> !cluster.isMember(machine) || cluster.voters().equals(List.of(machine)),
@@ -166,6 +171,14 @@ public final class Operator {
             machine.kill();
           }
         });
+  }
+
+  /** Advice to remove a member that nobody asked to remove is not followed. */
+  private void finishRemoval(VoterReplica leader, String id) {
+    if (askedToRemove.contains(id)) {
+      world.trace("operator finishes the removal of " + id);
+      askToRemove(leader, id);
+    }
   }
 
   private String askToRemove(VoterReplica leader, String id) {
