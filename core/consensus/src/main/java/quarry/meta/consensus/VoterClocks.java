@@ -58,6 +58,9 @@ public final class VoterClocks {
 
   private long expectedAt;
 
+  /** The clock in the last ack that had one, however old. */
+  private long lastHeardMillis = Long.MAX_VALUE;
+
   /** When this voter last gave way because of its certificate. The term is 0 if it never has. */
   private long gaveWayInTerm;
 
@@ -107,6 +110,7 @@ public final class VoterClocks {
           message.hasWallMs() ? OptionalLong.of(message.getWallMs()) : OptionalLong.empty();
       long now = clock.nanos();
       readings.put(from.id(), new Reading(wall, message.getWallLostMs(), now));
+      lastHeardMillis = wall.orElse(lastHeardMillis);
       // Keeps the expected time current while nobody writes.
       if (now - expectedAt > SECONDS.toNanos(1)) {
         logMillis(0);
@@ -124,7 +128,11 @@ public final class VoterClocks {
     long[] clocks = byVoter.values().stream().mapToLong(Long::longValue).sorted().toArray();
     if (clocks.length == 1) {
       // Any readings that are left come from voters that do not tell the time.
-      return others.isEmpty() || !readings.isEmpty() ? own : lastMillis;
+      if (others.isEmpty() || !readings.isEmpty()) {
+        return own;
+      }
+      // A new or restored log has no time to hold. Neither clock alone can put this one ahead.
+      return lastMillis == 0 ? Math.min(own, lastHeardMillis) : lastMillis;
     }
     long earliestMadeUp = earliestMadeUp(byVoter, clocks[clocks.length / 2]);
     if (clocks.length == 2 && clocks[1] - clocks[0] > TOLERANCE_MILLIS) {

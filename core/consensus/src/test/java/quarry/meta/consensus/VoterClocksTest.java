@@ -86,6 +86,25 @@ class VoterClocksTest implements Clock {
   }
 
   @Test
+  void aLogsFirstEntryAfterAPauseIsDatedByTheLastClockThatWasHeard() {
+    hear("b", NOW);
+    wallMillis += DAY;
+    monotonicMillis += DAY;
+
+    assertThat(clocks.logMillis(0)).isEqualTo(NOW);
+    assertThat(clocks.majorityMillis()).isEmpty();
+  }
+
+  @Test
+  void aLogsFirstEntryAfterAPauseIsNotDatedAheadOfTheLeader() {
+    hear("b", NOW + DAY);
+    wallMillis += 11_000;
+    monotonicMillis += 11_000;
+
+    assertThat(clocks.logMillis(0)).isEqualTo(NOW + 11_000);
+  }
+
+  @Test
   void aClockThatCreepsAheadIsDroppedThoughOnlyOneOtherIsLeft() {
     long last = 0;
     for (int second = 0; second <= 100; second++) {
