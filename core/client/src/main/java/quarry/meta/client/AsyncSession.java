@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import quarry.meta.protocol.ObjectPages;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -100,14 +101,15 @@ public final class AsyncSession {
 
   CompletableFuture<Indexed<ChangePage>> readChanges(
       long afterIndex, long afterHash, boolean fullEntries, Duration wait) {
+    int waitMs = (int) Math.min(TimeUnit.MILLISECONDS.convert(wait), Integer.MAX_VALUE);
     ReadChanges.Builder changes =
         ReadChanges.newBuilder()
             .setAfterIndex(afterIndex)
             .setAfterHash(afterHash)
             .setFullEntries(fullEntries)
-            .setWaitMs(Math.toIntExact(wait.toMillis()));
+            .setWaitMs(waitMs);
     return scope
-        .withTimeout(wait.plusNanos(scope.timeoutNanos()))
+        .withTimeout(Duration.ofMillis(waitMs).plusNanos(scope.timeoutNanos()))
         .read(
             scope.newRead().setReadChanges(changes),
             (reply, from) ->
@@ -119,8 +121,15 @@ public final class AsyncSession {
     return write(to(bucket).setCreateBucket(CreateBucket.getDefaultInstance()));
   }
 
-  /** Creates a bucket that comes from elsewhere, keeping its time. */
+  /**
+   * Creates a bucket that comes from elsewhere, keeping its time.
+   *
+   * @throws IllegalArgumentException for the first millisecond of 1970, which a node takes for now
+   */
   public CompletableFuture<Receipt> createBucket(String bucket, Instant created) {
+    if (created.toEpochMilli() == 0) {
+      throw new IllegalArgumentException("A bucket's creation time must be after " + Instant.EPOCH);
+    }
     return write(
         to(bucket).setCreateBucket(CreateBucket.newBuilder().setCreatedMs(created.toEpochMilli())));
   }

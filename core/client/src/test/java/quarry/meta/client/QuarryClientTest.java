@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -303,6 +305,21 @@ class QuarryClientTest {
               assertThat(failure.code()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
               assertThat(failure.index()).isEqualTo(9);
             });
+  }
+
+  @Test
+  void aChangeStreamTakesAWaitOfAnyLength() {
+    node.script = request -> Replies.ok(30, ChangePage.newBuilder().setLastIndex(20).build());
+    ChangeStream stream = client.changesAfter(new Cursor(StubNode.CLUSTER, 7));
+
+    assertThat(stream.next(Duration.ofDays(30))).isEmpty();
+    assertThat(stream.next(ChronoUnit.FOREVER.getDuration())).isEmpty();
+  }
+
+  @Test
+  void aCreationTimeThatANodeWouldReplaceIsRefused() {
+    assertThatThrownBy(() -> client.async().createBucket("bucket", Instant.EPOCH))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test

@@ -219,8 +219,11 @@ final class ChunkWriter {
   }
 
   private CompletableFuture<?> create(String bucket, long createdMs) {
-    return cluster
-        .createBucket(bucket, Instant.ofEpochMilli(createdMs))
+    CompletableFuture<?> created =
+        createdMs == 0
+            ? cluster.createBucket(bucket)
+            : cluster.createBucket(bucket, Instant.ofEpochMilli(createdMs));
+    return created
         .thenRun(changes::addBucket)
         .exceptionallyCompose(
             thrown ->
