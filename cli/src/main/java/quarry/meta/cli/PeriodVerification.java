@@ -49,7 +49,8 @@ final class PeriodVerification {
 
   record WrongPeriod(long startMs, long endMs, boolean complete, Object problem) {}
 
-  record Report(long periods, long rows, long differences, long damaged, long unchecked) {}
+  record Report(
+      long periods, long rows, long differences, long damaged, long unchecked, long uncoveredMs) {}
 
   /** Returns whether the periods that were asked for are all as the archive has them. */
   boolean run(DatabaseSnapshot snapshot, Printer printer) throws IOException {
@@ -92,9 +93,10 @@ final class PeriodVerification {
         }
       }
     }
+    long uncoveredMs = month == null ? 0 : MonthCoverage.deletedMs(snapshot, month);
     printer.print(
-        new Report(periods, rows, differences, damaged, unchecked),
-        "Recomputed %,d periods with %,d rows. %s.%s"
+        new Report(periods, rows, differences, damaged, unchecked, uncoveredMs),
+        "Recomputed %,d periods with %,d rows. %s.%s%s"
             .formatted(
                 periods,
                 rows,
@@ -104,8 +106,15 @@ final class PeriodVerification {
                 unchecked == 0
                     ? ""
                     : " Periods that the archive does not hold or cannot date: %,d."
-                        .formatted(unchecked)));
-    return periods > 0 && differences == 0 && damaged == 0 && !(chosen && unchecked > 0);
+                        .formatted(unchecked),
+                uncoveredMs == 0
+                    ? ""
+                    : " No period covers %,d s of the month.".formatted(uncoveredMs / 1000)));
+    return periods > 0
+        && differences == 0
+        && damaged == 0
+        && uncoveredMs == 0
+        && !(chosen && unchecked > 0);
   }
 
   private static boolean isMeasuredAgain(StoredPeriod early, List<StoredPeriod> all) {

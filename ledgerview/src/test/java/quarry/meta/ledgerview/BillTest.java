@@ -135,6 +135,37 @@ class BillTest extends OnEachEngine {
     assertThatThrownBy(() -> bill(JANUARY)).hasMessageContainingAll("2027-01-02T", "checksum");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9, 31})
+  void aDeletedPeriodIsMissed(int number) throws Exception {
+    onDay(0, Op.put("k", 1));
+    onDay(33);
+    settle(PeriodLength.DAY);
+    rig.stopConcurrentReader();
+    Engine.execute(rig.url, "DELETE FROM ledgerview_periods WHERE period = " + number);
+
+    assertThat(deletedMs(JANUARY)).isEqualTo(86_400_000L);
+    assertThat(deletedMs(JANUARY.plusMonths(1))).isZero();
+  }
+
+  @Test
+  void noPeriodIsMissedAfterALateStartOrAResetOrAcrossAMonthsEnd() throws Exception {
+    rig.stopCheckingPeriods();
+    onDay(16, Op.put("k", 1));
+    onDay(70);
+    onDay(24, Op.put("k", 5));
+    onDay(45);
+    settle(new PeriodLength(7 * 86_400_000L));
+
+    assertThat(List.of(0, 1, 2)).allMatch(months -> deletedMs(JANUARY.plusMonths(months)) == 0);
+  }
+
+  private long deletedMs(YearMonth month) {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
+      return MonthCoverage.deletedMs(snapshot, month);
+    }
+  }
+
   private Bill bill(YearMonth month) {
     try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
       return Bill.read(snapshot, MonthCoverage.read(snapshot, month));

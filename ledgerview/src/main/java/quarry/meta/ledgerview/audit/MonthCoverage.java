@@ -57,6 +57,28 @@ public record MonthCoverage(
     return new MonthCoverage(month, chosen, openFromMs, flaws);
   }
 
+  /**
+   * How much of a month was closed and has no period now, as after a deletion. The time before the
+   * database's first period was never closed.
+   */
+  public static long deletedMs(DatabaseSnapshot snapshot, YearMonth month) {
+    long fromMs = startMs(month);
+    long openFromMs = read(snapshot, month).openFromMs();
+    List<ClosedPeriod> periods =
+        snapshot.periods().between(fromMs, openFromMs).stream()
+            .map(StoredPeriod::period)
+            .sorted(Comparator.comparingLong(ClosedPeriod::startMs))
+            .toList();
+    boolean hasFirst = periods.stream().anyMatch(period -> period.number() == 1);
+    long reachedMs = hasFirst ? Math.max(fromMs, periods.getFirst().startMs()) : fromMs;
+    long deletedMs = 0;
+    for (ClosedPeriod period : periods) {
+      deletedMs += Math.max(0, period.startMs() - reachedMs);
+      reachedMs = Math.max(reachedMs, period.endMs());
+    }
+    return deletedMs + Math.max(0, openFromMs - reachedMs);
+  }
+
   public static long startMs(YearMonth month) {
     return month.atDay(1).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
   }

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Tag;
@@ -52,6 +58,45 @@ class FirstPeriodTest {
       assertThat(verified.code()).isZero();
     } finally {
       cluster.discard();
+    }
+  }
+
+  @Test
+  void aMonthIsProvedFromItOnUnlessAPeriodWasDeleted(@TempDir Path dir) throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir.resolve("cluster")).voters(1).listeners(0).small();
+    LocalCluster cluster = LocalCluster.start(spec.billingPeriod(new PeriodLength(2000)));
+    Path folder = dir.resolve("archive");
+    Path copy = dir.resolve("copy.db");
+    try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      String database = Objects.requireNonNull(cluster.describe().ledgerview()).database();
+      archive(client, folder);
+      client.createBucket("logs");
+      client.put("logs", PutOp.of("k", 1000, "e"));
+      await().atMost(PATIENCE).ignoreExceptions().until(() -> periods(database).size() >= 3);
+      update(database, "VACUUM INTO '" + copy + "'");
+      archive(client, folder);
+    } finally {
+      cluster.discard();
+    }
+    Instant second = Instant.ofEpochMilli(periods(copy.toString()).get(1).period().startMs());
+    YearMonth month = YearMonth.from(second.atZone(ZoneOffset.UTC));
+    Object[] verify = {
+      "ledgerview", "verify", "--database", copy, "--archive", folder, "--month", month
+    };
+    Cli.Run whole = Cli.PLAIN.run(verify);
+    assertThat(whole.code()).as(whole.out()).isZero();
+
+    update(copy.toString(), "DELETE FROM ledgerview_periods WHERE period = 2");
+
+    Cli.Run holed = Cli.PLAIN.run(verify);
+    assertThat(holed.code()).as(holed.out()).isOne();
+    assertThat(holed.out()).contains("No period covers 2 s");
+  }
+
+  private static void update(String database, String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + database);
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate(sql);
     }
   }
 
