@@ -10,7 +10,6 @@ What independent model-run testing suspected from the code and did not show. The
 ## Clients and connectors
 
 - Reads whose replies fill the link should jam as in 1.
-- The example's `Collector`, started before the blobs' volume is mounted, should pass its cursor over deletes that did nothing.
 - Read, not run: the examples. Not tried: PostgreSQL over TLS, failed syncs (EIO) under it, and delay or loss (this kernel has no netem).
 
 ## The operator's tools

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -22,6 +23,9 @@ final class Blobs {
 
   /** Anyone who can write a record can set its location, so it must not lead out of the folder. */
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,200}");
+
+  /** A mount point lacks this file. No location can name it. */
+  private static final String MARK = ".object-store";
 
   private final Path folder;
 
@@ -46,14 +50,47 @@ final class Blobs {
     return Files.readAllBytes(fileOf(location));
   }
 
-  /** Lasts through a power cut only after {@link #sync}. */
-  void delete(String location) throws IOException {
-    Files.deleteIfExists(fileOf(location));
+  boolean exists(String location) {
+    return isLocation(location) && Files.exists(folder.resolve(location));
   }
 
+  /** Lasts through a power cut only after {@link #sync}. */
+  void delete(String location) throws IOException {
+    if (!Files.deleteIfExists(fileOf(location))) {
+      requireMark();
+    }
+  }
+
+  /** Fails if the volume has gone, since what was done may then have missed it. */
   void sync() throws IOException {
     try (FileChannel entries = FileChannel.open(folder)) {
       entries.force(true);
+    }
+    requireMark();
+  }
+
+  boolean isMarked() {
+    return Files.exists(folder.resolve(MARK));
+  }
+
+  void requireMark() throws IOException {
+    if (!isMarked()) {
+      throw new IOException(folder + " lacks the file " + MARK + "; is its volume mounted?");
+    }
+  }
+
+  /** Lasts through a power cut only after {@link #sync}. */
+  void mark() throws IOException {
+    try {
+      Files.createFile(folder.resolve(MARK));
+    } catch (FileAlreadyExistsException markedByAnother) {
+      // As good.
+    }
+  }
+
+  boolean hasOwn() throws IOException {
+    try (var files = Files.newDirectoryStream(folder, OWN_PREFIX + "*")) {
+      return files.iterator().hasNext();
     }
   }
 

@@ -12,8 +12,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
+import quarry.meta.client.InterruptedCallException;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -32,6 +34,7 @@ public final class Collector {
   private final QuarryClient metadata;
   private final String bucket;
   private final Blobs blobs;
+  private final BlobFolder folder;
   private final Path cursorFile;
   private final Duration uploadTime;
 
@@ -41,6 +44,7 @@ public final class Collector {
     this.metadata = metadata;
     this.bucket = bucket;
     this.blobs = new Blobs(folder);
+    this.folder = new BlobFolder(metadata, bucket, blobs);
     this.cursorFile = cursorFile;
     this.uploadTime = uploadTime;
   }
@@ -56,16 +60,25 @@ public final class Collector {
     }
   }
 
-  /** Runs until an error that an operator must look at, such as WRONG_CLUSTER after a restore. */
+  /**
+   * Runs until its thread is interrupted, or an error that an operator must look at, such as
+   * WRONG_CLUSTER after a restore. It then throws.
+   */
   public void run() throws IOException {
     while (true) {
       try {
         requireMarkedRenames();
+        awaitFolder();
         follow(Files.notExists(cursorFile) ? sweep() : Cursor.parse(Files.readString(cursorFile)));
+      } catch (InterruptedCallException e) {
+        throw e;
       } catch (QuarryException e) {
         switch (e.code()) {
           case CURSOR_COMPACTED -> Files.delete(cursorFile);
-          case UNAVAILABLE, OUTCOME_UNKNOWN, PIN_LOST -> System.err.println("Trying again: " + e);
+          case UNAVAILABLE, OUTCOME_UNKNOWN, PIN_LOST -> {
+            System.err.println("Trying again: " + e);
+            pause();
+          }
           default -> throw e;
         }
       }
@@ -78,6 +91,21 @@ public final class Collector {
       throw new IllegalStateException(
           "the cluster is at format level 1; run 'quarry-meta upgrade'");
     }
+  }
+
+  /** On a mount point every blob would seem to be deleted already. */
+  private void awaitFolder() throws IOException {
+    if (!folder.recognize()) {
+      System.err.println("Waiting for the folder's first blob, or for its volume to be mounted");
+      do {
+        pause();
+      } while (!folder.recognize());
+    }
+  }
+
+  /** An interrupt cuts it short, and fails the next call. */
+  private static void pause() {
+    LockSupport.parkNanos(WAIT.toNanos());
   }
 
   private void follow(Cursor start) throws IOException {

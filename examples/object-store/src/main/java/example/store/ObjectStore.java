@@ -38,11 +38,13 @@ public final class ObjectStore {
   private final Session metadata;
   private final String bucket;
   private final Blobs blobs;
+  private final BlobFolder folder;
 
   public ObjectStore(Session metadata, String bucket, Path folder) {
     this.metadata = metadata;
     this.bucket = bucket;
     this.blobs = new Blobs(folder);
+    this.folder = new BlobFolder(metadata, bucket, blobs);
   }
 
   public void put(String key, byte[] data) throws IOException {
@@ -50,6 +52,7 @@ public final class ObjectStore {
   }
 
   public Upload upload(byte[] data) throws IOException {
+    folder.requireForWriting();
     Upload upload = new Upload(Blobs.newLocation());
     CRC32C checksum = new CRC32C();
     checksum.update(data);

@@ -120,7 +120,7 @@ class ObjectStoreExampleTest {
   private void assertBlobsAreExactlyTheLiveOnes() {
     List<ObjectInfo> live = client.listAll(ListQuery.of(BUCKET).fullRecords()).objects().toList();
     assertThat(live).noneMatch(object -> object.key().startsWith(".uploads/"));
-    assertThat(blobs.toFile().list())
+    assertThat(blobs.toFile().list((_, name) -> !name.equals(".object-store")))
         .containsExactlyInAnyOrderElementsOf(
             live.stream().map(object -> object.location().toStringUtf8()).toList());
   }

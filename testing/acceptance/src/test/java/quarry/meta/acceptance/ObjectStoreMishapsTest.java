@@ -1,0 +1,247 @@
+package quarry.meta.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import example.store.Collector;
+import example.store.ObjectStore;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+
+/** The store in examples/object-store, when its volume is away or its collector is stopped. */
+@Tag("slow")
+class ObjectStoreMishapsTest {
+  private static final byte[] DATA = "data".getBytes(UTF_8);
+  private static LocalCluster cluster;
+  private static int buckets;
+
+  @TempDir Path dir;
+  private final String bucket = "photos-" + buckets++;
+  private QuarryClient client;
+  private Path blobs;
+  private ObjectStore store;
+  private Thread collector = new Thread(() -> {});
+
+  @BeforeAll
+  static void startCluster(@TempDir Path home) throws IOException, InterruptedException {
+    ClusterSpec spec = new ClusterSpec(home.resolve("cluster")).voters(1).listeners(0);
+    cluster = LocalCluster.start(spec.withoutLedgerview().small());
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.discard();
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    client = QuarryClient.builder(cluster.describe().addresses()).build();
+    client.createBucket(bucket);
+    blobs = Files.createDirectory(dir.resolve("blobs"));
+    store = new ObjectStore(client, bucket, blobs);
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    stopCollector();
+    client.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCollectorThatStartsBeforeItsVolumeFreesTheBlobsLater(boolean ofOldRelease)
+      throws Exception {
+    store.put("k", DATA);
+    Files.writeString(dir.resolve("cursor"), client.cursor().token());
+    store.delete("k");
+    if (ofOldRelease) {
+      leaveOnlyBlobs();
+    }
+    unmount();
+
+    startCollector();
+    Thread.sleep(3000);
+    mount();
+
+    awaitCollector();
+    assertThat(files()).noneMatch(name -> name.startsWith("blob-"));
+  }
+
+  @Test
+  void aCollectorThatLosesItsVolumeKeepsItsCursor() throws Exception {
+    store.put("k", DATA);
+    startCollector();
+    awaitCollector();
+    unmount();
+    store.delete("k");
+    Thread.sleep(3000);
+    stopCollector();
+    mount();
+
+    startCollector();
+    awaitCollector();
+    assertThat(files()).noneMatch(name -> name.startsWith("blob-"));
+  }
+
+  @Test
+  void aWriterPutsNothingOnTheMountPoint() throws IOException {
+    store.put("old", DATA);
+    unmount();
+
+    assertThatIOException().isThrownBy(() -> store.put("k", DATA));
+    assertThatIOException().isThrownBy(() -> new ObjectStore(client, bucket, blobs).put("k", DATA));
+    assertThat(files()).isEmpty();
+
+    mount();
+    store.put("k", DATA);
+    assertThat(store.get("k")).hasValue(DATA);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/example-store-uses-its-mount-point.md",
+      withExceptions = AssertionError.class)
+  void notEvenWhileTheBucketIsEmpty() throws IOException {
+    store.put("old", DATA);
+    store.delete("old");
+    unmount();
+
+    assertThatIOException().isThrownBy(() -> new ObjectStore(client, bucket, blobs).put("k", DATA));
+  }
+
+  @Test
+  void aFolderOfTheOldReleaseTakesWrites() throws IOException {
+    store.put("old", DATA);
+    leaveOnlyBlobs();
+
+    new ObjectStore(client, bucket, blobs).put("k", DATA);
+
+    assertThat(store.get("old")).hasValue(DATA);
+    assertThat(store.get("k")).hasValue(DATA);
+  }
+
+  @Test
+  void aFolderThatWasMovedInIsCollectedWithNoWriter() throws IOException {
+    Files.write(blobs.resolve("7.dat"), DATA);
+    client.put(bucket, PutOp.of("k", DATA.length, "e").location("7.dat".getBytes(UTF_8)));
+    startCollector();
+    awaitCollector();
+
+    store.delete("k");
+
+    awaitCollector();
+    assertThat(files()).doesNotContain("7.dat");
+  }
+
+  @Test
+  void aCollectorMayStartBeforeTheFirstWriteAndEndsWhenInterrupted() throws Exception {
+    startCollector();
+    store.put("k", DATA);
+    awaitCollector();
+
+    stopCollector();
+
+    assertThat(collector.isAlive()).isFalse();
+  }
+
+  @Test
+  void aCollectorWhoseCallsFailAtOncePausesBetweenThem() throws Exception {
+    store.put("k", DATA);
+    client.close();
+    PrintStream original = System.err;
+    ByteArrayOutputStream printed = new ByteArrayOutputStream();
+    long start = System.nanoTime();
+    System.setErr(new PrintStream(printed, true, UTF_8));
+    try {
+      startCollector();
+      await().atMost(MixedCluster.PATIENCE).until(() -> retries(printed) >= 2);
+      stopCollector();
+    } finally {
+      System.setErr(original);
+    }
+
+    assertThat(retries(printed))
+        .isLessThanOrEqualTo(Duration.ofNanos(System.nanoTime() - start).toSeconds() + 2);
+  }
+
+  private static long retries(ByteArrayOutputStream printed) {
+    return printed.toString(UTF_8).lines().filter(line -> line.startsWith("Trying again")).count();
+  }
+
+  /** As release 0.2.0 left a folder. */
+  private void leaveOnlyBlobs() throws IOException {
+    for (String name : files()) {
+      if (!name.startsWith("blob-")) {
+        Files.delete(blobs.resolve(name));
+      }
+    }
+  }
+
+  private void unmount() throws IOException {
+    Files.move(blobs, dir.resolve("volume"));
+    Files.createDirectory(blobs);
+  }
+
+  private void mount() throws IOException {
+    Files.move(dir.resolve("volume"), blobs, ATOMIC_MOVE);
+  }
+
+  private List<String> files() throws IOException {
+    try (Stream<Path> files = Files.list(blobs)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
+  private void startCollector() {
+    Collector work =
+        new Collector(client, bucket, blobs, dir.resolve("cursor"), Duration.ofHours(1));
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              work.run();
+              return true;
+            });
+    collector = Thread.ofPlatform().daemon().start(task);
+  }
+
+  private void stopCollector() throws InterruptedException {
+    collector.interrupt();
+    collector.join(MixedCluster.PATIENCE.toMillis());
+  }
+
+  /** Waits until the collector has passed every change so far. */
+  private void awaitCollector() {
+    long index = client.readIndex();
+    Path cursor = dir.resolve("cursor");
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .failFast("the collector ended", () -> !collector.isAlive())
+        .until(
+            () -> Files.exists(cursor) && Cursor.parse(Files.readString(cursor)).index() >= index);
+  }
+}
