@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import quarry.meta.consensus.Checkpoints;
 import quarry.meta.consensus.wire.CheckpointManifest;
 import quarry.meta.consensus.wire.ChunkRequest;
@@ -80,7 +81,12 @@ final class TestReplica implements AutoCloseable {
 
   /** Stages what it lacks of a checkpoint. */
   void download(TestReplica source, CheckpointManifest manifest) {
-    List<Long> held = Calls.result(done -> checkpoints.stage(manifest, done));
+    download(source, manifest, new CompletableFuture<>());
+  }
+
+  private void download(
+      TestReplica source, CheckpointManifest manifest, CompletableFuture<Throwable> stop) {
+    List<Long> held = resultUnless(stop, done -> checkpoints.stage(manifest, done));
     for (int file = 0; file < held.size(); file++) {
       long size = manifest.getFiles(file).getSize();
       for (long at = held.get(file); at < size; at += CHUNK_BYTES) {
@@ -92,7 +98,8 @@ final class TestReplica implements AutoCloseable {
                 .setLength((int) Math.min(CHUNK_BYTES, size - at))
                 .build();
         ByteString data = Calls.result(done -> source.checkpoints.read(range, done));
-        Calls.finish(done -> checkpoints.write(range.getFile(), range.getOffset(), data, done));
+        TestReplica.<Boolean>resultUnless(stop,
+ done -> checkpoints.write(range.getFile(), range.getOffset(), data, () -> done.accept(true)));
         bytesReceived += data.size();
       }
     }
@@ -105,6 +112,19 @@ final class TestReplica implements AutoCloseable {
   boolean copyFrom(TestReplica source, CheckpointManifest manifest) {
     download(source, manifest);
     return install();
+  }
+
+  /** As {@link #copyFrom}, but throws as soon as this replica fails. */
+  boolean copyUnlessItFails(TestReplica source, CheckpointManifest manifest) {
+    download(source, manifest, failure);
+    return TestReplica.<Boolean>resultUnless(failure, checkpoints::install);
+  }
+
+  private static <T> T resultUnless(CompletableFuture<Throwable> stop, Consumer<Consumer<T>> call) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    var _ = stop.thenAccept(result::completeExceptionally);
+    call.accept(result::complete);
+    return Calls.await(result);
   }
 
   /** Every row of the live store, in hex. */

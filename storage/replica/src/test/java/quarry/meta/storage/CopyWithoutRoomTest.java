@@ -1,0 +1,131 @@
+package quarry.meta.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.consensus.wire.CheckpointFile;
+import quarry.meta.consensus.wire.CheckpointManifest;
+
+/** A listener whose disk holds its old store or the new one, but not both. */
+class CopyWithoutRoomTest {
+  private static final int OPENINGS = 3;
+
+  @TempDir Path temp;
+  private TestReplica source;
+  private CheckpointManifest checkpoint;
+
+  @BeforeEach
+  void start() throws IOException {
+    source = listenerWith("source", 6000);
+    checkpoint = source.checkpoint();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    source.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/listener-without-room-for-a-copy.md",
+      withExceptions = AssertionError.class)
+  void itCatchesUp() throws IOException {
+    listenerWith("late", 5000).close();
+
+    assertThat(catchesUp(temp.resolve("late"))).isTrue();
+  }
+
+  @Test
+  void itDoesOnceItIsEmptied() throws IOException {
+    assertThat(catchesUp(temp.resolve("empty"))).isTrue();
+  }
+
+  private TestReplica listenerWith(String name, int objects) throws IOException {
+    try (TestReplica voter = TestReplica.create(temp.resolve("voter-of-" + name), objects)) {
+      TestReplica listener = new TestReplica(temp.resolve(name), false);
+      CheckpointManifest tables = voter.checkpoint();
+      assertThat(listener.copyFrom(voter, tables)).isTrue();
+      listener.checkpoints.release(tables.getId());
+      return listener;
+    }
+  }
+
+  /** Opens the folder again after each failure, as a node does. */
+  private boolean catchesUp(Path folder) throws IOException {
+    long copyBytes = checkpoint.getFilesList().stream().mapToLong(CheckpointFile::getSize).sum();
+    Disk disk = new SmallDisk(folder.resolve(DataFolder.STATE), copyBytes * 3 / 2);
+    for (int opening = 0; opening < OPENINGS; opening++) {
+      try (TestReplica listener = new TestReplica(folder, false, disk)) {
+        if (listener.copyUnlessItFails(source, checkpoint)) {
+          return listener.rows().equals(source.rows());
+        }
+      } catch (IOException | CompletionException e) {
+        if (!String.valueOf(e.getMessage()).contains(SmallDisk.FULL)) {
+          throw e;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Fails every sync while a folder holds too much. No sync reaches the real disk. */
+  private static final class SmallDisk extends Disk {
+    static final String FULL = "No space left on device";
+
+    private final Path root;
+    private final long capacityBytes;
+
+    SmallDisk(Path root, long capacityBytes) {
+      this.root = root;
+      this.capacityBytes = capacityBytes;
+    }
+
+    @Override
+    public long freeBytes(Path folder) throws IOException {
+      Map<Object, Long> sizes = new HashMap<>();
+      measure(root, sizes);
+      return Math.max(0, capacityBytes - sizes.values().stream().mapToLong(size -> size).sum());
+    }
+
+    @Override
+    public void sync(Path file, FileChannel channel) throws IOException {
+      syncFolder(file);
+    }
+
+    @Override
+    public void syncFolder(Path path) throws IOException {
+      if (freeBytes(path) == 0) {
+        throw new IOException(FULL);
+      }
+    }
+
+    /** Counts the links to one file once. */
+    private static void measure(Path path, Map<Object, Long> sizes) throws IOException {
+      try {
+        BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
+        if (file.isDirectory()) {
+          for (Path child : Disk.list(path)) {
+            measure(child, sizes);
+          }
+        } else {
+          sizes.put(file.fileKey(), file.size());
+        }
+      } catch (NoSuchFileException e) {
+        // It has just been deleted, or is yet to be made.
+      }
+    }
+  }
+}
