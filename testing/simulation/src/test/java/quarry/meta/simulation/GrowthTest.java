@@ -263,6 +263,40 @@ class GrowthTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-voters-stop-if-the-founder-is-emptied.md",
+      withExceptions = AssertionError.class)
+  void twoThatHaveJustGrownFromOneRecoverFromTheFoundersEmptyDisk() {
+    emptyFounderOfTwo(true).write();
+  }
+
+  @Test
+  void theyDoIfTheNewcomerRemembersThatItsPromotionCommitted() {
+    emptyFounderOfTwo(false).write();
+  }
+
+  private static Story emptyFounderOfTwo(boolean newcomerForgets) {
+    Story story = new Story(1, 1, 0);
+    Machine founder = story.leader();
+    Machine newcomer = story.cluster.machine("v2");
+    newcomer.start();
+    // A restart knows only of the commits that the store has flushed.
+    node(newcomer).stallApply(5 * SECONDS);
+    story.addVoter(newcomer);
+    story.write();
+    story.await(() -> node(newcomer).isVerified() && status(newcomer).membershipCommitted());
+
+    founder.kill();
+    founder.disk().wipe();
+    if (newcomerForgets) {
+      newcomer.kill();
+      newcomer.start();
+    }
+    founder.start();
+    return story;
+  }
+
+  @Test
   void aPromotionThatNeverCommittedDoesNotPassForALaterOne() {
     Story story = new Story(1, 2, 0);
     Machine founder = story.leader();
