@@ -19,5 +19,7 @@ None has been tried. Refuse reads while merges are behind, and stray reads on a 
 
 ## Tests
 
-None shows it. It comes of threads that compete for one core, and the simulator has no processors, so a deterministic test would have to script the starvation that it looks for.
+`MergeBacklogTest.itRefusesSomeOfASurgeOfReads` is expected to fail. The simulator has no processors, so the test stalls a listener's merges until its write buffers are all full. The listener then still takes each of 500 reads.
+That shows the missing refusal, and not the slow recovery, which comes of threads that compete for one core.
+
 `ReadRoutingTest.aListenerThatReturnsColdDelaysNoReadByMuch` passes: one cold listener among warm ones is not the cause. To see it, run `bench --workload overload` against one-core listeners.

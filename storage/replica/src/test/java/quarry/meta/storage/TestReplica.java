@@ -98,8 +98,11 @@ final class TestReplica implements AutoCloseable {
                 .setLength((int) Math.min(CHUNK_BYTES, size - at))
                 .build();
         ByteString data = Calls.result(done -> source.checkpoints.read(range, done));
-        TestReplica.<Boolean>resultUnless(stop,
- done -> checkpoints.write(range.getFile(), range.getOffset(), data, () -> done.accept(true)));
+        TestReplica.<Boolean>resultUnless(
+            stop,
+            done ->
+                checkpoints.write(
+                    range.getFile(), range.getOffset(), data, () -> done.accept(true)));
         bytesReceived += data.size();
       }
     }

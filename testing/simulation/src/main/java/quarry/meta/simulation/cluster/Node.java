@@ -229,6 +229,11 @@ public final class Node {
     state.stall(nanos);
   }
 
+  /** Stalls a listener's background merges, as reads that take its processor do. */
+  public void stallMerges(long nanos) {
+    state.stallMerges(nanos);
+  }
+
   String describe() {
     ReplicaStatus status = replica.status();
     RaftStatus raft = raftStatus();

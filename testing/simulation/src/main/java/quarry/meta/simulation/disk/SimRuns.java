@@ -89,6 +89,10 @@ final class SimRuns implements SimEngine {
     stopped = true;
   }
 
+  void stallMerges(long nanos) {
+    merger.stall(nanos);
+  }
+
   private void work(LongConsumer flushed) {
     busy = false;
     if (stopped) {

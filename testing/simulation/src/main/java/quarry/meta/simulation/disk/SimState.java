@@ -75,6 +75,11 @@ public final class SimState implements StateMachine {
     applier.stall(nanos);
   }
 
+  /** Only for a listener. */
+  public void stallMerges(long nanos) {
+    ((SimRuns) engine).stallMerges(nanos);
+  }
+
   @Override
   public StateMetadata stateMetadata() {
     return stateMetadata;
