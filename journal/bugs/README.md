@@ -16,6 +16,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [Clients took a revoked voter for the leader](clients-believe-revoked-node.md) |
 | narrowed | [Damage at a log's end passed for a torn write](damaged-log-end-passes-for-a-tear.md) |
 | narrowed | [SQLite's files were trusted after a sync had failed](sqlite-log-trusted-after-failed-sync.md) |
+| narrowed | [The example store took an empty mount point for its folder](example-store-uses-its-mount-point.md) |
 | narrowed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
 | narrowed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
 | narrowed | [`import` lets older data win](import-lets-older-data-win.md) |
@@ -71,6 +72,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A node installs a copy whose sync failed, or a conversion with rows missing](copy-trusted-unchecked.md) |
 | fixed | [A node of 0.1.0 gives the Java client stale scans and changes](old-node-gives-client-stale-reads.md) |
 | fixed | [A node that was behind a rotation denied valid keys](node-behind-rotation-denies-keys.md) |
+| fixed | [A paused leader could date a log's first entry 1970](first-entry-dated-1970.md) |
 | fixed | [A read was answered after its credential was revoked, or past the lag limit](read-judged-only-on-arrival.md) |
 | fixed | [A release that was unpacked over another ran the older one](release-unpacked-over-another.md) |
 | fixed | [A restored cluster's archive answers for any past time](restored-archive-answers-for-any-time.md) |
@@ -82,12 +84,13 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
 | fixed | [In a container, a command that ran out of heap exited with "no such key"](first-process-cannot-kill-itself.md) |
 | fixed | [The `backup` of 0.1.0 makes a short backup with a tenant's credential](old-backup-with-tenant-credential.md) |
-| fixed | [The proxy gives a listing's token to the other side](proxy-gives-token-to-other-side.md) |
+| fixed; a rare refusal remains | [The proxy gives a listing's token to the other side](proxy-gives-token-to-other-side.md) |
 | fixed | [Totals with an unreadable page say `following`](unreadable-totals-say-following.md) |
 | fixed | [Two mirrors rebuild a corrupt view without end](two-mirrors-rebuild-a-corrupt-view-without-end.md) |
 | fixed | [Views with wrong rows went on, and said `following`](wrong-rows-were-moved-on.md) |
 | fixed | [`export --deleted` ignores all after a later gap](deleted-export-ignores-later-gap.md) |
 | fixed | [`status` asked for no action when no restored voter had a store](status-misleads-when-no-voter-has-a-store.md) |
+| fixed | [`verify --archive --month` passed a month whose periods had been deleted](verify-misses-deleted-periods.md) |
 | fixed | [`verify --archive` gave wrong true sums for the period of a reset](verify-sums-after-reset.md) |
 
 ## Security
@@ -113,10 +116,12 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A listener with no room for a second copy fills its disk and stays down](listener-without-room-for-a-copy.md) |
 | open | [A restored `node.json` from before two removals stops a roll call at format level 1](restored-configuration-stops-level-1.md) |
 | open | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
 | open | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |
 | open | [Small or cold listeners recover slowly from a surge](small-listeners-do-not-recover-from-a-surge.md) |
+| open | [Two voters that have grown from one stop if the first is emptied and the second restarts](two-voters-stop-if-the-founder-is-emptied.md) |
 | narrowed | [A corrupt index stops billing](corrupt-index-stops-billing.md) |
 | narrowed | [A node that missed changes of voters waits until its `node.json` is corrected](node-that-missed-changes-waits.md) |
 | narrowed | [After a power cut, sound voters waited for a newcomer that had never voted](newcomer-blocks-power-cut-recovery.md) |
@@ -166,6 +171,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The Java client hangs up on a reply that is arriving](client-hangs-up-on-arriving-reply.md) |
 | fixed | [The Java client stalls when it is full, or its link is](client-stalls-on-full-or-slow-link.md) |
 | fixed | [The changelog's upgrade step revoked a live credential](upgrade-step-revokes-live-credential.md) |
+| fixed | [The example's collector spun once it was interrupted or its client was closed](example-collector-spins.md) |
 | fixed | [The log's first entries fill the archive's disk](first-entries-fill-the-archives-disk.md) |
 | fixed | [Waiting lists exhausted a listener's heap](waiting-lists-exhaust-heap.md) |
 | fixed | [With two voters up, a leader whose clock rejected every certificate kept leading](leader-whose-clock-rejects-certificates.md) |
@@ -192,6 +198,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Closing a pipelined connection discards the answers of writes that happened](close-discards-answers.md) |
 | fixed | [History that 0.2.0 let expire is listed as a gap](expired-history-is-listed-as-a-gap.md) |
 | fixed | [S3's CreateBucket accepted a dot next to a hyphen](s3-accepts-dot-next-to-hyphen.md) |
+| fixed | [The client mishandled a creation time of 1970 and a wait of a month](client-mishandles-extreme-times.md) |
 | fixed | [The proxy gives 502 for an object with many metadata entries](proxy-refuses-many-headers.md) |
 | fixed | [The simulator did not count entries on a swapped disk](simulator-misses-swapped-entries.md) |
 | fixed | [`OperationsTest` can damage a table that nobody reads](damage-test-harms-unused-table.md) |
