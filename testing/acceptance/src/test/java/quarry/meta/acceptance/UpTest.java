@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +24,7 @@ class UpTest {
   @TempDir Path dir;
 
   private final List<Process> started = new ArrayList<>();
+  private final Map<String, String> environment = new HashMap<>();
 
   @AfterEach
   void stop() {
@@ -54,12 +57,24 @@ class UpTest {
     }
   }
 
+  @Test
+  void itsProcessesIgnoreTheVariablesThatNameAnotherCluster() throws Exception {
+    environment.put("QUARRY_META_CREDENTIALS", dir.resolve("other/admin").toString());
+    String port = Integer.toString(LoopbackPorts.findFree(3));
+
+    ClusterFile cluster = awaitReady(up("--voters", "1", "--listeners", "0", "--base-port", port));
+
+    assertThat(cluster.pids().values()).hasSize(2).allMatch(pid -> ProcessHandle.of(pid).isPresent());
+  }
+
   private Process up(String... options) throws IOException {
     List<String> command =
         new ArrayList<>(Commands.small("up", "--small", "--dir", dir.toString()));
     command.addAll(List.of(options));
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     started.add(
-        new ProcessBuilder(command)
+        builder
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve("up.log").toFile()))
             .start());

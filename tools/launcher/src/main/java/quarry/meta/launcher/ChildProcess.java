@@ -121,7 +121,7 @@ public final class ChildProcess {
 
   private static Life spawn(List<String> command, Path log) throws IOException {
     Process process =
-        new ProcessBuilder(command)
+        Commands.process(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
             .start();

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,18 @@ public final class Commands {
   private static final String MALLOC_SETTINGS =
       "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=8";
 
+  /** They name the operator's own cluster. A child's arguments say which one it works on. */
+  private static final Set<String> CLUSTER_VARIABLES =
+      Set.of("QUARRY_META_SEEDS", "QUARRY_META_CREDENTIALS", "QUARRY_META_DATABASE");
+
   private Commands() {}
+
+  /** Prepares a child process, with this one's environment except for what names a cluster. */
+  public static ProcessBuilder process(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().keySet().removeAll(CLUSTER_VARIABLES);
+    return builder;
+  }
 
   /** The equivalent of {@code ./quarry-meta} with these arguments, in a small JVM. */
   public static List<String> small(String... arguments) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.faults.workload.Crew;
 import quarry.meta.launcher.ChildProcess;
+import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
 
 /** Faults by signal. */
@@ -112,7 +113,7 @@ final class ProcessFaults {
   /** Runs a second copy of a process beside the first. */
   static Injury duplicate(ChildProcess original) throws IOException {
     Process twin =
-        new ProcessBuilder(original.command())
+        Commands.process(original.command())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(original.log().toFile()))
             .start();

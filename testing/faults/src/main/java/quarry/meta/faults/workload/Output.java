@@ -34,7 +34,7 @@ record Output(int code, String text) {
     // The heap that the root script gives exports.
     command.add(command.indexOf("-cp"), "-Xmx1g");
     try {
-      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      Process process = Commands.process(command).redirectErrorStream(true).start();
       if (killAfter != null) {
         // Unlike the process's own method, the handle's leaves the output readable.
         CompletableFuture.delayedExecutor(killAfter.toNanos(), TimeUnit.NANOSECONDS)
