@@ -73,8 +73,8 @@ final class ReplaceAuthorityCommand extends CredentialsCommand.Action {
           }
           case ISSUE -> {
             change.issue(certificates.lifetime());
-            yield "From %s, copy every node and client its certificate.pem, and every node its"
-                + " revoked.txt. Then run the retire step.";
+            yield "From %s, copy every node and Java client its certificate.pem and, where it has"
+                + " one, revoked.txt. Then run the retire step.";
           }
           case RETIRE -> {
             change.retire();
