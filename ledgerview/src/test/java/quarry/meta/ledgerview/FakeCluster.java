@@ -236,20 +236,25 @@ final class FakeCluster implements Source {
     if (!request.getClusterId().equals(clusterId)) {
       return Replies.error(ErrorCode.WRONG_CLUSTER, "another cluster");
     }
+    // A node waits for this index before it looks at the cursor, or up to 0.2.0 at the history.
+    if (request.getMinIndex() > head()) {
+      return Replies.unavailable("minIndex is beyond the log");
+    }
     if (request.getHistoryId() != 0 && request.getHistoryId() != historyId) {
       return Replies.error(ErrorCode.WRONG_CLUSTER, "another history");
     }
     if (request.getReadChanges().getAfterIndex() > head()) {
       return Replies.error(ErrorCode.CURSOR_AHEAD, "beyond the log");
     }
-    if (random.nextDouble() < failures || request.getMinIndex() > head()) {
+    if (random.nextDouble() < failures) {
       return Replies.unavailable("the listener died");
     }
     if (!request.hasMaxStalenessMs()) {
       linearizableReads++;
       return Replies.ok(head());
     }
-    long applied = Math.max(request.getMinIndex(), head() - random.nextInt(maxLag + 1));
+    long seen = Math.max(request.getMinIndex(), request.getReadChanges().getAfterIndex());
+    long applied = Math.max(seen, head() - random.nextInt(maxLag + 1));
     if (request.hasOpenPin()) {
       scansFromStart++;
       return Replies.ok(

@@ -11,8 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.ledgerview.audit.ViewExportFormat;
+import quarry.meta.ledgerview.host.Adoption;
 import quarry.meta.ledgerview.mirror.SharedChanges;
+import quarry.meta.ledgerview.mirror.SourceReader;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
+import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.view.View;
 
 /** Voters that are created or restored again under the same cluster id. */
@@ -48,6 +51,22 @@ class HistoryTest extends OnEachEngine {
     assertThat(rig.step()).isEqualTo(before);
     rig.traffic(5, built);
     rig.settle(built);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 8", "7, 7", "0, 0"})
+  void aLogThatIsShorterThanTheViewsIsAdopted(long first, long second) throws Exception {
+    cluster.historyId = first;
+    MirrorProcess mirror = rig.startBuilt();
+    rig.traffic(5, mirror);
+    rig.settle(mirror);
+    rig.stopConcurrentReader();
+    SourceReader shorter = new SourceReader(another(second, 10));
+
+    try (Database database = new Database(rig.dialect())) {
+      assertThat(Adoption.adopt(database, cluster.clusterId(), shorter)).isTrue();
+      assertThat(Adoption.adopt(database, cluster.clusterId(), shorter)).isFalse();
+    }
   }
 
   @Test

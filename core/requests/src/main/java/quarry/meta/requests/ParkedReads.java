@@ -122,10 +122,18 @@ final class ParkedReads {
       counters.reads.increment();
       serve.accept(read);
     } else if (verdict == Verdict.REFUSE) {
-      boolean ahead = read.request().getMinIndex() != 0 && gate.isServing();
-      refuse(read, ahead ? INDEX_AHEAD : Freshness.LAGGING);
+      refuse(read, refusalOf(read));
     }
     return verdict != Verdict.WAIT;
+  }
+
+  private Reply refusalOf(Read read) {
+    if (read.request().getMinIndex() == 0 || !gate.isServing()) {
+      return Freshness.LAGGING;
+    }
+    // The node may have begun to serve since the verdict, and only a check shows it to be current.
+    boolean isChecked = read.ticket() <= gate.confirmedTicket();
+    return isChecked && HistoryGuard.differ(read.request(), gate) ? HistoryGuard.OTHER : INDEX_AHEAD;
   }
 
   private void refuse(Read read, Reply refusal) {

@@ -121,6 +121,25 @@ class ReadPathTest extends ReadFixture {
     assertThat(replies).extracting(Reply::getError).containsExactlyInAnyOrder(OK, WRONG_CLUSTER);
   }
 
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OPERATION_NOT_SET")
+  void anotherHistoryIsRefusedAsSuchThoughItsIndexIsBeyondThisLog(OperationCase operation) {
+    read(request(operation).setMaxStalenessMs(100).setMinIndex(90).setHistoryId(7));
+    read(request(operation).setMaxStalenessMs(100).setMinIndex(90).setHistoryId(8));
+    assertThat(replies).isEmpty();
+
+    replica.identify(7);
+    check(6);
+    assertThat(replies).extracting(Reply::getError).containsExactly(UNAVAILABLE, WRONG_CLUSTER);
+  }
+
+  @Test
+  void aNodeThatIsCutOffDoesNotJudgeACallersHistory() {
+    passLagLimit();
+    read(request(OperationCase.STAT).setMaxStalenessMs(100).setMinIndex(90).setHistoryId(8));
+    take(UNAVAILABLE);
+  }
+
   @Test
   void onlyACallerThatAsksIsToldTheHistory() {
     replica.identify(7);

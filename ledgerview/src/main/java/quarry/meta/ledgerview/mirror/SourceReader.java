@@ -79,7 +79,9 @@ public final class SourceReader {
             .setAfterHash(afterHash)
             .setMaxBytes(PAGE_BYTES)
             .setWaitMs(waitMs);
-    return call(stale(afterIndex).setReadChanges(read), ChangePage.parser());
+    // A node catches up to the cursor unasked. With a minIndex beyond the log it would answer
+    // UNAVAILABLE, as if that could pass, in place of CURSOR_AHEAD.
+    return call(stale(0).setReadChanges(read), ChangePage.parser());
   }
 
   /** The page is exact at whatever index its reply names. */
