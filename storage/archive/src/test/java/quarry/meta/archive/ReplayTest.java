@@ -53,9 +53,12 @@ class ReplayTest extends ArchiveFixture {
 
     assertThatThrownBy(() -> stateAt(archive, 4)).hasMessageContaining("later base is at index 5");
     assertThatThrownBy(() -> stateAt(archive, 16)).hasMessageContaining("it ends at index 15");
-    assertThatThrownBy(() -> stateAt(archive, archive.indexAt(0)))
-        .hasMessageContaining(
-            hasFirstEntries ? "later base is at index 5" : "it starts at index 5");
+    if (hasFirstEntries) {
+      assertThatThrownBy(() -> stateAt(archive, archive.indexAt(0)))
+          .hasMessageContaining("later base is at index 5");
+    } else {
+      assertThatThrownBy(() -> archive.indexAt(0)).hasMessageContaining("it starts at index 5");
+    }
     // Another entry may yet have the same time.
     assertThatThrownBy(() -> archive.indexAt(cluster.logTimeMs)).hasMessageContaining("it ends at");
     assertThatThrownBy(() -> archive.bucketAt(9, "log", temp)).hasMessageContaining("no bucket");
