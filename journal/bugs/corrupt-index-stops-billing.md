@@ -26,10 +26,21 @@ Testing of the repair showed three more faults:
   The id now comes back from the catalog, and the meter's commit replaces no stored gap. An earlier test had passed because the model's history had the id 0.
 - A meter that was damaged before any period had closed went on from `bucket_usage`. It now works back to the log's start. Pages without a row show that it is not a new one.
 
+Independent model-run testing of billing then found two stalls and two wrong bills:
+
+- A view of over 1 GB was not repaired, since the message named the file `base/D/N.1`. `PageRepair` now drops the segment's number.
+- If the meter's table and its index were both corrupt, the index could not be built from the table, and that second failure was dropped.
+  `WriterConnection` now repairs what a repair meets, up to four deep.
+- After `adopt` before any period had closed, a damaged meter worked back to the new log's start, and closed a complete period with half the amount.
+  A row in `ledgerview_former_logs` now keeps that period incomplete. `adopt` first replaces a lost row of the meter, without which it recorded no former log.
+- Measuring again stored the open period's jump twice, so it explained a reset that an earlier jump had caused. The meter now forgets the open period's jumps
+  when it goes back, and skips the step of the entry that closed the last period. A first period keeps its jumps, since doubt cannot begin earlier than there.
+
 ## Tests
 
 `CorruptPagesTest.onPostgresACorruptIndexOfTheBookkeepingCostsNothing`, `onPostgresACorruptRecordOfAGapDoesNotStopBillingAtTheNextGap` and `onPostgresTheMetersTablesCostNothingThatTheLogHolds`,
 which fails for `ledgerview_meter` if `PageRepair` leaves that table out. `onPostgresACorruptLeafOfTheBookkeepingWithdrawsNoSoundView`, and `DamagedMeterTest`.
+`onPostgresALaterFileOfATableIsKnownAsItsOwn` has a trigger raise the message of a large table.
 
 ## Cost
 

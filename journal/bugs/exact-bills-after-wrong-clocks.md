@@ -33,6 +33,10 @@ format 2 that was put back left the new tables behind, which hid the missing col
 A jump over whole periods leaves its trace in format 2 too, since one entry closed them all. So a reset by more than two periods marks only from where such a jump
 can have been, even if an outage followed. And the meter stores its last entry's time, so that a restart soon after a reset no longer makes up a second one, which forgot the recorded jumps.
 
+Independent model-run testing of billing gave a lead: jumps of 8 s and 10 s, and a reset 2.5 s late, left a wrong period complete. The log's time stands still
+while it is ahead, so the reset fell short of the jumps' sum, and the second explained it alone. An earlier jump counted only if it was as long as the reset.
+Now every jump of the 31 days before a reset counts. That also covers an outage after several jumps, whose test had been expected to fail.
+
 ## Tests
 
 `WrongClocksTest`, `BillTest`, `BillingFixtureTest` for the migration, and `WritePipelineTest.everyResetIsKeptAmongTheSettingsThatAPinGives`.
@@ -41,13 +45,13 @@ which a jump closed stays exact. The first two now assert the opposite. The thir
 
 ## Cost
 
-The database is at format 3, which mirrors of 0.2.0 refuse. A reset may mark periods that were right: back to an outage in the 31 days
+The database is at format 3, which mirrors of 0.2.0 refuse. A reset may mark periods that were right: back to the first outage of more than 5 s in the 31 days
 before it, and after a drift back to the previous reset. Their amounts stay, and `--allow-incomplete` gives them. Each reset keeps about 70 bytes of settings.
 
 ## What remains
 
 - Until `reset-time` is run, and for good if the operator waits for the clocks to catch up instead, nothing in the log says that its time was wrong.
-- Clocks that were wrong for over 31 days, or in several steps, with outages since that make up for the first step: the periods before the step or outage that completes the sum stay unmarked.
+- Clocks that were wrong for over 31 days, or crept ahead, with outages since that add up to the reset: the periods before the first jump or outage that counts stay unmarked.
   To cover that too, every reset would have to mark all of history.
 - A reset inside a gap is not found if a leader of 0.2.0 made it, or if a node of 0.2.0 answers the meter.
 - Clocks that jumped under 0.2.0 mark only the periods that end after the true time, and at most those of the 31 days before the migration.

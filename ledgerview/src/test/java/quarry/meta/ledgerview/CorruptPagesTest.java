@@ -274,13 +274,20 @@ class CorruptPagesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ledgerview_meter", "ledgerview_meter_pages"})
-  void onPostgresTheMetersTablesCostNothingThatTheLogHolds(String table) throws Exception {
+  @ValueSource(
+      strings = {
+        "ledgerview_meter",
+        "ledgerview_meter_pages",
+        "ledgerview_meter ledgerview_meter_pkey",
+        "ledgerview_meter_pages ledgerview_meter_pages_pkey",
+        "ledgerview_meter ledgerview_meter_pkey ledgerview_meter_pages ledgerview_meter_pages_pkey"
+      })
+  void onPostgresTheMetersTablesCostNothingThatTheLogHolds(String relations) throws Exception {
     cluster.historyId = 7;
     cluster.clockMs = FakeCluster.START_MS - 5000;
     cluster.write();
     cluster.clockMs = FakeCluster.START_MS;
-    corruptOnPostgres(table);
+    corruptOnPostgres(relations);
     for (int second : new int[] {1, 20}) {
       cluster.clockMs = FakeCluster.START_MS + second * 1000L;
       cluster.write();
@@ -291,6 +298,34 @@ class CorruptPagesTest {
 
     String periods = "SELECT sum(byte_ms) FROM usage_periods WHERE complete = 1 GROUP BY period";
     assertThat(query(url, periods)).containsExactly("300000", "300000");
+  }
+
+  /** A trigger stands in for a table of over a gigabyte, and fails until that has new files. */
+  @ParameterizedTest
+  @ValueSource(strings = {ROWS, "ledgerview_meter_pages"})
+  void onPostgresALaterFileOfATableIsKnownAsItsOwn(String table) throws Exception {
+    buildOnPostgres();
+    String path = query(url, "SELECT pg_relation_filepath('%s')".formatted(table)).getFirst();
+    query(
+        url,
+        """
+        CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF pg_relation_filepath(TG_RELID) = '%1$s' THEN
+            RAISE data_corrupted USING MESSAGE = 'could not read block 131084 in file "%1$s.1"';
+          END IF;
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER fail AFTER INSERT OR UPDATE ON %2$s EXECUTE FUNCTION fail()
+        """
+            .formatted(path, table));
+    cluster.write(Op.put("later", 1));
+    try (MirrorProcess mirror = start()) {
+      run(mirror, 200);
+    }
+
+    assertThat(query(url, "SELECT applied_index FROM view_progress"))
+        .containsExactly("" + cluster.head(), "" + cluster.head());
+    assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("31");
   }
 
   @Test
@@ -317,17 +352,28 @@ class CorruptPagesTest {
   }
 
   /** In a copy of the database, since none of that one's pages are in the server's memory yet. */
-  private void corruptOnPostgres(String table, String... preparation) throws SQLException {
-    assumeTrue(System.getenv("QUARRY_TEST_POSTGRES") != null, "QUARRY_TEST_POSTGRES is not set");
-    createDatabase("");
-    build();
+  private void corruptOnPostgres(String relations, String... preparation) throws SQLException {
+    buildOnPostgres();
     for (String statement : preparation) {
       query(url, statement);
     }
-    String file = query(url, "SELECT pg_relation_filenode('%s')".formatted(table)).getFirst();
+    String filesOf = "SELECT pg_relation_filenode(r::regclass) FROM regexp_split_to_table('%s', ' ') r";
+    List<String> files = query(url, filesOf.formatted(relations));
     int version = Integer.parseInt(query(url, "SHOW server_version_num").getFirst());
     createDatabase(
         " TEMPLATE " + databases.getFirst() + (version >= 150_000 ? " STRATEGY FILE_COPY" : ""));
+    for (String file : files) {
+      spoil(file);
+    }
+  }
+
+  private void buildOnPostgres() throws SQLException {
+    assumeTrue(System.getenv("QUARRY_TEST_POSTGRES") != null, "QUARRY_TEST_POSTGRES is not set");
+    createDatabase("");
+    build();
+  }
+
+  private void spoil(String file) throws SQLException {
     String folder = "SELECT oid FROM pg_database WHERE datname = current_database()";
     String path = "base/" + query(url, folder).getFirst() + "/" + file;
     String spoil =

@@ -19,9 +19,12 @@ import quarry.meta.ledgerview.view.BucketUsage;
 class DamagedMeterTest extends OnEachEngine {
   private static final String ROW = "DELETE FROM ledgerview_meter";
   private static final String PAGES = "DELETE FROM ledgerview_meter_pages";
+  private static final String TIME = "UPDATE ledgerview_meter SET time_ms = time_ms + 1";
+  private static final String INDEX = "UPDATE ledgerview_meter SET applied_index = 99999";
+  private static final String JUMPS = "SELECT period, to_ms - from_ms FROM ledgerview_time_jumps";
 
   @ParameterizedTest
-  @ValueSource(strings = {ROW, PAGES})
+  @ValueSource(strings = {ROW, PAGES, TIME, INDEX})
   void theOpenPeriodIsExactIfTheLogHasItsEntries(String damage) throws Exception {
     cluster.historyId = 7;
     measureIntoTheSecondPeriod();
@@ -75,16 +78,74 @@ class DamagedMeterTest extends OnEachEngine {
   @Test
   void norIfTheLastClosedPeriodIsOfAnotherCluster() throws Exception {
     measureIntoTheSecondPeriod();
-    FakeCluster old = cluster;
-    cluster = new FakeCluster("cluster-b", rig.random);
-    at(15, Op.put("a", 100));
-    at(16);
-    try (Database database = new Database(rig.dialect())) {
-      Adoption.adopt(database, old.clusterId(), new SourceReader(cluster));
-    }
+    adoptANewClusterAt(15);
     damage(PAGES, null);
 
     assertThat(closedAt(20)).containsExactly("1|10000|1", "2|500000|0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ROW, PAGES, ROW + ";" + PAGES})
+  void norIfItIsTheFirstAndBeganInAnotherCluster(String damage) throws Exception {
+    measureTheFirstPeriod();
+    adoptANewClusterAt(7);
+    run(null);
+    damage(damage, null);
+    at(9);
+
+    assertThat(closedAt(10)).containsExactly("1|100000|0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ROW, PAGES})
+  void norIfTheDamageCameBeforeTheOtherCluster(String damage) throws Exception {
+    measureTheFirstPeriod();
+    Engine.execute(rig.url, damage);
+    adoptANewClusterAt(7);
+    run(null);
+    at(9);
+
+    assertThat(closedAt(10)).containsExactly("1|100000|0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ROW, PAGES})
+  void noJumpIsCountedTwice(String damage) throws Exception {
+    rig.stopCheckingPeriods();
+    at(0, Op.put("a", 1));
+    at(12);
+    at(19);
+    run(null);
+    damage(damage, null);
+
+    assertThat(rig.query(JUMPS)).containsExactly("1|12000", "2|7000");
+  }
+
+  @Test
+  void norThePartOfOneThatReachedIntoTheOpenPeriod() throws Exception {
+    rig.stopCheckingPeriods();
+    at(0, Op.put("a", 1));
+    at(17);
+    run(null);
+    damage(PAGES, null);
+
+    assertThat(rig.query(JUMPS)).containsExactly("1|17000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aJumpThatCannotBeReadAgainIsNotForgotten(int periodStart) throws Exception {
+    rig.stopCheckingPeriods();
+    at(0, Op.put("a", 1));
+    at(periodStart);
+    at(periodStart + 7);
+    run(null);
+    cluster.compact();
+    damage(PAGES, null);
+    at(periodStart + 8);
+    run(null);
+
+    assertThat(rig.query(JUMPS)).endsWith(periodStart == 0 ? "1|7000" : "2|8000");
   }
 
   @Test
@@ -104,7 +165,7 @@ class DamagedMeterTest extends OnEachEngine {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {ROW, PAGES})
+  @ValueSource(strings = {ROW, PAGES, TIME, INDEX})
   void beforeAnyPeriodHasClosedItGoesBackToTheFirstEntry(String damage) throws Exception {
     measureTheFirstPeriod();
     damage(damage, null);
@@ -181,8 +242,18 @@ class DamagedMeterTest extends OnEachEngine {
     run(null);
   }
 
-  private void damage(String edit, @Nullable FakeArchive archive) throws Exception {
-    Engine.execute(rig.url, edit);
+  private void adoptANewClusterAt(int second) {
+    FakeCluster old = cluster;
+    cluster = new FakeCluster("cluster-b", rig.random);
+    at(second, Op.put("a", 100));
+    at(second + 1);
+    try (Database database = new Database(rig.dialect())) {
+      Adoption.adopt(database, old.clusterId(), new SourceReader(cluster));
+    }
+  }
+
+  private void damage(String edits, @Nullable FakeArchive archive) throws Exception {
+    Engine.execute(rig.url, edits.split(";"));
     run(archive);
   }
 

@@ -59,6 +59,17 @@ class WrongClocksTest extends OnEachEngine {
     assertThat(closedEarly()).containsExactly(200, 300, 400, 500);
   }
 
+  /** The log's time stands still until the reset, which comes 35 s after the clocks are right. */
+  @Test
+  void aLateResetDoesNotHideTheFirstOfTwoJumps() throws Exception {
+    tick(280, 540);
+    tick(610, 620);
+    at(555);
+    mirror();
+
+    assertThat(closedEarly()).containsExactly(200, 300, 400, 500);
+  }
+
   @Test
   void clocksThatCreptAheadPutEveryPeriodInDoubt() throws Exception {
     at(230);
@@ -191,9 +202,6 @@ class WrongClocksTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
-      withExceptions = AssertionError.class)
   void anOutageDoesNotHideJumpsThatAddUp() throws Exception {
     tick(320, 540);
     tick(610, 620);
@@ -202,6 +210,19 @@ class WrongClocksTest extends OnEachEngine {
     mirror();
 
     assertThat(exact("usage_periods")).doesNotContain(200, 300, 400, 500);
+  }
+
+  /** The clocks have crept 20 s ahead by the outage. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
+      withExceptions = AssertionError.class)
+  void anOutageDoesNotHideADrift() throws Exception {
+    tick(380, 390);
+    at(370);
+    mirror();
+
+    assertThat(exact("usage_periods")).doesNotContain(0, 100);
   }
 
   @Test

@@ -200,7 +200,8 @@ final class MeterUpdater {
         currentAtMs = uncommitted && feed.isCaughtUp() ? wallMs : currentAtMs;
         break;
       }
-      if (held == null) {
+      // A restart reads the entry that closed the last period again. Its step has been recorded.
+      if (held == null && entry.getIndex() > version.index()) {
         timeSteps.beforeEntry(entry.getTimeMs());
       }
       held = entry;

@@ -14,7 +14,7 @@ public record TimeStep(long position, long fromMs, long toMs) {
   /** Voters' clocks that are this near count as agreeing. */
   public static final long TOLERANCE_MS = 5000;
 
-  /** How long before a reset an outage is taken to have perhaps hidden the clocks' own jump. */
+  /** How long before a reset any jump is taken to have perhaps been the clocks' own. */
   public static final long DOUBT_MS = Duration.ofDays(31).toMillis();
 
   public boolean isReset() {
@@ -37,8 +37,9 @@ public record TimeStep(long position, long fromMs, long toMs) {
 
   /**
    * For a reset: the first position at which the clocks may have been ahead. They were at the
-   * latest by the jumps that add up to the reset, and an earlier jump that is large enough may be
-   * the true one. If the jumps do not add up, the clocks crept ahead, since nobody knows when.
+   * latest by the jumps that add up to the reset, and may have been by an earlier one of any size:
+   * the later ones may be outages, and a reset falls short by the time that passed before it was
+   * made. If the jumps do not add up, the clocks crept ahead, since nobody knows when.
    *
    * @param jumps those since the last reset that {@link #undoesWrongClocks}, oldest first
    * @return {@link Long#MIN_VALUE} for any position, and {@link Long#MAX_VALUE} for none
@@ -47,15 +48,13 @@ public record TimeStep(long position, long fromMs, long toMs) {
     if (!undoesWrongClocks()) {
       return Long.MAX_VALUE;
     }
-    long aheadMs = fromMs - toMs - TOLERANCE_MS;
-    long unexplainedMs = aheadMs;
+    long unexplainedMs = fromMs - toMs - TOLERANCE_MS;
     long first = Long.MIN_VALUE;
     for (TimeStep jump : jumps.reversed()) {
-      long jumpMs = jump.toMs - jump.fromMs;
-      if (unexplainedMs > 0 || (jumpMs >= aheadMs && jump.toMs >= toMs - DOUBT_MS)) {
+      if (unexplainedMs > 0 || jump.toMs >= toMs - DOUBT_MS) {
         first = jump.position;
       }
-      unexplainedMs -= jumpMs;
+      unexplainedMs -= jump.toMs - jump.fromMs;
     }
     return unexplainedMs > 0 ? Long.MIN_VALUE : first;
   }

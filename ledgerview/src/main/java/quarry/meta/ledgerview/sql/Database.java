@@ -64,6 +64,7 @@ public final class Database implements AutoCloseable {
             return;
           }
           schema.migrate();
+          SqlPeriodStore.replaceLostRow(sql);
           schema.setCluster(clusterId);
           String views = "SELECT DISTINCT view_name FROM ledgerview_generations";
           for (String view : sql.query(views, row -> row.getString(1))) {

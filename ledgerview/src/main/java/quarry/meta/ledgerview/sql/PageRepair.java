@@ -31,6 +31,9 @@ final class PageRepair {
   /** The end of a path, with the numbers of a database and of a relation's file. */
   private static final Pattern FILE = Pattern.compile("/\\d+/\\d+\\b");
 
+  /** A relation has a further file for each gigabyte, whose path is the first one's and a number. */
+  private static final Pattern SEGMENT = Pattern.compile("(/\\d+/\\d+)\\.\\d+");
+
   private record Relation(String table, boolean isIndex) {}
 
   private final Sql sql;
@@ -116,7 +119,7 @@ final class PageRepair {
         NAMED_RELATIONS,
         row -> new Relation(row.getString(1), row.getBoolean(2)),
         String.join(",", tables),
-        serverMessageOf(failure).replaceAll("[^\\w/.]+", " "));
+        SEGMENT.matcher(serverMessageOf(failure)).replaceAll("$1").replaceAll("[^\\w/.]+", " "));
   }
 
   /** The driver's own text for a batch quotes the statement, which names sound tables too. */

@@ -98,6 +98,11 @@ public final class PeriodTables {
         .orElse(null);
   }
 
+  /** Whether the database has adopted another cluster or log since its meter was made. */
+  boolean hasFormerLog() throws SQLException {
+    return !sql.query("SELECT 1 FROM ledgerview_former_logs LIMIT 1", _ -> 1).isEmpty();
+  }
+
   /** Whether the database has adopted another cluster or log since it closed the period. */
   boolean isOfFormerLog(ClosedPeriod period) throws SQLException {
     String query =

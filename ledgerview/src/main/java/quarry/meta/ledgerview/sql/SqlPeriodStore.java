@@ -56,8 +56,7 @@ final class SqlPeriodStore implements PeriodStore {
   /** A new database is measured from the log's first entry, if that can still be read. */
   private static MeterRow create(Sql sql) throws SQLException {
     MeterRow.create(sql, MeterState.Phase.MEASURING);
-    if (new PeriodTables(sql).lastClosed() != null
-        || !sql.query("SELECT 1 FROM ledgerview_meter_pages LIMIT 1", _ -> 1).isEmpty()) {
+    if (hasMeasured(sql)) {
       // The row was deleted, which the next load must take for damage.
       sql.update(
           """
@@ -66,6 +65,20 @@ final class SqlPeriodStore implements PeriodStore {
           """);
     }
     return MeterRow.lock(sql);
+  }
+
+  private static boolean hasMeasured(Sql sql) throws SQLException {
+    PeriodTables periods = new PeriodTables(sql);
+    return periods.lastClosed() != null
+        || periods.hasFormerLog()
+        || !sql.query("SELECT 1 FROM ledgerview_meter_pages LIMIT 1", _ -> 1).isEmpty();
+  }
+
+  /** Without its row, the meter would not learn that its log is replaced. */
+  static void replaceLostRow(Sql sql) throws SQLException {
+    if (MeterRow.read(sql) == null && hasMeasured(sql)) {
+      create(sql);
+    }
   }
 
   @Override
@@ -128,7 +141,7 @@ final class SqlPeriodStore implements PeriodStore {
   private static void restartOpenPeriod(Sql sql, MeterRow row) throws SQLException {
     PeriodTables periods = new PeriodTables(sql);
     ClosedPeriod last = periods.lastClosed();
-    long index = periods.closedCount() == 0 ? 1 : 0;
+    long index = periods.closedCount() == 0 && !periods.hasFormerLog() ? 1 : 0;
     OpenPeriod open = null;
     if (last != null) {
       boolean sameLog = last.historyId() == row.history().id() && !periods.isOfFormerLog(last);
@@ -136,6 +149,8 @@ final class SqlPeriodStore implements PeriodStore {
       // After a gap, entries before the one that closed a period may be of a later time.
       boolean mayBeExact = sameLog && last.complete();
       open = new OpenPeriod(last.endMs(), last.lastIndex() + 1, last.endMs(), 0, mayBeExact);
+      // The meter will meet them again, or else a gap that holds them.
+      new TimeTables(sql).forgetJumpsAfter(periods.closedCount());
     }
     MeterState lost = new MeterState(row.state().length(), MeterState.Phase.LOST, open);
     MeterRow.write(sql, index, new History(row.history().id(), 0), lost, 0);

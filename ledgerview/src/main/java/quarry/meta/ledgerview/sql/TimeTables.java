@@ -53,6 +53,10 @@ final class TimeTables {
         step.toMs());
   }
 
+  void forgetJumpsAfter(long period) throws SQLException {
+    sql.update("DELETE FROM ledgerview_time_jumps WHERE period > ?", period);
+  }
+
   /**
    * The first period in doubt. Format 2 recorded no jumps, but its periods tell where one can have
    * been: all that it spans are closed by one entry, and it ends within the next.

@@ -23,6 +23,9 @@ final class WriterConnection implements AutoCloseable {
     void run(Sql sql) throws SQLException;
   }
 
+  /** The longest chain is the index of the meter's pages, their table, and both of its row. */
+  private static final int MAX_REPAIRS = 4;
+
   private final Dialect dialect;
   private final Lock turn = new ReentrantLock(true);
 
@@ -95,18 +98,27 @@ final class WriterConnection implements AutoCloseable {
 
   /** Returns the failure, after which the next try may find its corrupt page gone. */
   DatabaseException mended(DatabaseException failure) {
-    if (failure.isCorruption() && dialect.canTruncate()) {
-      try {
-        inTurn(
-            sql -> {
-              new PageRepair(sql).mendBookkeeping(failure);
-              return true;
-            });
-      } catch (DatabaseException e) {
-        failure.addSuppressed(e);
-      }
+    if (dialect.canTruncate()) {
+      mend(failure, MAX_REPAIRS);
     }
     return failure;
+  }
+
+  /** A repair may meet another corrupt page, which then has to go first. */
+  private void mend(DatabaseException failure, int tries) {
+    if (tries == 0 || !failure.isCorruption()) {
+      return;
+    }
+    try {
+      inTurn(
+          sql -> {
+            new PageRepair(sql).mendBookkeeping(failure);
+            return true;
+          });
+    } catch (DatabaseException e) {
+      failure.addSuppressed(e);
+      mend(e, tries - 1);
+    }
   }
 
   private <T> T inTurn(Work<T> work) {
