@@ -28,6 +28,8 @@ The first proposal, to compare history ids in `Adoption`, would have left out th
 `HistoryTest.aLogThatIsShorterThanTheViewsIsAdopted`, and `mirrorsAndExportsRefuseAnotherHistory` now that `FakeCluster` checks in a node's order.
 `ReadPathTest.anotherHistoryIsRefusedAsSuchThoughItsIndexIsBeyondThisLog`.
 
+On real processes, `adopt` now succeeds against nodes of this release and of 0.2.0. With nodes of 0.1.0 and 0.2.0 paused in turn under writes, the mirror went on, and its views verified.
+
 ## Cost
 
 None.
