@@ -357,7 +357,8 @@ class CorruptPagesTest {
     for (String statement : preparation) {
       query(url, statement);
     }
-    String filesOf = "SELECT pg_relation_filenode(r::regclass) FROM regexp_split_to_table('%s', ' ') r";
+    String filesOf =
+        "SELECT pg_relation_filenode(r::regclass) FROM regexp_split_to_table('%s', ' ') r";
     List<String> files = query(url, filesOf.formatted(relations));
     int version = Integer.parseInt(query(url, "SHOW server_version_num").getFirst());
     createDatabase(

@@ -133,7 +133,9 @@ final class ParkedReads {
     }
     // The node may have begun to serve since the verdict, and only a check shows it to be current.
     boolean isChecked = read.ticket() <= gate.confirmedTicket();
-    return isChecked && HistoryGuard.differ(read.request(), gate) ? HistoryGuard.OTHER : INDEX_AHEAD;
+    return isChecked && HistoryGuard.differ(read.request(), gate)
+        ? HistoryGuard.OTHER
+        : INDEX_AHEAD;
   }
 
   private void refuse(Read read, Reply refusal) {

@@ -31,7 +31,9 @@ final class PageRepair {
   /** The end of a path, with the numbers of a database and of a relation's file. */
   private static final Pattern FILE = Pattern.compile("/\\d+/\\d+\\b");
 
-  /** A relation has a further file for each gigabyte, whose path is the first one's and a number. */
+  /**
+   * A relation has a further file for each gigabyte, whose path is the first one's and a number.
+   */
   private static final Pattern SEGMENT = Pattern.compile("(/\\d+/\\d+)\\.\\d+");
 
   private record Relation(String table, boolean isIndex) {}

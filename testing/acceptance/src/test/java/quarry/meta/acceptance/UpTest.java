@@ -64,7 +64,9 @@ class UpTest {
 
     ClusterFile cluster = awaitReady(up("--voters", "1", "--listeners", "0", "--base-port", port));
 
-    assertThat(cluster.pids().values()).hasSize(2).allMatch(pid -> ProcessHandle.of(pid).isPresent());
+    assertThat(cluster.pids().values())
+        .hasSize(2)
+        .allMatch(pid -> ProcessHandle.of(pid).isPresent());
   }
 
   private Process up(String... options) throws IOException {
