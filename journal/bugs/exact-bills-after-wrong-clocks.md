@@ -42,6 +42,7 @@ Now every jump of the 31 days before a reset counts. That also covers an outage 
 `WrongClocksTest`, `BillTest`, `BillingFixtureTest` for the migration, and `WritePipelineTest.everyResetIsKeptAmongTheSettingsThatAPinGives`.
 Three tests had asserted the bug: that a marked period keeps `complete` 1, that the early period wins over its repeat, and that a period
 which a jump closed stays exact. The first two now assert the opposite. The third has its jump inside the open period, as its name says.
+`PeriodsTest.timeThatPassesAgainAfterAResetIsMeasuredBesideTheClosedPeriods` began with a jump of 15 s, which now counts. It logs that time in steps, and asserts the same.
 
 ## Cost
 

@@ -358,8 +358,9 @@ class CorruptPagesTest {
       query(url, statement);
     }
     String filesOf =
-        "SELECT pg_relation_filenode(r::regclass) FROM regexp_split_to_table('%s', ' ') r";
-    List<String> files = query(url, filesOf.formatted(relations));
+        "SELECT pg_relation_filenode(r::regclass) FROM regexp_split_to_table('%s', ' ') r"
+            .formatted(relations);
+    List<String> files = query(url, filesOf);
     int version = Integer.parseInt(query(url, "SHOW server_version_num").getFirst());
     createDatabase(
         " TEMPLATE " + databases.getFirst() + (version >= 150_000 ? " STRATEGY FILE_COPY" : ""));

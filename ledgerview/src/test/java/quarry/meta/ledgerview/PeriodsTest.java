@@ -203,6 +203,8 @@ class PeriodsTest extends OnEachEngine {
   void timeThatPassesAgainAfterAResetIsMeasuredBesideTheClosedPeriods() throws Exception {
     rig.stopCheckingPeriods();
     at(0, Op.put("a", 1));
+    at(5);
+    at(10);
     at(15);
     at(45);
     MirrorProcess mirror = meter(TEN, null);
