@@ -59,7 +59,7 @@ public final class Forwarder implements RequestHandler {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
-    BooleanSupplier hasGone = () -> done instanceof BudgetedCall call && call.isAbandoned();
+    BooleanSupplier hasGone = () -> done instanceof BudgetedCall call && call.hasCallerGone();
     if (!request.hasAdmin() && !request.hasWrite()) {
       local.handle(request, done);
     } else if (spentNanos(request) >= TIMEOUT.toNanos()) {

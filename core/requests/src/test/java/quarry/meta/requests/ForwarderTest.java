@@ -56,6 +56,28 @@ class ForwarderTest {
   }
 
   @Test
+  void anOperatorsRequestGetsOnlyTheTimeThatIsLeftAndCarriesNoAge() {
+    List<Request> sent = new ArrayList<>();
+    Forwarder.Client client =
+        (request, timeout, _, _) -> {
+          sent.add(request);
+          timeouts.add(timeout);
+        };
+    for (int spent : List.of(0, 2, 5)) {
+      var age = LeaderTime.newBuilder().setClock(7).setNanos(Duration.ofSeconds(spent).toNanos());
+      Request admin =
+          Request.newBuilder().setAdmin(Admin.getDefaultInstance()).setDecideBy(age).build();
+      new Forwarder((_, _) -> {}, () -> 0, client).handle(admin, replies::add);
+    }
+
+    assertThat(timeouts).containsExactly(Duration.ofSeconds(5), Duration.ofSeconds(3));
+    assertThat(sent)
+        .extracting(Request::getDecideBy)
+        .containsOnly(LeaderTime.newBuilder().setClock(7).build());
+    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void aStopWaitsForForwardedWritesAndRefusesNewOnes() {
     forwarder.handle(WRITE, replies::add);
     var stopped = forwarder.stop();

@@ -55,6 +55,14 @@ public abstract class BudgetedCall implements Consumer<Reply> {
   }
 
   /**
+   * As {@link #isAbandoned}, but a front end that can also tells of a close that the connection's
+   * thread has yet to read. That may cost a system call. Any thread.
+   */
+  public boolean hasCallerGone() {
+    return isAbandoned();
+  }
+
+  /**
    * Runs {@code build} once there is room for the request's largest reply, or else gives {@code
    * done} a refusal. Called on the connection's thread, at most once.
    */

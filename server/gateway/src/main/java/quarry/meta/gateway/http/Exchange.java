@@ -230,6 +230,11 @@ public final class Exchange {
     }
 
     @Override
+    public boolean hasCallerGone() {
+      return isAbandoned() || TcpState.hasEnded(channel);
+    }
+
+    @Override
     public void accept(Reply reply) {
       if (channel.eventLoop().inEventLoop()) {
         finish(reply);

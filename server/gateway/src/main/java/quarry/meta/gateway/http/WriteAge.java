@@ -38,8 +38,6 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   /** On a loop that runs freely, bytes can seem to have waited for up to one period. */
   private static final long STALL_NANOS = MILLISECONDS.toNanos(2 * LoopPolls.PERIOD_MS);
 
-  private static final int TCP_ESTABLISHED = 1;
-
   private final Channel channel;
   private final LoopPolls polls;
 
@@ -158,7 +156,7 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
       return ALL_NANOS;
     } else if (channel instanceof EpollSocketChannel socket) {
       EpollTcpInfo info = socket.tcpInfo();
-      return info.state() == TCP_ESTABLISHED
+      return info.state() == TcpState.ESTABLISHED
           ? MILLISECONDS.toNanos(Math.min(info.lastDataRecv(), info.lastAckRecv()))
           : ALL_NANOS;
     }
