@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -32,8 +31,8 @@ public abstract class Call {
 
   long deadline;
 
-  /** What the last reply asked an operator's request to carry. It names no clock if none did. */
-  LeaderTime pass = LeaderTime.getDefaultInstance();
+  /** Only an operator's request has one. */
+  final @Nullable AdminPass pass;
 
   /** Attempts that await a reply: one, and any hedges or superseded ones. */
   int liveAttempts;
@@ -73,6 +72,7 @@ public abstract class Call {
     this.request = request;
     this.timeoutNanos = timeoutNanos;
     this.kind = kindOf(request);
+    this.pass = kind == Kind.ADMIN ? new AdminPass() : null;
     this.node = isRead() ? node : null;
     this.retry = retry || !isRead();
   }
@@ -116,6 +116,11 @@ public abstract class Call {
   /** Whether it is a write that has happened, or still could, for all that is known. */
   final boolean mayHappen() {
     return !isRead() && (inDoubt || liveAttempts > 0);
+  }
+
+  /** Whether it is an operator's request that waits for its turn, and has only just asked. */
+  final boolean isPausing(long now) {
+    return pass != null && pass.isPausing(now);
   }
 
   /** Whether a node that takes long over this call is in trouble. */

@@ -225,10 +225,10 @@ public final class Dispatcher {
     Call call = attempt.call;
     Remote remote = attempt.link.remote;
     settle(attempt);
-    if (call.kind != Call.Kind.ADMIN) {
+    if (call.pass == null) {
       router.leaderClock.onReply(reply, now);
     } else {
-      call.pass = reply.getLeaderTime();
+      call.pass.replace(reply.getLeaderTime(), now);
     }
     ReplyOutcome verdict = ReplyOutcome.of(call, reply);
     if (attempt.superseded && !ReplyOutcome.isDecided(reply.getError())) {

@@ -133,8 +133,8 @@ final class Router {
     if (call.isPrompt()) {
       link.remote.onSent(call, now);
     }
-    if (call.kind == Call.Kind.ADMIN) {
-      call.request = call.request.toBuilder().setDecideBy(call.pass).build();
+    if (call.pass != null) {
+      call.request = call.request.toBuilder().setDecideBy(call.pass.value()).build();
     } else if (call.request.hasDecideBy()) {
       call.request = call.request.toBuilder().setDecideBy(leaderClock.boundFor(call)).build();
     }
@@ -170,7 +170,7 @@ final class Router {
     return (!reads.isEmpty() && !balancer.isOverloaded(now))
         || !writes.isEmpty()
         || !retries.isEmpty()
-        || (!others.isEmpty() && others.stream().anyMatch(call -> call.node == null));
+        || (!others.isEmpty() && others.stream().anyMatch(call -> call.node == null && !call.isPausing(now)));
   }
 
   List<Call> removeWaiting(Predicate<Call> filter) {
@@ -211,6 +211,9 @@ final class Router {
 
   /** Returns false if the call must wait. */
   private boolean trySend(Call call) {
+    if (call.isPausing(now)) {
+      return call.done;
+    }
     if (call.kind == Call.Kind.ADMIN && call.isAbandoned()) {
       call.finish(ReplyOutcome.giveUp(call, "The caller has gone"), "");
     }

@@ -312,6 +312,24 @@ class WriteRoutingTest {
   }
 
   @Test
+  void anAdminChangeThatWaitsForItsTurnAsksOftenButDoesNotSpin() {
+    first.script =
+        request ->
+            Replies.unavailable("late").toBuilder()
+                .setCause(Cause.TOO_LATE)
+                .setLeaderTime(LeaderTime.newBuilder().setClock(7).setNanos(first.writes.size()))
+                .build();
+    first.writes.clear();
+    Result change =
+        cluster.start(
+            Request.newBuilder().setAdmin(Admin.newBuilder().setRemoveVoter("v3")).build());
+    cluster.run(500);
+
+    assertThat(first.writes).hasSizeBetween(10, 25);
+    assertThat(cluster.finish(change).code()).isEqualTo(UNAVAILABLE);
+  }
+
+  @Test
   void closingTellsSentWritesFromUnsentOnes() {
     Result sent = startAndLose();
     cluster.run(5);

@@ -23,13 +23,21 @@ import quarry.meta.protocol.wire.Request;
  *
  * <p>A near caller that keeps asking would end each pass of a far one. So callers that have been
  * overtaken form a line, and nobody goes before its head. A place in it never replaces a pass.
+ * Waiting behind the line earns no place. So only a request that is taken up adds to the line, and
+ * callers that give up and begin again cannot keep it filled.
  */
 public final class AdminFence implements RequestHandler {
   /** Bounds how late a request can be when no other has come since. */
   static final Duration PASS_LIFE = Duration.ofSeconds(5);
 
-  /** The longest round trip that keeps a place in the line, and so what a lost caller costs. */
+  /** The longest round trip that keeps a place in the line, and the most a lost caller costs. */
   static final Duration PLACE_LIFE = Duration.ofSeconds(2);
+
+  /** Below that, a place is kept for this many of its caller's round trips, and some slack. */
+  private static final int PLACE_ROUND_TRIPS = 3;
+
+  /** Well above the pause of a client that waits for its turn. */
+  private static final Duration PLACE_SLACK = Duration.ofMillis(250);
 
   private static final int MAX_LINE = 256;
 
@@ -40,6 +48,12 @@ public final class AdminFence implements RequestHandler {
           .toBuilder()
           .setCause(Cause.TOO_LATE)
           .build();
+
+  /**
+   * @param passEnd when its caller's newest pass expires
+   * @param lifeNanos for how long after that pass was handed out the place is kept
+   */
+  private record Place(long passEnd, long lifeNanos) {}
 
   private final RequestHandler next;
   private final LongSupplier leadingTerm;
@@ -54,8 +68,7 @@ public final class AdminFence implements RequestHandler {
   /** When the newest pass expires. No two expire together, so that time tells whose a pass is. */
   private long lastEnd;
 
-  /** When the newest pass of each caller in the line expires. */
-  private final List<Long> line = new ArrayList<>();
+  private final List<Place> line = new ArrayList<>();
 
   /**
    * @param leadingTerm is 0 while this node does not lead
@@ -91,8 +104,8 @@ public final class AdminFence implements RequestHandler {
     }
     LeaderTime pass = request.getDecideBy();
     long now = nanoClock.getAsLong();
-    line.removeIf(end -> !isRecent(end, now));
-    int place = pass.getClock() == 0 ? -1 : line.indexOf(pass.getNanos());
+    line.removeIf(each -> ageNanos(each.passEnd(), now) > each.lifeNanos());
+    int place = pass.getClock() == 0 ? -1 : placeOf(pass);
     // Clients of releases up to 0.2.0 carry none.
     boolean isValid =
         !request.hasDecideBy()
@@ -112,20 +125,38 @@ public final class AdminFence implements RequestHandler {
     }
   }
 
-  /** A caller's first request only fetches a pass. If that one fails it, it joins the line. */
+  private int placeOf(LeaderTime pass) {
+    for (int place = 0; place < line.size(); place++) {
+      if (line.get(place).passEnd() == pass.getNanos()) {
+        return place;
+      }
+    }
+    return -1;
+  }
+
+  /** A caller's first request only fetches a pass. Once it is overtaken, it joins the line. */
   private LeaderTime replace(LeaderTime pass, int place, long now) {
     long end = now + PASS_LIFE.toNanos();
     lastEnd = end - lastEnd > 0 ? end : lastEnd + 1;
+    long roundTrip = ageNanos(pass.getNanos(), now);
+    boolean isOvertaken = pass.getClock() != 0 && pass.getClock() != passId;
     if (place >= 0) {
-      line.set(place, lastEnd);
-    } else if (pass.getClock() != 0 && isRecent(pass.getNanos(), now) && line.size() < MAX_LINE) {
-      line.add(lastEnd);
+      long life = Math.max(line.get(place).lifeNanos(), placeLifeNanos(roundTrip));
+      line.set(place, new Place(lastEnd, life));
+    } else if (isOvertaken && roundTrip <= PLACE_LIFE.toNanos() && line.size() < MAX_LINE) {
+      line.add(new Place(lastEnd, placeLifeNanos(roundTrip)));
     }
     return LeaderTime.newBuilder().setClock(passId).setNanos(lastEnd).build();
   }
 
-  private static boolean isRecent(long passEnd, long now) {
-    return now - (passEnd - PASS_LIFE.toNanos()) <= PLACE_LIFE.toNanos();
+  private static long ageNanos(long passEnd, long now) {
+    return now - (passEnd - PASS_LIFE.toNanos());
+  }
+
+  /** The age of another leader's pass can be anything. */
+  private static long placeLifeNanos(long roundTripNanos) {
+    long life = PLACE_SLACK.toNanos() + PLACE_ROUND_TRIPS * Math.max(0, roundTripNanos);
+    return Math.min(life, PLACE_LIFE.toNanos());
   }
 
   private void endPasses() {

@@ -2,8 +2,10 @@ package quarry.meta.server.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Admin;
@@ -127,6 +129,67 @@ class AdminFenceTest {
   }
 
   @Test
+  void nearCallersThatLeaveTheLineHoldOthersUpForUnderHalfASecond() {
+    List<Request.Builder> gone = Stream.generate(() -> withPass("gone")).limit(12).toList();
+    ask(withPass("first"));
+    elapse(5);
+    gone.forEach(this::askAgain);
+
+    elapse(400);
+    ask(withPass("later"));
+
+    assertThat(carriedOut).containsExactly("first", "later");
+  }
+
+  @Test
+  void aCallerThatKeepsGivingUpDoesNotWaitBehindItself() {
+    Request.Builder gone = withPass("gone");
+    ask(withPass("first"));
+    elapse(1000);
+    askAgain(gone);
+
+    long until = now + AdminFence.PLACE_LIFE.plusMillis(100).toNanos();
+    while (now < until && !carriedOut.contains("impatient")) {
+      Request.Builder attempt = withPass("impatient");
+      elapse(20);
+      ask(attempt);
+    }
+
+    assertThat(carriedOut).containsExactly("first", "impatient");
+  }
+
+  @Test
+  void aFarOperatorKeepsItsPlaceThoughItsRoundTripsDiffer() {
+    for (int millis : List.of(20, 160, 900)) {
+      carriedOut.clear();
+      Request.Builder far = withPass("far");
+      for (int roundTrip : List.of(millis, 2 * millis)) {
+        elapse(roundTrip);
+        ask(withPass("near"));
+        askAgain(far);
+      }
+
+      assertThat(carriedOut).as("at %d ms", millis).containsExactly("near", "far");
+    }
+  }
+
+  @Test
+  void aFarOperatorWhoWaitedBehindOneThatLeftGetsTheTurnAfterTheNext() {
+    Request.Builder gone = withPass("gone");
+    ask(withPass("first"));
+    askAgain(gone);
+
+    Request.Builder far = withPass("far");
+    for (int roundTrip = 0; roundTrip < 3; roundTrip++) {
+      elapse(160);
+      ask(withPass("near"));
+      askAgain(far);
+    }
+
+    assertThat(carriedOut).containsExactly("first", "near", "far");
+  }
+
+  @Test
   void aPlaceInTheLineIsNoPass() {
     Request.Builder first = withPass("first");
     Request.Builder delayed = withPass("delayed");
@@ -137,6 +200,10 @@ class AdminFenceTest {
 
     assertThat(ask(delayed).getCause()).isEqualTo(Cause.TOO_LATE);
     assertThat(carriedOut).containsExactly("other", "first");
+  }
+
+  private void elapse(long millis) {
+    now += Duration.ofMillis(millis).toNanos();
   }
 
   private void askAgain(Request.Builder request) {
