@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import quarry.meta.files.DurableFiles;
 import quarry.meta.files.WholeFile;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
@@ -34,10 +34,8 @@ public final class Export {
    */
   public static Manifest write(Cut cut, List<View> views, ViewExportFormat format, Path folder)
       throws IOException {
-    try (Stream<Path> present = Files.list(Files.createDirectories(folder))) {
-      if (present.findAny().isPresent()) {
-        throw new IllegalArgumentException(folder + " is not empty");
-      }
+    if (!DurableFiles.list(Files.createDirectories(folder)).isEmpty()) {
+      throw new IllegalArgumentException(folder + " is not empty");
     }
     try {
       return writeFiles(cut, views, format, folder);

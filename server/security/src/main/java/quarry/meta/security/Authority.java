@@ -25,8 +25,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.files.DurableFiles;
 import quarry.meta.files.Presence;
 import quarry.meta.protocol.Revocations;
 
@@ -65,7 +65,7 @@ public final class Authority {
   /** Makes a new authority in a folder that is missing or empty. */
   public static Authority create(Path root, String clusterId) throws IOException {
     PrivateFiles.createFolder(root);
-    if (!list(root).isEmpty()) {
+    if (!DurableFiles.list(root).isEmpty()) {
       throw new IOException(root + " is not empty");
     }
     Path folder = root.resolve(FOLDER);
@@ -303,7 +303,7 @@ public final class Authority {
     keyIds.addAll(more);
     Revocations list = Revocations.sign(keyIds, Signer.of(own).key());
     PrivateFiles.write(own.path(), Revocations.FILE, list.text());
-    for (Path folder : list(root)) {
+    for (Path folder : DurableFiles.list(root)) {
       if (Presence.exists(folder.resolve(Revocations.FILE))
           && Files.notExists(folder.resolve(KEYS_FILE))
           && !folder.equals(own.path())) {
@@ -316,7 +316,7 @@ public final class Authority {
   /** Puts a list that the cluster has confirmed in each client's folder, now and in future. */
   public void tellClients(Revocations confirmed) throws IOException {
     PrivateFiles.write(own.path(), CLIENTS_LIST_FILE, confirmed.text());
-    for (Path folder : list(root)) {
+    for (Path folder : DurableFiles.list(root)) {
       if (Presence.exists(folder.resolve(KEYS_FILE))) {
         copyClientsList(folder);
       }
@@ -334,7 +334,7 @@ public final class Authority {
   public List<Issued> issued() throws IOException {
     Set<String> revoked = revocations().keyIds();
     List<Issued> issued = new ArrayList<>();
-    for (Path folder : list(own.path().resolve("issued"))) {
+    for (Path folder : DurableFiles.list(own.path().resolve("issued"))) {
       X509Certificate copy = new CredentialFolder(folder).certificate();
       Holder holder = Holder.of(copy);
       issued.add(
@@ -392,12 +392,6 @@ public final class Authority {
   private void copyIfPresent(String name, Path folder) throws IOException {
     if (Presence.exists(own.path().resolve(name))) {
       copy(name, folder);
-    }
-  }
-
-  private static List<Path> list(Path folder) throws IOException {
-    try (Stream<Path> children = Files.list(folder)) {
-      return children.toList();
     }
   }
 }

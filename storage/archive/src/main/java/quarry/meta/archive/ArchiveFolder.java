@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Stream;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.LogPoint;
@@ -165,8 +164,8 @@ record ArchiveFolder(Path path) {
   }
 
   private static List<Path> list(Path folder) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files.toList();
+    try {
+      return DurableFiles.list(folder);
     } catch (NotDirectoryException e) {
       throw new IOException(folder + " is a file, and an archive is a folder", e);
     }

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.files.DurableFiles;
@@ -158,9 +157,9 @@ public final class PartialBackup implements AutoCloseable {
   }
 
   private static void delete(Path folder) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      for (Path own : files.filter(PartialBackup::isPart).toList()) {
-        Files.delete(own);
+    for (Path file : DurableFiles.list(folder)) {
+      if (isPart(file)) {
+        Files.delete(file);
       }
     }
     Files.delete(folder);

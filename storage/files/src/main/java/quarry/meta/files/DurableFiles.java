@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -11,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Durable file operations. Every sync goes through the two overridable methods, so that a test can
@@ -104,6 +107,25 @@ public class DurableFiles {
     if (!parentOf(from).equals(parentOf(to))) {
       syncFolder(parentOf(from));
     }
+  }
+
+  /** Returns a folder's children in name order. Any disk error is an {@link IOException}. */
+  public static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.sorted().toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Deletes a file or a whole folder, if it exists. Not durable, and follows no links. */
+  public static void deleteTree(Path path) throws IOException {
+    if (Presence.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      for (Path child : list(path)) {
+        deleteTree(child);
+      }
+    }
+    Files.deleteIfExists(path);
   }
 
   static Path parentOf(Path path) {

@@ -3,19 +3,14 @@ package quarry.meta.storage;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.FolderLock;
-import quarry.meta.files.Presence;
 import quarry.meta.listenerstore.io.DirectRead;
 
 /** A data folder's file operations. Every sync outside RocksDB goes through one. Thread-safe. */
@@ -100,24 +95,5 @@ public class Disk extends DurableFiles {
   /** One read of an open file, which may be short. */
   public int read(Path file, FileChannel channel, ByteBuffer into, long offset) throws IOException {
     return channel.read(into, offset);
-  }
-
-  /** Returns a folder's children in name order. */
-  public static List<Path> list(Path folder) throws IOException {
-    try (Stream<Path> children = Files.list(folder)) {
-      return children.sorted().toList();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
-  }
-
-  /** Deletes a file or a whole folder, if it exists. Not durable, and follows no links. */
-  public static void deleteTree(Path path) throws IOException {
-    if (Presence.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-      for (Path child : list(path)) {
-        deleteTree(child);
-      }
-    }
-    Files.deleteIfExists(path);
   }
 }

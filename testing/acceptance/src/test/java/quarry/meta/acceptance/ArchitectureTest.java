@@ -99,6 +99,24 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** These throw an unchecked exception if the disk fails once the folder is open. */
+  @Test
+  void everyFolderIsListedThroughDurableFiles() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("quarry.meta.bench..", "quarry.meta.faults..")
+        .and()
+        .doNotHaveFullyQualifiedName("quarry.meta.files.DurableFiles")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "is Files.list, walk, find or newDirectoryStream",
+                access ->
+                    access.getTargetOwner().isEquivalentTo(Files.class)
+                        && access.getName().matches("list|walk|find|newDirectoryStream")))
+        .check(PRODUCT);
+  }
+
   @Test
   void theClientChangesNoSettingOfItsHostsJvm() {
     noClasses()

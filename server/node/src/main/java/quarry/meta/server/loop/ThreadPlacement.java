@@ -1,7 +1,6 @@
 package quarry.meta.server.loop;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.files.DurableFiles;
 
 /**
  * Keeps the cores for the threads that a read waits for. The others get a lower priority, so that
@@ -157,8 +157,8 @@ public final class ThreadPlacement {
 
   private static Set<Integer> threadIds() throws IOException {
     Set<Integer> ids = new TreeSet<>();
-    try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASKS)) {
-      tasks.forEach(task -> ids.add(Integer.valueOf(task.getFileName().toString())));
+    for (Path task : DurableFiles.list(TASKS)) {
+      ids.add(Integer.valueOf(task.getFileName().toString()));
     }
     return ids;
   }

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.stream.Stream;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.Place;
 
@@ -29,9 +28,7 @@ public final class DiskFolder implements Folder {
 
   @Override
   public List<String> list() throws IOException {
-    try (Stream<Path> files = Files.list(path)) {
-      return files.map(file -> file.getFileName().toString()).sorted().toList();
-    }
+    return DurableFiles.list(path).stream().map(file -> file.getFileName().toString()).toList();
   }
 
   @Override
