@@ -30,16 +30,20 @@ Two more ways were read from the code, and then shown on real processes:
 - A delayed rotation took effect between the look and the request of a second `credentials rotate --overlap`. Two secrets were logged, and the old keys lost their overlap at once.
   Before it looks, the command now makes a request that changes nothing: it adds the storage class `STANDARD`. That ends the earlier pass, and commits after whatever was taken up before it.
 
+That question first read a flag that the connection's thread sets. Independent model-run testing paused the forwarding node for 0.3 s, and the client's thread then ran first, fetched a new pass and undid the next request.
+`Forwarder` now asks the kernel for the connection's state. A pass is fetched before that question, so one that is used is older than the close, and the next request ends it.
+On real processes, with other requests waiting at the paused node, 23 of 40 requests were undone before this change and none after it.
+
 The passes let [one command shut out another](waiting-command-starves-a-far-operator.md).
 
 ## Tests
 
-`DelayedAdminTest.aRequestThatArrivesAfterALaterOneIsRefused`, `AbandonedAdminTest`, `AdminFenceTest` and `WriteRoutingTest.adminChangeCarriesTheLeadersPassAndIsNotHeldOnceItIsLost`.
+`DelayedAdminTest.aRequestThatArrivesAfterALaterOneIsRefused`, `AbandonedAdminTest`, `ClosedCallerTest`, `AdminFenceTest` and `WriteRoutingTest.adminChangeCarriesTheLeadersPassAndIsNotHeldOnceItIsLost`.
 The first test of the hold on an opposite change looked for a wrong answer, and passed without the hold, since that takes a rare order of two timers. It now checks the refusal itself.
 
 ## Cost
 
-One more round trip for each operator's request. Requests that are made together go one round trip apart.
+One more round trip for each operator's request. Requests that are made together go one round trip apart. Each attempt at a JSON one takes a system call.
 
 ## What remains
 

@@ -170,7 +170,8 @@ final class Router {
     return (!reads.isEmpty() && !balancer.isOverloaded(now))
         || !writes.isEmpty()
         || !retries.isEmpty()
-        || (!others.isEmpty() && others.stream().anyMatch(call -> call.node == null && !call.isPausing(now)));
+        || (!others.isEmpty()
+            && others.stream().anyMatch(call -> call.node == null && !call.isPausing(now)));
   }
 
   List<Call> removeWaiting(Predicate<Call> filter) {
