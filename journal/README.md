@@ -3,7 +3,7 @@
 Each entry records a design decision: the problem, the options with their numbers, and what went wrong. Entries are not rewritten when the
 code changes, so they may use [older names](#older-names). [The architecture](../docs/architecture.md) describes the product as it is.
 
-[Bugs](bugs/README.md) has a file for each bug, and [leads](leads.md) what is only suspected. The fixes [cost Ledgerview some lag](cost-of-the-fixes.md).
+[Bugs](bugs/README.md) has a file for each bug, [leads](leads.md) what is only suspected, and [one entry](rows-without-a-case.md) the known faults that have no case. The fixes [cost Ledgerview some lag](cost-of-the-fixes.md).
 
 ## Consensus
 

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-Each begins again when its listener restarts or gives up the pin. At full size it may never end. One write p99 was 1.9 s while a base was copied, with no control run.
+Each begins again when its listener restarts or gives up the pin. At full size it may never end. One write p99 was 1.9 s while a base was copied, with no control run. [A smaller run with one](../rows-without-a-case.md) did not show it.
 
 ## Cause
 
