@@ -28,7 +28,7 @@ and so reaches every checkpoint with no new entry kind.
 - **From clients, on every request.** The greeting would be cheaper, but an empty listener greets before it has a history. A
   client asks once, with an explicit 0, and other replies are not rebuilt. A node refuses for good only after a check has shown
   that it is current. Otherwise one leftover listener would tell good clients that they were wrong.
-- **Writes too.** Write session ids come from a counter, so a new history hands out the old ones again.
+- **Writes too.** Up to 0.2.0, write session ids come from a counter, so a new history hands out the old ones again.
 
 ## Without an id
 

@@ -38,7 +38,7 @@ There, `soIsASessionThatResumesFromItsToken` and `soIsAStreamThatStartsFromItsTo
 Programs that send `afterIndex`, run `watch --after INDEX` or call `readChanges` with an index must change.
 
 A session's request is about 16 bytes longer and its reply 9, and the node builds that reply twice. The effect on throughput was not measured. Requests in wire form, JSON and S3 carry neither.
-A session that has seen lost entries now stays refused, where it used to go on once the new log had passed it.
+A session that has seen lost entries is now refused for as long as the node remembers the era at its index, where it used to go on once the new log had passed it.
 
 ## What remains
 
@@ -55,5 +55,6 @@ Four forms were tried on a healthy node of 0.2.0, whose client has the same pars
 
 The hash at the session's index would fit the present token. But a node would have to find it for every reply, and for each resumed session read it from a log that may be gone. That was not built.
 
-A live session is also not told if the node has had 64 eras since the session's last reply, or about what it saw only through nodes of 0.2.0 or earlier.
+A live session is also not told if the node has had 64 eras since the session last learned one, or about what it saw only through nodes of 0.2.0 or earlier.
+A refusal names no era, so it too ends after 64, even if the session keeps calling. The client does not remember it: other causes give the same error, and the voters may come back to the session's log.
 Calls that overlap an election or a change of membership may leave its era behind, until its next call.

@@ -29,6 +29,6 @@ At level 1, with credentials, each write's log entry is about six bytes longer.
 
 ## What remains
 
-A session that an older leader opened has no mark, nor has one past serial number 2⁴². One pair of names in a million shares a hash. `upgrade` ends all three.
+A session that an older leader opened has no mark. One pair of names in a million shares a hash. `upgrade` ends both.
 
 `WriteSessionsTest.aSessionThatAnOlderLeaderOpenedGoesToNoOtherCredential` is expected to fail.

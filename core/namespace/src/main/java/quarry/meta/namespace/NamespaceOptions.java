@@ -9,8 +9,8 @@ import quarry.meta.protocol.Limits;
  * @param clusterId binds continuation tokens to this cluster
  * @param cacheBytes heap for cached rows, claimed as the namespace grows; a listener needs none
  * @param nanoClock monotonic; times the leases of pins
- * @param random names pins and places the versions after a restore, so it must differ between nodes
- *     and between restarts
+ * @param random names pins and write sessions, and places the versions after a restore, so it must
+ *     differ between nodes and between restarts
  * @param maxReplyBytes past which a read is refused. Building a reply takes twice its size
  */
 public record NamespaceOptions(

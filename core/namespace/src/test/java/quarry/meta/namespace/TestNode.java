@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.write.PendingWrite;
@@ -53,8 +54,12 @@ final class TestNode implements PipelineHost {
   private long epoch;
 
   TestNode(WriteLimits limits, long cacheBytes) {
+    this(limits, cacheBytes, new Random(1)::nextLong);
+  }
+
+  TestNode(WriteLimits limits, long cacheBytes, LongSupplier random) {
     this.limits = limits;
-    options = new NamespaceOptions("cluster", cacheBytes, () -> nanos, new Random(1)::nextLong);
+    options = new NamespaceOptions("cluster", cacheBytes, () -> nanos, random);
     namespace = new Namespace(store, options);
     pipeline = new WritePipeline(namespace, this, limits);
     pipeline.lead(epoch);

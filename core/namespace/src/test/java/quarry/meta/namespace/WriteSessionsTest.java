@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.Payload;
@@ -73,6 +74,33 @@ class WriteSessionsTest {
     assertThat(node.stat("k").getEtag()).isEqualTo("ann");
   }
 
+  /** The disk is as it was before the first opening, so both leaders count from the same serial. */
+  @ParameterizedTest
+  @CsvSource({"1, ''", "1, ann", "2, ''", "2, ann"})
+  void aSessionOfALostLogIsNobodysInTheNext(int level, String sender) {
+    node.formatLevel = level;
+    node.flushAndRestart();
+    int kept = node.log.size();
+    long lost = open(sender);
+    node.log.subList(kept, node.log.size()).clear();
+    node.crashAndLead(0);
+    long session = open(sender);
+
+    assertThat(write(sender, lost, 1)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    node.write(from(sender, close(lost)));
+    assertThat(write(sender, session, 1)).isEqualTo(ErrorCode.OK);
+    assertThat(node.stat("k").getEtag()).isEqualTo(sender);
+  }
+
+  @Test
+  void anIdThatIsInUseIsNotDrawnAgain() {
+    // Ids are the serial plus the draw, so the second draw gives the first id again.
+    TestNode unlucky =
+        new TestNode(THREE_SESSIONS, 1 << 20, LongStream.of(8, 7, 7).iterator()::nextLong);
+
+    assertThat(unlucky.openSession()).isNotEqualTo(unlucky.openSession());
+  }
+
   /** Without a sender, a session is opened as an older leader opens it for any. */
   @Test
   @ExpectedToFail(
@@ -135,12 +163,10 @@ class WriteSessionsTest {
   @Test
   void onlyItsOwnerClosesASession() {
     long session = open("ann");
-    Request close =
-        request(Write.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session)));
 
-    node.write(from("bob", close));
+    node.write(from("bob", close(session)));
     assertThat(write("ann", session, 1)).isEqualTo(ErrorCode.OK);
-    node.write(from("ann", close));
+    node.write(from("ann", close(session)));
     node.flushAndRestart();
     assertThat(write("ann", session, 2)).isEqualTo(ErrorCode.SESSION_EXPIRED);
   }
@@ -153,6 +179,11 @@ class WriteSessionsTest {
   private ErrorCode write(String sender, long session, long sequence) {
     return node.write(from(sender, request(put("k", sender), session, sequence, sequence)))
         .getError();
+  }
+
+  private static Request close(long session) {
+    return request(
+        Write.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session)));
   }
 
   private static Request from(String sender, Request request) {

@@ -9,17 +9,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
+import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -28,6 +31,7 @@ import quarry.meta.storage.StorageOptions;
 
 /** The only voter's whole machine goes back to an image, so the history keeps its id. */
 @Tag("slow")
+@SuppressWarnings("NullAway.Init") // Each test begins with start().
 class OldDisksTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String VOTER = "voter-1";
@@ -37,9 +41,8 @@ class OldDisksTest {
   private LocalCluster cluster;
   private QuarryClient client;
 
-  @BeforeEach
-  void start() throws Exception {
-    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
+  private void start(int listeners) throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(listeners);
     cluster = LocalCluster.start(spec.small().withoutLedgerview());
     client = QuarryClient.builder(cluster.describe().addresses()).timeout(PATIENCE).build();
     client.createBucket(BUCKET);
@@ -53,21 +56,17 @@ class OldDisksTest {
 
   @Test
   void aSessionThatSawWhatWasLostIsRefusedThoughTheNewLogHasPassedIt() throws Exception {
+    start(0);
     Session earlier = client.newSession();
     earlier.put(BUCKET, PutOp.of("kept", 1, "e"));
-    Path live = dir.resolve("c").resolve(VOTER);
-    reboot(() -> copy(live, dir.resolve("image")));
+    takeImage();
     assertThat(earlier.index()).isLessThan(client.readIndex());
     Session writer = client.newSession();
     writer.put(BUCKET, PutOp.of("lost", 1, "e"));
     Session reader = client.newSession();
     assertThat(reader.stat(BUCKET, "lost").exists()).isTrue();
 
-    reboot(
-        () -> {
-          Disk.deleteTree(live);
-          copy(dir.resolve("image"), live);
-        });
+    goBackToImage();
     Session fresh = client.newSession();
     await().atMost(PATIENCE).until(() -> fresh.readIndex() > reader.index());
 
@@ -77,6 +76,95 @@ class OldDisksTest {
       assertWrongCluster(() -> session.delete(BUCKET, "kept"));
     }
     assertThat(earlier.stat(BUCKET, "kept").exists()).isTrue();
+  }
+
+  /** A new session of the old client names no era, and its old one is ahead of the new log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClientOfTheLostLogSharesNoWriteSession(boolean startsNewSession) throws Exception {
+    start(0);
+    takeImage();
+    try (QuarryClient old = connect();
+        QuarryClient other = connect()) {
+      old.put(BUCKET, PutOp.of("lost", 1, "e"));
+      lengthenLog();
+      old.readIndex();
+      goBackToImage();
+      other.put(BUCKET, PutOp.of("first", 1, "e"));
+
+      (startsNewSession ? old.newSession() : old).put(BUCKET, PutOp.of("old", 1, "e"));
+
+      assertNoPutIsLost(other);
+    }
+  }
+
+  @Test
+  void norDoesAListenerThatStillHoldsThatLog() throws Exception {
+    start(1);
+    ClusterFile.Node listener = cluster.describe().listeners().getFirst();
+    takeImage();
+    putThrough(listener, "lost");
+    lengthenLog();
+    client.at(listener.address()).stat(BUCKET, "lost");
+    goBackToImage();
+    try (QuarryClient other = connect()) {
+      other.put(BUCKET, PutOp.of("first", 1, "e"));
+
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  other
+                      .admin()
+                      .status(listener.address())
+                      .getProblem()
+                      .contains("another history"));
+      putThrough(listener, "old");
+
+      assertNoPutIsLost(other);
+    }
+  }
+
+  private static void putThrough(ClusterFile.Node node, String key) {
+    Map<String, Object> put = Map.of("bucket", BUCKET, "key", key, "size", 1, "etag", "e");
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(PATIENCE)
+        .until(() -> ReadSite.post(node, "put", put).has("version"));
+  }
+
+  /** In a shared session, this put would have the sequence of the old client's second. */
+  private static void assertNoPutIsLost(Session other) {
+    other.put(BUCKET, PutOp.of("second", 1, "e"));
+    assertThat(List.of("first", "old", "second")).allMatch(key -> other.stat(BUCKET, key).exists());
+  }
+
+  private void lengthenLog() {
+    for (int i = 0; i < 100; i++) {
+      client.put(BUCKET, PutOp.of("filler", 1, "e"));
+    }
+  }
+
+  /** Reads only from the voter, since the listener may hold the lost log. */
+  private QuarryClient connect() {
+    String voter = cluster.describe().voters().getFirst().address();
+    return QuarryClient.builder(List.of(voter)).readFrom(List.of(voter)).timeout(PATIENCE).build();
+  }
+
+  private void takeImage() throws Exception {
+    reboot(() -> copy(live(), dir.resolve("image")));
+  }
+
+  private void goBackToImage() throws Exception {
+    reboot(
+        () -> {
+          Disk.deleteTree(live());
+          copy(dir.resolve("image"), live());
+        });
+  }
+
+  private Path live() {
+    return dir.resolve("c").resolve(VOTER);
   }
 
   private interface Step {
@@ -89,7 +177,9 @@ class OldDisksTest {
     Files.delete(StorageOptions.defaultMarkFolder().resolve(mark));
     whileDown.run();
     cluster.process(VOTER).restart();
-    cluster.awaitReady();
+    await()
+        .atMost(PATIENCE)
+        .until(() -> cluster.status(VOTER), status -> status != null && status.getReady());
   }
 
   private static void copy(Path from, Path to) throws IOException {

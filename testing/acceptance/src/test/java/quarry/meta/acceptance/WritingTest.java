@@ -4,7 +4,6 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -25,8 +24,6 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.RenameOp;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Request;
 
 /** What an object store needs from writes, through Java, JSON and the commands. */
 @ExtendWith(SharedCluster.Extension.class)
@@ -163,21 +160,6 @@ class WritingTest {
                 .at("/previous/key")
                 .asText())
         .isEqualTo("b");
-  }
-
-  @Test
-  void closingAClientFreesItsWriteSession() throws Exception {
-    Request.Builder request = Request.newBuilder();
-    try (QuarryClient job = QuarryClient.builder(cluster.describe().addresses()).build()) {
-      // Sessions and versions come from one counter, and no other test writes meanwhile.
-      long session = job.put(bucket, located("k", "blob")).version() - 1;
-      request.getWriteIdBuilder().setSession(session).setSequence(2);
-      request.getWriteBuilder().setBucket(bucket).getDeleteBuilder().setKey(copyFromUtf8("k"));
-      assertThat(client.send(request.build()).join().getError()).isEqualTo(ErrorCode.OK);
-    }
-
-    await()
-        .until(() -> client.send(request.build()).join().getError() == ErrorCode.SESSION_EXPIRED);
   }
 
   @Test

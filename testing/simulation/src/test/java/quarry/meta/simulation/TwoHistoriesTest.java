@@ -174,6 +174,7 @@ class TwoHistoriesTest {
     List<Reply> replies = new ArrayList<>();
     node(story.leader()).handle(read.build(), replies::add);
     story.world.runFor(SECONDS);
+    assertThat(replies).hasSize(1);
     return replies.getFirst();
   }
 

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  *
  * @param payloads how many payloads there have been; lets a replica notice a gap or a repeat
  * @param timeMs the leader's wall clock, held back from ever falling
- * @param serial the last number given out as a record version or a session id
+ * @param serial the last number used for a record version or to open a session
  * @param objects how many objects are live
  * @param digest the sum of {@link RowKey#digest} over all buckets and objects
  */

@@ -1,6 +1,7 @@
 package quarry.meta.namespace.write;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.PayloadExtension;
@@ -38,11 +39,16 @@ final class Decider {
   private final ClassRules classes;
 
   Decider(
-      long epoch, EpochStart start, PendingRows pending, PipelineHost host, WriteLimits limits) {
+      long epoch,
+      EpochStart start,
+      PendingRows pending,
+      PipelineHost host,
+      WriteLimits limits,
+      LongSupplier random) {
     this.host = host;
     this.deadlines = new DeadlineClock(epoch, host);
     this.pending = pending;
-    this.sessions = new LeaderSessions(start.sessions(), limits, host.nanoTime());
+    this.sessions = new LeaderSessions(start.sessions(), limits, random, host.nanoTime());
     this.settings = new LeaderSettings(start.settings());
     this.classes = new ClassRules(settings);
   }

@@ -70,7 +70,7 @@ public final class Epoch {
     this.undecided = new UndecidedWrites(state, host, old, pending);
     EpochStart epochStart = state.epochStart();
     this.totals = epochStart.totals().apartFromOtherRestores(random);
-    this.decider = new Decider(number, epochStart, pending, host, limits);
+    this.decider = new Decider(number, epochStart, pending, host, limits, random);
     this.survey = new ClassSurvey(state, epochStart.settings(), host, this::submit);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.SessionEvent;
@@ -25,6 +26,7 @@ final class LeaderSessions {
 
   private final SessionTable table;
   private final WriteLimits limits;
+  private final LongSupplier random;
 
   /** Longest idle first. */
   private final LinkedHashMap<Long, Long> lastUsedNanos = new LinkedHashMap<>();
@@ -39,9 +41,10 @@ final class LeaderSessions {
   /** A connection's writes come in a row, and only the first need move its session. 0 is none. */
   private long lastUsedInEntry;
 
-  LeaderSessions(SessionTable table, WriteLimits limits, long nowNanos) {
+  LeaderSessions(SessionTable table, WriteLimits limits, LongSupplier random, long nowNanos) {
     this.table = table;
     this.limits = limits;
+    this.random = random;
     this.nowNanos = nowNanos;
     table.ids().stream()
         .map(id -> Map.entry(id, requireNonNull(table.get(id)).lastIndex()))
@@ -63,7 +66,11 @@ final class LeaderSessions {
 
   /** Takes the last two arguments of {@link #claim}. */
   Outcome open(Draft draft, String sender, boolean mayLog) {
-    long id = mayLog ? draft.nextSerial() : SessionIds.naming(sender, draft.nextSerial());
+    long id;
+    do {
+      // With the serial, the loop ends whatever is drawn.
+      id = SessionIds.of(mayLog ? "" : sender, draft.nextSerial() + random.getAsLong());
+    } while (table.get(id) != null);
     table.open(id);
     draft.add(new SessionEvent.Opened(id));
     noteUse(id);

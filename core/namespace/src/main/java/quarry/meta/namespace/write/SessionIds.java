@@ -5,28 +5,37 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.zip.CRC32C;
 
 /**
- * Format level 1 cannot log a session's owner, so there the id carries a hash of its name, which
- * every later leader can check. To release 0.1.0 it is a number like any other.
+ * Ids are random. Voters that go back to old disks would repeat a counter, and a client of the log
+ * that they lost would then share a session with another, whose writes would pass for retries.
+ *
+ * <p>Format level 1 cannot log a session's owner, so there the id also carries a hash of its name,
+ * which every later leader can check. To earlier releases an id is a number like any other.
  */
 final class SessionIds {
   private static final long MARKED = 1L << 62;
-  private static final int SERIAL_BITS = 42;
-  private static final long SERIAL_MASK = (1L << SERIAL_BITS) - 1;
+
+  /** Ids from here to {@link #MARKED} name no owner. Earlier releases' counters stay far below. */
+  private static final long UNMARKED = 1L << 61;
+
+  private static final int MARKED_RANDOM_BITS = 42;
+  private static final long MARKED_RANDOM_MASK = (1L << MARKED_RANDOM_BITS) - 1;
 
   private SessionIds() {}
 
-  /** A serial number with no room for the hash stays as it is. */
-  static long naming(String owner, long serial) {
-    return owner.isEmpty() || serial > SERIAL_MASK ? serial : markOf(owner) | serial;
+  /** Takes the owner that the id must name, or an empty one. */
+  static long of(String owner, long random) {
+    return owner.isEmpty()
+        ? UNMARKED | (random & (UNMARKED - 1))
+        : markOf(owner) | (random & MARKED_RANDOM_MASK);
   }
 
   static boolean mayBelongTo(String sender, long id) {
-    return id < MARKED || (id & ~SERIAL_MASK) == markOf(sender);
+    return id < MARKED || (id & ~MARKED_RANDOM_MASK) == markOf(sender);
   }
 
   private static long markOf(String owner) {
     CRC32C hash = new CRC32C();
     hash.update(owner.getBytes(UTF_8));
-    return MARKED | ((hash.getValue() << SERIAL_BITS) & (MARKED - 1));
+    return MARKED | ((hash.getValue() << MARKED_RANDOM_BITS) & (MARKED - 1));
   }
 }
