@@ -20,6 +20,12 @@ The folder has a mark, `.object-store`. `Blobs` requires it after each sync, and
 one of the store's blobs, so the folders of 0.2.0 and those that are moved in need no step. A writer also sets it if the bucket has no object with a blob.
 A collector never does that, since the blobs of an emptied bucket may all be left. It waits.
 
+Independent model-run testing of that fix found three faults in it:
+
+- Any file with the store's prefix was proof. A write that had just lost its volume left one on the mount point for a moment, and another thread marked it, in 9 of 16 rounds. Now such a file counts only if the bucket has no object with a blob.
+- A bucket whose first 1,000 keys had no blob passed for empty. Such keys are now skipped, at the cost of listing them while the folder is unmarked.
+- A collector ended if the folder was absent, which is how the advised layout looks without its volume. It now waits.
+
 Keeping the cursor in the folder was rejected: it does nothing for writers, and programs name their own cursor file.
 
 ## Tests
@@ -36,4 +42,4 @@ The case waited for the cursor to move on the mount point, so it was rerun with 
 A writer takes the mount point of a bucket with no objects for a new folder, and marks it. `ObjectStoreMishapsTest.notEvenWhileTheBucketIsEmpty` is expected to fail.
 Before the first write nothing can tell the two apart. Later a lasting record could, but the bucket would then never be empty, and could not be deleted. That was not built.
 
-A mount point on which 0.2.0 has already written blobs passes for the folder too.
+A mount point on which 0.2.0 has already written blobs can pass for the folder too. The mark names no bucket, so another bucket's volume should pass as well; that was only read.

@@ -44,7 +44,9 @@ final class BlobFolder {
   }
 
   private boolean recognize(List<String> locations) throws IOException {
-    boolean holdsABlob = locations.stream().anyMatch(blobs::exists) || blobs.hasOwn();
+    // A blob with no object is weaker proof: a write that lost its volume leaves one for a moment.
+    boolean holdsABlob =
+        locations.isEmpty() ? blobs.hasOwn() : locations.stream().anyMatch(blobs::exists);
     if (holdsABlob) {
       blobs.mark();
     }
@@ -56,9 +58,9 @@ final class BlobFolder {
         .listAll(ListQuery.of(bucket).fullRecords())
         .objects()
         .filter(object -> !object.key().startsWith(ObjectStore.UPLOADS))
-        .limit(RECORDS_TRIED)
         .map(object -> object.location().toStringUtf8())
         .filter(Blobs::isLocation)
+        .limit(RECORDS_TRIED)
         .toList();
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
@@ -91,6 +92,8 @@ final class Blobs {
   boolean hasOwn() throws IOException {
     try (var files = Files.newDirectoryStream(folder, OWN_PREFIX + "*")) {
       return files.iterator().hasNext();
+    } catch (NoSuchFileException volumeIsAway) {
+      return false;
     }
   }
 

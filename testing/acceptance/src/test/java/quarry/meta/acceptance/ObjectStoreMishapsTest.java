@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -120,6 +121,42 @@ class ObjectStoreMishapsTest {
     mount();
     store.put("k", DATA);
     assertThat(store.get("k")).hasValue(DATA);
+  }
+
+  @Test
+  void anotherWritersUnfinishedBlobDoesNotProveTheMountPoint() throws IOException {
+    store.put("old", DATA);
+    unmount();
+    Files.write(blobs.resolve("blob-unfinished"), DATA);
+
+    assertThatIOException().isThrownBy(() -> store.put("k", DATA));
+  }
+
+  @Test
+  void keysWithoutBlobsDoNotMakeTheBucketPassForEmpty() throws IOException {
+    store.put("old", DATA);
+    client.batch(
+        bucket, IntStream.range(0, 1000).mapToObj(i -> PutOp.of("a" + i + "/", 0, "e")).toList());
+    unmount();
+
+    assertThatIOException().isThrownBy(() -> store.put("k", DATA));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCollectorWaitsForAFolderThatIsAbsent(boolean isBucketEmpty) throws Exception {
+    store.put("k", DATA);
+    if (isBucketEmpty) {
+      store.delete("k");
+    }
+    unmount();
+    Files.delete(blobs);
+
+    startCollector();
+    Thread.sleep(3000);
+    mount();
+
+    awaitCollector();
   }
 
   @Test
