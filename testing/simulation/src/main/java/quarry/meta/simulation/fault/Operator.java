@@ -94,6 +94,7 @@ public final class Operator {
               askedToRemove.add(machine.id());
               voter.removeVoter(machine.id());
             } else {
+              forgetFinishedRemoval(machine);
               machine.start();
               voter.addVoter(machine.peer());
             }
@@ -123,6 +124,7 @@ public final class Operator {
 
   private void add(Machine machine) {
     world.trace("operator adds " + machine.id());
+    forgetFinishedRemoval(machine);
     if (world.dice().chance(0.3)) {
       changeAddress(machine);
     }
@@ -171,6 +173,12 @@ public final class Operator {
             machine.kill();
           }
         });
+  }
+
+  private void forgetFinishedRemoval(Machine machine) {
+    if (!cluster.isMember(machine)) {
+      askedToRemove.remove(machine.id());
+    }
   }
 
   /** Advice to remove a member that nobody asked to remove is not followed. */
