@@ -52,6 +52,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The archiver records a gap though a node has the entries](archiver-records-gap-that-a-node-could-fill.md) |
 | fixed | [The filling of a billing gap stops early](filling-a-gap-stops-early.md) |
 | fixed | [The next backup overwrites a finished one](next-backup-overwrites-finished-one.md) |
+| fixed | [Two clients shared a write session after the voters went back to old disks](session-shared-after-old-disks.md) |
 | fixed | [Versions repeat after a second restore of one backup](versions-repeat-after-second-restore.md) |
 | fixed | [With a node down, Ledgerview lost a detached stretch while reading it](dead-voter-costs-the-kept-stretch.md) |
 
@@ -143,12 +144,14 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A leader that sends heartbeats and no entries keeps the lead](leader-sends-heartbeats-and-no-entries.md) |
 | fixed | [A listener never receives an entry that takes over 1.5 s to arrive](large-entry-on-slow-link.md) |
 | fixed | [A listener with data waited below empty ones](late-listener-waits-below-empty-ones.md) |
+| fixed | [A local cluster's processes take another cluster's credentials from the environment](children-inherit-credentials.md) |
 | fixed | [A mirror never opened an SQLite file through a symbolic link](linked-sqlite-file-never-opened.md) |
 | fixed | [A restore with a grown cluster's configuration elected nobody after a reboot](restore-with-voters-added-never-elects.md) |
 | fixed | [A shorter retention does not relieve the archive's full disk](full-archive-disk-is-not-relieved.md) |
 | fixed | [A voter with a lost store refused the only checkpoints there were](lost-store-refuses-its-only-copy.md) |
 | fixed | [A voter's catch-up starts again after a long copy](voter-copies-again-after-long-copy.md) |
 | fixed | [A voter's checkpoint crawled behind delays that come and go](copy-crawls-behind-delays.md) |
+| fixed | [An operator's caller with a short timeout locks itself out](impatient-operator-locks-itself-out.md) |
 | fixed | [Another user's look at a stopped SQLite database locks the mirror out](reader-locks-the-mirror-out.md) |
 | fixed | [Deleting a full bucket exhausted the leader's heap](delete-bucket-exhausts-heap.md) |
 | fixed | [Deleting a large bucket that was just emptied unseated every leader](deleting-emptied-bucket-unseats-leaders.md) |
@@ -175,6 +178,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The log's first entries fill the archive's disk](first-entries-fill-the-archives-disk.md) |
 | fixed | [Waiting lists exhausted a listener's heap](waiting-lists-exhaust-heap.md) |
 | fixed | [With two voters up, a leader whose clock rejected every certificate kept leading](leader-whose-clock-rejects-certificates.md) |
+| fixed | [`adopt` fails when the cluster's log is shorter than the views](shorter-log-is-not-adopted.md) |
 | fixed | [`import` runs out of heap, and exits as if a key were missing](import-runs-out-of-heap.md) |
 
 ## Other
