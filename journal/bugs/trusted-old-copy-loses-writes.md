@@ -20,6 +20,7 @@ A verified voter renews [its watermark](former-folders-pass-a-roll-call.md) ever
 ## Tests
 
 `OldFoldersTest.aCopyThatIsSomeSecondsOldCannotBeTrustedAfterAPowerCut`, and `aCopyFromTheLastMomentCannotBeTrustedEither`, which is expected to fail.
+So is `ErasedLossTest.anEarlierVoterFileCannotBeTrustedEither`.
 
 ## Cost
 
@@ -30,3 +31,5 @@ That of the watermark.
 The case itself still shows, since its copy is under a second old. If the watermark is not newer than the copy, or was restored with it, both running voters have the same bytes as
 after a power cut at the moment of the copy, when the flag is right. Syncing the watermark before every acknowledgement would only move that to a copy which includes it.
 Asking listeners whether they are ahead was not built.
+
+A part of a folder can be such a copy. If the voter file from before a discarded log is put back, nothing records that loss, and the flag is obeyed unless the new log lacks the watermark.

@@ -1,0 +1,80 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.disk.Disk;
+import quarry.meta.simulation.disk.DiskImage;
+import quarry.meta.simulation.world.World;
+
+/** A voter discards its log and loses power at once. Only its voter file records the loss. */
+class ErasedLossTest {
+  @OnManySeeds
+  void theLossOutlastsThePowerCutSoTheDiskCannotBeTrusted(long seed) {
+    assertNoElection(seed, false, true);
+  }
+
+  @OnManySeeds
+  void anEarlierVoterFileDoesNotCountUnlessItIsTrusted(long seed) {
+    assertNoElection(seed, true, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/trusted-old-copy-loses-writes.md",
+      withExceptions = AssertionError.class)
+  void anEarlierVoterFileCannotBeTrustedEither() {
+    assertNoElection(1, true, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/simulator-trusts-an-old-voter-file.md",
+      withExceptions = AssertionError.class)
+  void theSimulatorKnowsAnEarlierVoterFileForAnOldCopy() {
+    Disk disk = new Disk(new World(1, null), "v1");
+    DiskImage earlier = disk.copy();
+    disk.damageLog();
+    DiskImage now = disk.copy();
+
+    assertThat(disk.restore(now)).isFalse();
+    assertThat(disk.restore(DiskImage.mix(now, earlier, now))).isTrue();
+  }
+
+  /** The two voters that are left both lack an acknowledged write. */
+  private static void assertNoElection(long seed, boolean earlierVoterFile, boolean trusted) {
+    Story story = new Story(seed, 3, 0);
+    Machine leader = story.leader();
+    Machine victim = story.followers().get(0);
+    Machine laggard = story.followers().get(1);
+    laggard.kill();
+    story.write();
+    long term = story.term();
+
+    leader.cutPower();
+    DiskImage mixed = loseLogAndPower(victim);
+    if (earlierVoterFile) {
+      victim.disk().restore(mixed);
+    }
+    victim.start(trusted);
+    laggard.start();
+    story.world.runFor(3 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+  }
+
+  /** Returns the folder as it is then, but with the voter file from before the loss. */
+  private static DiskImage loseLogAndPower(Machine voter) {
+    voter.kill();
+    DiskImage earlier = voter.disk().copy();
+    voter.disk().damageLog();
+    voter.start();
+    voter.cutPower();
+    voter.disk().loseWatermarkFile();
+    DiskImage now = voter.disk().copy();
+    return DiskImage.mix(now, earlier, now);
+  }
+}
