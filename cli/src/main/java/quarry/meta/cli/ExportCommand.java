@@ -120,7 +120,7 @@ final class ExportCommand implements Callable<Integer> {
     } else if (!deleted) {
       return archive.bucketAt(index, bucket, beside);
     }
-    long last = until == null ? archive.end().index() : archive.indexAt(until.toEpochMilli());
+    long last = until == null ? archive.end().index() : archive.indexAtMoment(until.toEpochMilli());
     return archive.deletedBetween(index, last, bucket, by, acrossGaps, beside);
   }
 }

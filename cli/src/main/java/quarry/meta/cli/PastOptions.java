@@ -74,7 +74,7 @@ final class PastOptions {
 
   long indexIn(Archive archive) throws IOException {
     return time != null
-        ? archive.indexAt(time.toEpochMilli())
+        ? archive.indexAtMoment(time.toEpochMilli())
         : Objects.requireNonNullElse(index, archive.end().index());
   }
 }

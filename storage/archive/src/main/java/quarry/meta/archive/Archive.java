@@ -298,6 +298,45 @@ public final class Archive {
    * @throws IllegalArgumentException if the archive cannot tell, with the reason
    */
   public long indexAt(long timeMs) throws IOException {
+    return firstEntryAfter(timeMs).getIndex() - 1;
+  }
+
+  /**
+   * As {@link #indexAt}, for a time that a right clock showed. It also refuses if a reset shows
+   * that the next entry was dated too late, since that entry and others may have come before the
+   * moment.
+   */
+  public long indexAtMoment(long timeMs) throws IOException {
+    ChangeEntry next = firstEntryAfter(timeMs);
+    long index = next.getIndex() - 1;
+    for (ChangeFile file : files()) {
+      Point start = Point.of(file.getStart());
+      if (start.index() > index && start.timeMs() < next.getTimeMs()) {
+        throw undated(timeMs, index, start, "the log's time was reset at " + start);
+      }
+    }
+    return index;
+  }
+
+  private ChangeEntry firstEntryAfter(long timeMs) throws IOException {
+    ChangeEntry next = firstHeldEntryAfter(timeMs);
+    long index = next.getIndex() - 1;
+    Optional<Gap> hole = new HiddenResets(this).firstUndoing(index, next.getTimeMs());
+    if (hole.isPresent()) {
+      String why = "it has a gap " + hole.get() + ", in which the log's time was reset";
+      throw undated(timeMs, index, hole.get().to(), why);
+    }
+    return next;
+  }
+
+  private static IllegalArgumentException undated(
+      long timeMs, long lastIndex, Point reset, String why) {
+    return new IllegalArgumentException(
+        "the archive cannot date %s: the clocks were ahead after index %d, and %s. Name the moment with --index: it lies from %d to %d"
+            .formatted(Instant.ofEpochMilli(timeMs), lastIndex, why, lastIndex, reset.index()));
+  }
+
+  private ChangeEntry firstHeldEntryAfter(long timeMs) throws IOException {
     String asked = Instant.ofEpochMilli(timeMs).toString();
     ChangeFile file =
         files().reversed().stream()
@@ -317,7 +356,7 @@ public final class Archive {
             isKnown |= entry.getTimeMs() != 0;
           } else if (isKnown) {
             // Every entry with a time is archived, so none before the first later one is later.
-            return entry.getIndex() - 1;
+            return entry;
           } else {
             throw notHeld(asked, "its first time is " + Instant.ofEpochMilli(entry.getTimeMs()));
           }

@@ -19,6 +19,7 @@ import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
@@ -194,6 +195,18 @@ final class ModelCluster implements LogSource, InstantSource {
         draft.setObjects(state.tally().objects()).setDigest(state.tally().digest()).build());
     draft = ChangeEntry.newBuilder();
     return index();
+  }
+
+  /** Logs a {@code reset-time}, which release 0.2.0 did not record among the settings. */
+  long resetTime(long backMs, boolean isRecorded) {
+    if (isRecorded) {
+      String name = TimeReset.nameOf(TimeReset.in(settings).size() + 1L);
+      ByteString value = new TimeReset(logTimeMs, logTimeMs - backMs + 100).value();
+      settings.put(name, value);
+      draft.addSettingsBuilder().setName(name).setValue(value);
+    }
+    logTimeMs -= backMs;
+    return commit();
   }
 
   private Change.Builder change(String bucket) {

@@ -1,0 +1,131 @@
+package quarry.meta.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Moments that are named by their time, where the clocks were an hour ahead for a while. */
+class WrongClockTest extends ArchiveFixture {
+  private static final long HOUR_MS = 3_600_000;
+  private static final String OPEN = "journal/bugs/archive-misdates-moments-of-wrong-clocks.md";
+
+  private long rightIndex;
+  private long rightMs;
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "2, true"})
+  void aMomentInAGapThatHidesAResetIsRefused(int laterHours, boolean isRecorded)
+      throws IOException {
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      cluster.resetTime(HOUR_MS, isRecorded);
+      cluster.put("logs", "new").commit();
+      long askedMs = cluster.logTimeMs;
+      cluster.logTimeMs += laterHours * HOUR_MS;
+      Archive archive = leaveGap(archiver);
+
+      assertThatThrownBy(() -> archive.indexAt(askedMs))
+          .hasMessageContaining("a gap from index 7")
+          .hasMessageContaining("--index");
+      assertThatThrownBy(() -> archive.indexAtMoment(askedMs)).hasMessageContaining("a gap");
+      assertThat(archive.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
+      assertThat(archive.indexAtMoment(cluster.logTimeMs - 1)).isEqualTo(cluster.index() - 1);
+    }
+  }
+
+  @Test
+  void aMomentBetweenAJumpAndItsResetIsRefusedButKeepsItsLogTime() throws IOException {
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      long reset = cluster.resetTime(HOUR_MS, true);
+      long resetMs = cluster.logTimeMs;
+      Archive archive = churn(archiver, 3);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 150))
+          .hasMessageContaining("--index: it lies from 4 to 8");
+      assertThat(archive.indexAt(rightMs + 150)).isEqualTo(rightIndex);
+      assertThat(archive.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
+      assertThat(archive.indexAtMoment(resetMs)).isEqualTo(reset);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResetBeforeAMomentDoesNotCountAgainstALaterGap(boolean isHidden) throws IOException {
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      cluster.resetTime(HOUR_MS, true);
+      if (isHidden) {
+        leaveGap(archiver);
+      }
+      Point asked = churn(archiver, 2).end();
+      churn(archiver, 2);
+
+      assertThat(leaveGap(archiver).indexAtMoment(asked.timeMs())).isEqualTo(asked.index());
+    }
+  }
+
+  @Test
+  void aMomentInAnOutageBeforeAGapIsGivenEvenIfTheLaterBaseIsDamaged() throws IOException {
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      Archive archive = leaveGap(archiver);
+      assertThat(archive.indexAtMoment(rightMs + 150)).isEqualTo(rightIndex);
+
+      Files.writeString(archive.folder.pathOf(archive.stored(archive.bases().getLast())), "bad");
+      assertThat(archive.indexAtMoment(rightMs + 150)).isEqualTo(rightIndex);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aMomentIsRefusedIfTheClocksStayedWrongForLongerThanTheyJumped() throws IOException {
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      cluster.logTimeMs += 2 * HOUR_MS;
+      cluster.commit();
+      cluster.resetTime(HOUR_MS, true);
+      Archive archive = churn(archiver, 3);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 150));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aMomentInALongGapThatHidesAnUnrecordedResetIsRefused() throws IOException {
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      cluster.resetTime(HOUR_MS, false);
+      cluster.put("logs", "new").commit();
+      long askedMs = cluster.logTimeMs;
+      cluster.logTimeMs += 2 * HOUR_MS;
+      Archive archive = leaveGap(archiver);
+
+      assertThatThrownBy(() -> archive.indexAt(askedMs));
+    }
+  }
+
+  /** Archives three entries on either side of a jump. */
+  private void jumpAhead(Archiver archiver) throws IOException {
+    catchUp(archiver);
+    rightIndex = churn(archiver, 3).end().index();
+    rightMs = cluster.logTimeMs;
+    cluster.logTimeMs += HOUR_MS;
+    churn(archiver, 3);
+  }
+
+  private Archive leaveGap(Archiver archiver) throws IOException {
+    cluster.churn(3);
+    cluster.trimmedThrough = cluster.index();
+    catchUp(archiver);
+    return churn(archiver, 3);
+  }
+}
