@@ -8,6 +8,7 @@ import java.time.YearMonth;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
@@ -158,6 +159,59 @@ class BillTest extends OnEachEngine {
     settle(new PeriodLength(7 * 86_400_000L));
 
     assertThat(List.of(0, 1, 2)).allMatch(months -> deletedMs(JANUARY.plusMonths(months)) == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 35})
+  void noPeriodIsMissedAfterAFirstClockThatWasAhead(int firstDay) throws Exception {
+    startAheadAndResetToDay20(firstDay);
+
+    assertThat(deletedMs(JANUARY)).isZero();
+    assertThat(deletedMs(JANUARY.plusMonths(1))).isZero();
+    assertThat(bill(JANUARY.plusMonths(1)).isComplete()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, 20, 20, 0", "35, 20, 20, 0", "35, 31, 31, 1", "35, 20, 34, 1"})
+  void aMonthsEarliestPeriodsAreMissedAfterAFirstClockThatWasAhead(
+      int firstDay, int fromDay, int toDay, int months) throws Exception {
+    startAheadAndResetToDay20(firstDay);
+    deleteDays(fromDay, toDay);
+
+    YearMonth month = JANUARY.plusMonths(months);
+    assertThat(bill(month).coverage().flaws()).anyMatch(flaw -> flaw.contains("no period covers"));
+    assertThat(deletedMs(month)).isPositive();
+  }
+
+  @Test
+  void aFirstMonthIsWholeWhateverIsDeletedFromTheNext() throws Exception {
+    onDay(16, Op.put("k", 1));
+    onDay(40);
+    settle(PeriodLength.DAY);
+    deleteDays(31, 33);
+
+    assertThat(deletedMs(JANUARY)).isZero();
+    assertThat(bill(JANUARY).isComplete()).isTrue();
+  }
+
+  private void startAheadAndResetToDay20(int firstDay) throws Exception {
+    rig.stopCheckingPeriods();
+    onDay(firstDay);
+    onDay(firstDay + 2);
+    onDay(20);
+    onDay(22, Op.put("k", 1));
+    onDay(60);
+    settle(PeriodLength.DAY);
+  }
+
+  private void deleteDays(int first, int last) throws Exception {
+    rig.stopConcurrentReader();
+    Engine.execute(
+        rig.url,
+        "DELETE FROM ledgerview_periods WHERE start_ms BETWEEN %d AND %d"
+            .formatted(
+                FakeCluster.START_MS + first * 86_400_000L,
+                FakeCluster.START_MS + last * 86_400_000L));
   }
 
   private long deletedMs(YearMonth month) {

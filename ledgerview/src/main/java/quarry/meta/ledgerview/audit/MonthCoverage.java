@@ -47,7 +47,9 @@ public record MonthCoverage(
         "partly in another month, and left out",
         stored,
         p -> p.period().startMs() < fromMs || p.period().endMs() > toMs);
-    long uncoveredMs = openFromMs - Math.max(fromMs, logStartMs(stored, chosen, open, toMs));
+    long logStartMs = logStartMs(stored, chosen, open, toMs);
+    boolean beganLater = logStartMs > fromMs && (chosen.isEmpty() || hasEarliest(snapshot, stored));
+    long uncoveredMs = openFromMs - (beganLater ? logStartMs : fromMs);
     for (StoredPeriod each : chosen) {
       uncoveredMs -= each.period().endMs() - each.period().startMs();
     }
@@ -59,18 +61,19 @@ public record MonthCoverage(
 
   /**
    * How much of a month was closed and has no period now, as after a deletion. The time before the
-   * database's first period was never closed.
+   * database's earliest period was never closed.
    */
   public static long deletedMs(DatabaseSnapshot snapshot, YearMonth month) {
     long fromMs = startMs(month);
     long openFromMs = read(snapshot, month).openFromMs();
+    List<StoredPeriod> stored = snapshot.periods().between(fromMs, openFromMs);
     List<ClosedPeriod> periods =
-        snapshot.periods().between(fromMs, openFromMs).stream()
+        stored.stream()
             .map(StoredPeriod::period)
             .sorted(Comparator.comparingLong(ClosedPeriod::startMs))
             .toList();
-    boolean hasFirst = periods.stream().anyMatch(period -> period.number() == 1);
-    long reachedMs = hasFirst ? Math.max(fromMs, periods.getFirst().startMs()) : fromMs;
+    long startMs = periods.isEmpty() ? fromMs : periods.getFirst().startMs();
+    long reachedMs = startMs > fromMs && hasEarliest(snapshot, stored) ? startMs : fromMs;
     long deletedMs = 0;
     for (ClosedPeriod period : periods) {
       deletedMs += Math.max(0, period.startMs() - reachedMs);
@@ -110,6 +113,29 @@ public record MonthCoverage(
               }
             });
     return List.copyOf(byStart.values());
+  }
+
+  /**
+   * Whether the database never closed any time before these periods, of which there must be some.
+   * Period 1 does not show that, since a reset can go back before it. But earlier time would have
+   * led up to them, and a period of it that was deleted leaves a number missing.
+   */
+  private static boolean hasEarliest(DatabaseSnapshot snapshot, List<StoredPeriod> stored) {
+    ClosedPeriod earliest =
+        stored.stream()
+            .map(StoredPeriod::period)
+            .min(
+                Comparator.comparingLong(ClosedPeriod::startMs).thenComparingLong(p -> -p.number()))
+            .orElseThrow();
+    long number = earliest.number();
+    boolean hasAllNumbers =
+        number == 1
+            || snapshot.periods().between(earliest.startMs(), Long.MAX_VALUE).stream()
+                    .filter(p -> p.period().number() <= number)
+                    .count()
+                == number;
+    return hasAllNumbers
+        && snapshot.periods().between(Long.MIN_VALUE, earliest.startMs()).isEmpty();
   }
 
   /** If the log began in this month, a time before which nothing was stored. */
