@@ -33,10 +33,7 @@ public final class ListenerReplica extends AbstractReplica {
   public ListenerReplica(ReplicaSettings settings, Host host) {
     this.host = host;
     this.applier = new Applier(settings, host);
-    // Its seeds may all have been replaced since it was configured.
-    StateMetadata stateMetadata = applier.held();
-    KnownVoters voters = new KnownVoters();
-    voters.learn(0, "", stateMetadata.getMembership(), stateMetadata.getPosition().getTerm());
+    KnownVoters voters = storedVoters(applier.held(), host.log());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new ListenerProgress(), () -> null);
     this.guard = new LastCopyGuard(host, applier, parts.checks());
@@ -79,6 +76,21 @@ public final class ListenerReplica extends AbstractReplica {
   @Override
   ReplicaParts parts() {
     return parts;
+  }
+
+  /**
+   * Whom to ask besides the seeds, which may all be down or replaced. After a crash the store may
+   * be far behind the log. The newer of the two counts, until a node tells of newer voters.
+   */
+  private static KnownVoters storedVoters(StateMetadata held, Log log) {
+    KnownVoters voters = new KnownVoters();
+    voters.learn(0, "", held.getMembership(), held.getPosition().getTerm());
+    List<Entry> memberships = log.membershipEntries();
+    if (!memberships.isEmpty()) {
+      Entry newest = memberships.getLast();
+      voters.learn(0, "", HashChain.membershipOf(newest), newest.getTerm());
+    }
+    return voters;
   }
 
   private final class ListenerProgress implements LocalProgress {

@@ -20,6 +20,7 @@ public final class Machine {
   private int moves;
   private final List<Peer> otherSeeds = new ArrayList<>();
   private Configuration configuration;
+  private @Nullable List<Peer> fixedSeeds;
   private boolean knowsPings = true;
   private @Nullable Node node;
   private boolean powered = true;
@@ -78,7 +79,15 @@ public final class Machine {
     otherSeeds.add(seed);
   }
 
+  /** From its next start, a listener has only these seeds, and no operator corrects them. */
+  public void fixSeeds(List<Peer> seeds) {
+    fixedSeeds = List.copyOf(seeds);
+  }
+
   List<Peer> seeds() {
+    if (fixedSeeds != null) {
+      return fixedSeeds;
+    }
     return Stream.concat(configuration.voters().stream(), otherSeeds.stream()).toList();
   }
 

@@ -1,0 +1,30 @@
+# A killed listener forgot the voters, and stayed unready while its seeds were down or replaced
+
+- **Kind:** crash or hang
+- **State:** narrowed
+- **Found by:** independent model-run testing of the core
+- **Cases:** none
+
+## How it showed
+
+A serving listener was killed and restarted while its one seed, one voter of three, was down. It replayed its log, yet its status named no voters, and every read got 503. The same happened when its seeds had all been replaced while it ran. After SIGTERM it served again. Release 0.2.0 does the same. Nothing was lost or answered wrongly.
+
+## Cause
+
+`ListenerReplica` took the voters only from its store. After a kill that is the last flush, which on a quiet cluster may be empty or long out of date.
+
+## Fix
+
+It also takes the newest membership in its log, and the newer of the two counts. A listener's log holds only committed entries. The membership only says whom to ask: the seeds are still asked when those voters fail, a node's newer account replaces it, and a read's quorum is judged by the leader's report alone.
+
+The cost is one entry decoded at start. If the voters in its log are all gone, a killed listener now tries each for about 100 ms before its seeds, as one that was stopped cleanly does.
+
+## Tests
+
+`RestartedListenerTest` has both forms, and a listener that must go by its seed because every voter in its log is gone.
+
+## What remains
+
+A listener that [missed the changes](node-that-missed-changes-waits.md) still needs current seeds. So does one that is killed before its log or store names any voter, as during its first copy of a checkpoint.
+
+A listener seldom syncs its log, so a power cut can lose the newest membership, and it then depends on its seeds as before. The simulator shows this, and `RestartedListenerTest` has it as expected to fail. Having `RelayAppender` sync after each membership entry should close it, and has not been tried.
