@@ -72,3 +72,13 @@ What independent model-run testing suspected from the code and did not show. The
 - An archiver whose cluster is replaced under another authority logs one warning and waits, where the runbook says that it exits.
 - A node that cannot read a new `certificate.pem` says so only in its log.
 - Two builds of one version that are unpacked over each other pass the launcher's check.
+
+## The latest fixes
+
+- A pin is given the node's current settings, not those at its index (`Reads`).
+- `voter lead` with no id takes its starting term from any node, so it may report success early.
+- An idle Java client never refreshes its list of voters.
+- A client with a timeout of 365 days throws `IllegalArgumentException` at a long wait for changes.
+- With one of three voters restored from a newer backup than the others, that one overrode them without a word. Seen once.
+- The example's `ObjectStore.get` on a bounded-stale session may throw for an object that was replaced.
+- Not run: `adopt` twice with no mirror between, and an old cluster that runs on beside its restored one.

@@ -114,3 +114,19 @@ leaves too many disks harmed goes on with every check but progress; about one in
 so `GrowthTest`, `NewcomersTest` and `MissedChangesTest` script what is still open.
 
 Of 20,000 ordinary seeds and 28,000 with `--voters`, four failed. Each stopped at level 1, on a configuration that had [missed two removals](bugs/node-that-missed-changes-waits.md).
+
+## The last sweeps
+
+| Commit | Ordinary seeds | With `--voters` | Stalls | Safety checks that failed |
+|---|---|---|---|---|
+| `7baf9e3b` | 1,000,000 to 1,349,999 | 1,000,000 to 1,299,999 | 32 | None |
+| `7ef75792` | 2,000,000 to 2,499,999 | 2,500,000 to 2,999,999 | 11 | One |
+
+Of the first 32, the simulated operator caused 27, by [not finishing an interrupted removal](bugs/second-removal-at-level-1-stops-roll-call.md#tests).
+The rest were sorted by their last states. Only 1032808 and 2735203 were traced.
+
+| Looks like | Seeds |
+|---|---|
+| [A listener that missed changes of voters](bugs/node-that-missed-changes-waits.md) | 1032808, 1108046, 1321986, 2448722, 2469728, 2696099, 2865618, 2913052 |
+| [An old configuration at level 1](bugs/restored-configuration-stops-level-1.md) | 1251122, 1272256, 2522387, 2533174, 2758822, 2774238, 2879479 |
+| [A roll call that waits for a newcomer](bugs/newcomer-blocks-power-cut-recovery.md), which was stopped to be moved | 2735203 |
