@@ -61,6 +61,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | State | Bug |
 |---|---|
 | open | [A frozen machine answers a bounded-stale read past its bound](frozen-machine-answers-past-its-bound.md) |
+| open | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
 | narrowed | [A reader with a bare index goes on in another log](bare-index-goes-on-in-another-log.md) |
 | narrowed | [An operator's request that the network delayed undoes a later one](delayed-admin-request-undoes-a-later-one.md) |
 | narrowed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
@@ -80,6 +81,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A standby's reader finds a truncated view empty](standby-reader-sees-truncated-view.md) |
 | fixed | [A view was rebuilt into columns of another type](view-kept-old-column-types.md) |
 | fixed | [A voter whose disk hangs counts as sound](voter-with-hung-disk-counts.md) |
+| fixed | [An archive gives an older namespace for a moment that the clocks jumped over](archive-answers-for-a-moment-that-a-clock-jumped-over.md) |
 | fixed | [An earlier export gave a bucket its time](earlier-export-dates-a-bucket.md) |
 | fixed | [An exit code or a reply says what did not happen](exit-code-says-what-did-not-happen.md) |
 | fixed | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
@@ -124,6 +126,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | open | [Small or cold listeners recover slowly from a surge](small-listeners-do-not-recover-from-a-surge.md) |
 | open | [Two voters that have grown from one stop if the first is emptied and the second restarts](two-voters-stop-if-the-founder-is-emptied.md) |
 | narrowed | [A corrupt index stops billing](corrupt-index-stops-billing.md) |
+| narrowed | [A killed listener forgot the voters, and stayed unready while its seeds were down or replaced](killed-listener-forgets-voters.md) |
 | narrowed | [A node that missed changes of voters waits until its `node.json` is corrected](node-that-missed-changes-waits.md) |
 | narrowed | [After a power cut, sound voters waited for a newcomer that had never voted](newcomer-blocks-power-cut-recovery.md) |
 | narrowed | [One accepted batch stopped billing, the change stream or a small listener](heavy-entry-stops-readers.md) |
@@ -188,6 +191,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | open | [An S3 SDK's hidden retry is a new write](sdk-retry-is-a-new-write.md) |
 | open | [Release 0.2.0 takes half-fetched first entries for a gap](half-fetched-first-entries.md) |
+| open | [The simulator passed `--trust-disk` for an old voter file](simulator-trusts-an-old-voter-file.md) |
 | narrowed | [A voter overwrote an operator's edit of `node.json`](voter-overwrites-edit-of-its-configuration.md) |
 | narrowed | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
 | fixed | [A bill's CSV left classes such as `1/2` for spreadsheets to change](bill-csv-number-like-classes.md) |
