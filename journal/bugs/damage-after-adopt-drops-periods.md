@@ -1,0 +1,27 @@
+# A meter that is damaged soon after `adopt` drops whole periods
+
+- **Kind:** wrong answer
+- **State:** open
+- **Found by:** independent model-run testing of billing
+- **Cases:** bills15/adopt-and-damage-drop-whole-periods, bills15/damage-after-same-history-adopt
+
+## How it showed
+
+A database adopted a cluster before any period had closed. Its meter was damaged, and the mirror was down for four periods. Three of them got no row
+and the fourth was incomplete, though the new log held them all. `bill` refused the month, and `--allow-incomplete` gave a quarter of the sum.
+
+## Cause
+
+The fix that keeps such a first period incomplete, in [corrupt-index-stops-billing](corrupt-index-stops-billing.md), puts the meter at index 0 with no open period.
+`MeterMirror.findTotals` takes that for a database from before billing, which starts where `bucket_usage` stands.
+
+## Tests
+
+`DamageAfterAdoptionTest.onlyTheFirstPeriodIsIncomplete` is expected to fail.
+
+## What remains
+
+The meter should work back to the log's start, and leave only the first period incomplete.
+
+After a log with the same cluster id and history id is adopted, as from old disks, every later damage leaves its open period incomplete, though the log has all its entries.
+`PeriodTables.isOfFormerLog` matches the current log too. No wrong sum is marked complete.
