@@ -19,6 +19,7 @@ With no gap, `export --deleted --time T`, for a T between the jump and its reset
 
 `indexAt` refuses if a later gap does that. Either the gap ends at an earlier time, or the base after it has a new `time-reset/` setting, which `HiddenResets` reads.
 `--time` and `--until` use `indexAtMoment`, which also refuses if a reset that the archive holds does that. Both name the indexes between which the moment lies.
+That range at first ended at the first such reset, and missed the moment if it took two to set the clocks right; it now ends at the last (`WrongClockTest.theRefusalsRangeEndsAtTheLastOfTwoResets`).
 `verify --archive` keeps `indexAt`, since it sees such a reset itself and can still check a period without misdated writes.
 
 ## Tests
@@ -27,7 +28,7 @@ With no gap, `export --deleted --time T`, for a T between the jump and its reset
 
 ## Cost
 
-A search by time reads the headers of up to two bases for each later gap. A time between a jump and its reset is refused even if nothing was written then.
+A search by time reads the headers of up to two bases for each later gap. A refusal also reads the last block of each later file that ends before the jump's time. A time between a jump and its reset is refused even if nothing was written then.
 
 ## What remains
 

@@ -26,3 +26,7 @@ Expected to fail: `WrongClockTest.aMomentIsRefusedIfTheClocksStayedWrongForLonge
 
 No fix was tried. Billing's rule, `TimeStep.firstInDoubt`, would cover the second case, but would refuse up to 31 days of rightly dated moments after any outage.
 In the other two the archive looks the same as one of a cluster that was down.
+
+A rightly dated moment can also be refused, as independent model-run testing of the archive found. A base served by release 0.2.0 has no `time-reset/` settings, even if a newer leader recorded one.
+If the base after an ordinary gap is served by a newer release, `HiddenResets` takes a reset from before the archive began for one in the gap, and refuses the moments between that reset and the gap.
+`--index` still gives them. No fix was tried. Expected to fail: `WrongClockTest.aResetThatTheEarlierBaseOmitsDoesNotCountAgainstALaterGap`.

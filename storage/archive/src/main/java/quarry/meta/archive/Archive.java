@@ -312,7 +312,7 @@ public final class Archive {
     for (ChangeFile file : files()) {
       Point start = Point.of(file.getStart());
       if (start.index() > index && start.timeMs() < next.getTimeMs()) {
-        throw undated(timeMs, index, start, "the log's time was reset at " + start);
+        throw undated(timeMs, next, start, "the log's time was reset at " + start);
       }
     }
     return index;
@@ -321,19 +321,48 @@ public final class Archive {
   private ChangeEntry firstEntryAfter(long timeMs) throws IOException {
     ChangeEntry next = firstHeldEntryAfter(timeMs);
     long index = next.getIndex() - 1;
-    Optional<Gap> hole = new HiddenResets(this).firstUndoing(index, next.getTimeMs());
+    Optional<Gap> hole = new HiddenResets(this).undoing(index, next.getTimeMs()).findFirst();
     if (hole.isPresent()) {
       String why = "it has a gap " + hole.get() + ", in which the log's time was reset";
-      throw undated(timeMs, index, hole.get().to(), why);
+      throw undated(timeMs, next, hole.get().to(), why);
     }
     return next;
   }
 
-  private static IllegalArgumentException undated(
-      long timeMs, long lastIndex, Point reset, String why) {
+  /** The first reset may have left the clocks ahead, so the moment may lie up to the last. */
+  private IllegalArgumentException undated(
+      long timeMs, ChangeEntry next, Point firstReset, String why) {
+    long lastIndex = next.getIndex() - 1;
+    long lastReset =
+        new HiddenResets(this)
+            .undoing(firstReset.index(), next.getTimeMs())
+            .mapToLong(hole -> hole.to().index())
+            .max()
+            .orElse(firstReset.index());
+    for (ChangeFile file : files().reversed()) {
+      Point end = Point.of(file.getEnd());
+      if (end.index() > lastReset && end.timeMs() < next.getTimeMs() && mayEndWithReset(file)) {
+        lastReset = end.index();
+      }
+    }
     return new IllegalArgumentException(
         "the archive cannot date %s: the clocks were ahead after index %d, and %s. Name the moment with --index: it lies from %d to %d"
-            .formatted(Instant.ofEpochMilli(timeMs), lastIndex, why, lastIndex, reset.index()));
+            .formatted(Instant.ofEpochMilli(timeMs), lastIndex, why, lastIndex, lastReset));
+  }
+
+  private boolean mayEndWithReset(ChangeFile file) {
+    long startMs = file.getStart().getTimeMs();
+    try (BlockReader blocks = new BlockReader(folder, file)) {
+      for (Block block; (block = blocks.next()) != null; startMs = block.timeMs()) {
+        if (block.lastIndex() == file.getEnd().getIndex()) {
+          return Pages.endsWithReset(blocks.read(block).get(), startMs);
+        }
+      }
+      return false;
+    } catch (IOException damaged) {
+      // A range that is too wide still holds the moment.
+      return true;
+    }
   }
 
   private ChangeEntry firstHeldEntryAfter(long timeMs) throws IOException {

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.backup.BackupFile;
@@ -21,15 +21,14 @@ final class HiddenResets {
     this.archive = archive;
   }
 
-  /** The first hole after an index that is known to take the log's time back before this one. */
-  Optional<Gap> firstUndoing(long afterIndex, long timeMs) {
+  /** The holes after an index that are known to take the log's time back before this one. */
+  Stream<Gap> undoing(long afterIndex, long timeMs) {
     return archive.holes().stream()
         .filter(hole -> hole.to().index() > afterIndex)
         .filter(
             hole ->
                 hole.to().timeMs() < timeMs
-                    || within(hole).stream().anyMatch(reset -> reset.toMs() < timeMs))
-        .findFirst();
+                    || within(hole).stream().anyMatch(reset -> reset.toMs() < timeMs));
   }
 
   /** Those that are new in the base after a hole. One whose entry is held starts a file. */

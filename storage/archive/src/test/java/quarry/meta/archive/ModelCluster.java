@@ -89,6 +89,9 @@ final class ModelCluster implements LogSource, InstantSource {
   /** The node that holds the pins at lower indexes has a damaged store. */
   long damagedBelow;
 
+  /** Pins are served by release 0.2.0, which has no settings for resets of the time. */
+  boolean pinsOmitResets;
+
   private final List<State> states = new ArrayList<>();
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
   private final SortedMap<String, BucketRecord> buckets = new TreeMap<>();
@@ -322,7 +325,9 @@ final class ModelCluster implements LogSource, InstantSource {
 
     @Override
     public SortedMap<String, ByteString> settings() {
-      return state.settings;
+      SortedMap<String, ByteString> served = new TreeMap<>(state.settings);
+      served.keySet().removeIf(name -> pinsOmitResets && name.startsWith("time-reset/"));
+      return served;
     }
 
     @Override

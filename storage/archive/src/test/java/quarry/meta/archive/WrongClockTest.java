@@ -1,6 +1,7 @@
 package quarry.meta.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -53,6 +54,21 @@ class WrongClockTest extends ArchiveFixture {
       assertThat(archive.indexAt(rightMs + 150)).isEqualTo(rightIndex);
       assertThat(archive.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
       assertThat(archive.indexAtMoment(resetMs)).isEqualTo(reset);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void theRefusalsRangeEndsAtTheLastOfTwoResets(boolean hidesFirst, boolean hidesLast)
+      throws IOException {
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      resetHalfway(archiver, hidesFirst);
+      long last = resetHalfway(archiver, hidesLast);
+      Archive archive = churn(archiver, 3);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 150))
+          .hasMessageEndingWith("it lies from %d to %d", rightIndex, last);
     }
   }
 
@@ -111,6 +127,36 @@ class WrongClockTest extends ArchiveFixture {
 
       assertThatThrownBy(() -> archive.indexAt(askedMs));
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
+  void aResetThatTheEarlierBaseOmitsDoesNotCountAgainstALaterGap() throws IOException {
+    cluster.logTimeMs += HOUR_MS;
+    cluster.commit();
+    cluster.resetTime(HOUR_MS, true);
+    cluster.churn(3);
+    cluster.trimmedThrough = cluster.index();
+    cluster.pinsOmitResets = true;
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      Point asked = churn(archiver, 2).end();
+      churn(archiver, 2);
+      cluster.pinsOmitResets = false;
+      Archive archive = leaveGap(archiver);
+
+      assertThatCode(() -> archive.indexAtMoment(asked.timeMs())).doesNotThrowAnyException();
+    }
+  }
+
+  /** Takes half an hour back, and returns the reset's index or that of the end of its gap. */
+  private long resetHalfway(Archiver archiver, boolean isHidden) throws IOException {
+    long reset = cluster.resetTime(HOUR_MS / 2, true);
+    if (isHidden) {
+      return leaveGap(archiver).holes().getLast().to().index();
+    }
+    churn(archiver, 3);
+    return reset;
   }
 
   /** Archives three entries on either side of a jump. */
