@@ -1,7 +1,7 @@
 # The simulator passed `--trust-disk` for an old voter file
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** a sweep of a million seeds
 - **Cases:** seed 2558738 with `--voters`, at commit 7ef75792
 
@@ -28,13 +28,13 @@ The simulator left the assumptions: `--trust-disk` is not to be passed for an ol
 
 ## Fix
 
-Not made. `Disk.restore` should also return true when the disk had recorded a loss and the copy has not.
+`Disk.restore` also returns true when the disk had recorded a loss and the copy has not.
 
 ## Tests
 
-`ErasedLossTest.theSimulatorKnowsAnEarlierVoterFileForAnOldCopy` is expected to fail. The class also has the schedule, which forks only with both the earlier voter file and the flag.
+`ErasedLossTest.theSimulatorKnowsAnEarlierVoterFileForAnOldCopy` fails without it. The class also has the schedule, which forks only with both the earlier voter file and the flag.
 On real files, `ReplicaStorageTest.damageIsSetAsideAndTheDiskIsLostWhereverTheRepairIsInterrupted` shows that a crash alone does not erase the loss.
 
-## What remains
+## Cost
 
-A long sweep can report this fork again. Its story has `TORN_COPY` just after a start that found a loss, and then `DISK_TRUSTED`, on one voter.
+In 20,000 seeds with `--voters`, 110 more restored copies count as old.

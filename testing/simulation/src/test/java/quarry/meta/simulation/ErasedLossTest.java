@@ -31,9 +31,6 @@ class ErasedLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/simulator-trusts-an-old-voter-file.md",
-      withExceptions = AssertionError.class)
   void theSimulatorKnowsAnEarlierVoterFileForAnOldCopy() {
     Disk disk = new Disk(new World(1, null), "v1");
     DiskImage earlier = disk.copy();

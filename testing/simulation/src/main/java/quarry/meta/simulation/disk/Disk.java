@@ -90,9 +90,10 @@ public final class Disk {
   /** Puts back a copy at the usual path, and returns whether that lost any write. */
   public boolean restore(DiskImage copy) {
     Recovery.Stamp before = stamp();
+    boolean erasesLoss = image.lossRecorded && !copy.lossRecorded;
     image = copy.copy();
     place = USUAL_PLACE;
-    return !before.equals(stamp());
+    return erasesLoss || !before.equals(stamp());
   }
 
   /** Starts on an empty folder: another path, or the usual one with its volume not mounted. */
