@@ -1,7 +1,7 @@
 # A meter that is damaged soon after `adopt` drops whole periods
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of billing
 - **Cases:** bills15/adopt-and-damage-drop-whole-periods, bills15/damage-after-same-history-adopt
 
@@ -15,13 +15,20 @@ and the fourth was incomplete, though the new log held them all. `bill` refused 
 The fix that keeps such a first period incomplete, in [corrupt-index-stops-billing](corrupt-index-stops-billing.md), puts the meter at index 0 with no open period.
 `MeterMirror.findTotals` takes that for a database from before billing, which starts where `bucket_usage` stands.
 
+## Fix
+
+Such a meter works back to the log's start, unless periods have closed or it is the unwritten meter of a database from before billing.
+It goes on from there as after a gap, so its first period is incomplete.
+
 ## Tests
 
-`DamageAfterAdoptionTest.onlyTheFirstPeriodIsIncomplete` is expected to fail.
+`DamageAfterAdoptionTest.onlyTheFirstPeriodIsIncomplete`. Two tests of `DamagedMeterTest` expect a larger amount in their incomplete period, since all that the new log holds is now measured.
+
+## Cost
+
+The mirror reads the new log twice.
 
 ## What remains
-
-The meter should work back to the log's start, and leave only the first period incomplete.
 
 After a log with the same cluster id and history id is adopted, as from old disks, every later damage leaves its open period incomplete, though the log has all its entries.
 `PeriodTables.isOfFormerLog` matches the current log too. No wrong sum is marked complete.

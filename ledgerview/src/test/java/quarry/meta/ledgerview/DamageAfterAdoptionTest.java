@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.host.Adoption;
@@ -34,9 +33,6 @@ class DamageAfterAdoptionTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/damage-after-adopt-drops-periods.md",
-      withExceptions = AssertionError.class)
   void onlyTheFirstPeriodIsIncomplete() throws Exception {
     at(15, Op.put("a", 200));
     at(25, Op.put("a", 300));

@@ -93,7 +93,7 @@ class DamagedMeterTest extends OnEachEngine {
     damage(damage, null);
     at(9);
 
-    assertThat(closedAt(10)).containsExactly("1|100000|0");
+    assertThat(closedAt(10)).containsExactly("1|300000|0");
   }
 
   @ParameterizedTest
@@ -105,7 +105,7 @@ class DamagedMeterTest extends OnEachEngine {
     run(null);
     at(9);
 
-    assertThat(closedAt(10)).containsExactly("1|100000|0");
+    assertThat(closedAt(10)).containsExactly("1|300000|0");
   }
 
   @ParameterizedTest

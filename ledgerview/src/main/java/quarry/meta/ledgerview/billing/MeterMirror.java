@@ -39,6 +39,9 @@ public final class MeterMirror {
   private long retryAtMs = Long.MIN_VALUE;
   private long storeClockOffsetMs;
 
+  /** Not if periods have closed, nor in a database from before billing that is still unwritten. */
+  private boolean mayMeasureWholeLog;
+
   private boolean standsBy;
   private PeriodStore.@Nullable Version seen;
   private long seenSinceMs;
@@ -103,6 +106,7 @@ public final class MeterMirror {
         events.warned("the stored meter is damaged, so the open period is measured again");
       }
       updater = new MeterUpdater(source, store, stored, options, events);
+      mayMeasureWholeLog = stored.closedPeriods() == 0 && stored.version().writes() > 0;
       standsBy = false;
       rewind = null;
       stuckIndex = -1;
@@ -149,7 +153,7 @@ public final class MeterMirror {
       long index = driven.feed().index();
       UsageAtIndex known = store.bucketUsage(index);
       OpenPeriod open = driven.state().open();
-      if (known == null || (open == null && index == 0)) {
+      if (known == null || (open == null && index == 0 && !mayMeasureWholeLog)) {
         resume(driven, known);
         retryAtMs = nowMs + RETRY_MS;
         return retryAtMs;
