@@ -1,7 +1,7 @@
 # A second reset leaves wrong periods complete
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of billing
 - **Cases:** bills15/second-reset-forgets-the-jump
 
@@ -12,13 +12,17 @@ Periods between the first reset and the outage kept `complete` 1, one with a tho
 
 ## Cause
 
-`TimeTables.addReset` deletes every recorded jump, though the reset may have undone only a part of them. The outage then explains the second reset alone.
-`MisdatedWrites` forgets its jumps in the same way.
+`TimeTables.addReset` deleted every recorded jump, though the reset may have undone only a part of them. The outage then explained the second reset alone.
+`MisdatedWrites` forgot its jumps in the same way.
+
+## Fix
+
+A reset that does not match the jumps before it leaves the difference on record (`TimeStep.leftOf`), so that the next one doubts every period since.
 
 ## Tests
 
-The tests of `PartialResetTest` are expected to fail.
+`PartialResetTest` and `MisdatedWritesTest`.
 
-## What remains
+## Cost
 
-A reset that does not match the jumps before it should leave the difference on record, so that the next one doubts every period since.
+A reset that was right, but came late or after an outage, also leaves a difference. A second one within 31 days then marks every period between them.

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.view.BucketUsage;
@@ -25,9 +24,6 @@ class PartialResetTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/second-reset-forgets-the-jump.md",
-      withExceptions = AssertionError.class)
   void anOutageDoesNotHideWhatAResetLeftOfAJump() throws Exception {
     at(550);
     tick(370, 380);
@@ -37,9 +33,6 @@ class PartialResetTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/second-reset-forgets-the-jump.md",
-      withExceptions = AssertionError.class)
   void norIfTheMeterIsDamagedInThePeriodOfThatReset() throws Exception {
     at(550);
     tick(370, 380);
@@ -52,9 +45,6 @@ class PartialResetTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/second-reset-forgets-the-jump.md",
-      withExceptions = AssertionError.class)
   void norWhatItLeftOfADrift() throws Exception {
     tick(255, 380);
     tick(370, 380);

@@ -7,7 +7,7 @@ import quarry.meta.protocol.wire.ChangeEntry;
 
 /** Watches a run of entries for writes whose time a later reset puts in doubt. */
 final class MisdatedWrites {
-  /** Since the last reset that undid wrong clocks. */
+  /** What the last reset that undid wrong clocks left, and those since. */
   private final List<TimeStep> jumps = new ArrayList<>();
 
   private long lastWriteIndex;
@@ -28,7 +28,11 @@ final class MisdatedWrites {
       return true;
     }
     if (step.undoesWrongClocks()) {
+      TimeStep left = step.leftOf(jumps);
       jumps.clear();
+      if (left != null) {
+        jumps.add(left);
+      }
     } else if (step.isJump()) {
       jumps.add(step);
     }

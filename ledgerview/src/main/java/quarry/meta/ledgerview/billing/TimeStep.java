@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.billing;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A move of the log's time that a running cluster with right clocks does not make. Backward it is a
@@ -35,13 +36,22 @@ public record TimeStep(long position, long fromMs, long toMs) {
     return new TimeStep(position, later.fromMs - (toMs - fromMs), later.toMs);
   }
 
+  /** For a reset: how far the clocks may still be ahead, as a jump. Null if it undid the jumps. */
+  public @Nullable TimeStep leftOf(List<TimeStep> jumps) {
+    long leftMs = jumps.stream().mapToLong(jump -> jump.toMs - jump.fromMs).sum() - (fromMs - toMs);
+    // Nobody knows what is left of a drift, so that is in doubt but explains nothing.
+    return Math.abs(leftMs) <= TOLERANCE_MS
+        ? null
+        : new TimeStep(position, toMs - Math.max(leftMs, 0), toMs);
+  }
+
   /**
    * For a reset: the first position at which the clocks may have been ahead. They were at the
    * latest by the jumps that add up to the reset, and may have been by an earlier one of any size:
    * the later ones may be outages, and a reset falls short by the time that passed before it was
    * made. If the jumps do not add up, the clocks crept ahead, since nobody knows when.
    *
-   * @param jumps those since the last reset that {@link #undoesWrongClocks}, oldest first
+   * @param jumps what the last reset that {@link #undoesWrongClocks} left, and those since
    * @return {@link Long#MIN_VALUE} for any position, and {@link Long#MAX_VALUE} for none
    */
   public long firstInDoubt(List<TimeStep> jumps) {

@@ -70,6 +70,7 @@ final class TimeTables {
     boolean explained = first != Long.MIN_VALUE;
     long recordedMs = jumps.stream().mapToLong(jump -> jump.toMs() - jump.fromMs()).sum();
     long aheadMs = reset.fromMs() - reset.toMs() - TimeStep.TOLERANCE_MS;
+    long firstRecorded = jumps.isEmpty() ? Long.MAX_VALUE : jumps.getFirst().position();
     return sql
         .query(
             """
@@ -86,7 +87,7 @@ final class TimeTables {
             explained ? 2 : 1,
             explained ? reset.toMs() - TimeStep.DOUBT_MS : 0)
         .stream()
-        .map(period -> explained ? Math.min(first, period) : period)
+        .map(period -> Math.min(period, explained ? first : firstRecorded))
         .min(Long::compare)
         .orElse(first);
   }
@@ -108,6 +109,11 @@ final class TimeTables {
     new PeriodTables(sql).markClosedEarly(Math.max(unjudged, first), reset.toMs());
     if (reset.undoesWrongClocks()) {
       sql.update("DELETE FROM ledgerview_time_jumps");
+      TimeStep left = reset.leftOf(jumps);
+      if (left != null) {
+        // Under the last closed period, since a damaged meter forgets the open one's jumps.
+        add(new TimeStep(left.position() - 1, left.fromMs(), left.toMs()));
+      }
     }
     sql.update(
         "INSERT INTO ledgerview_time_resets VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
