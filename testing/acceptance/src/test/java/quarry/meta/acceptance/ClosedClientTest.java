@@ -29,15 +29,15 @@ class ClosedClientTest {
 
   @Test
   void closingAClientFreesItsWriteSession(@TempDir Path dir) throws Exception {
-    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(3).listeners(2);
     LocalCluster cluster = LocalCluster.start(spec.small().withoutLedgerview());
-    ClusterFile.Node voter = cluster.describe().voters().getFirst();
+    List<String> seeds = cluster.describe().addresses();
     Request.Builder request = Request.newBuilder();
-    try (QuarryClient client = QuarryClient.connect(voter.address())) {
+    try (QuarryClient client = QuarryClient.builder(seeds).build()) {
       client.createBucket(BUCKET);
-      try (QuarryClient job = QuarryClient.connect(voter.address())) {
+      try (QuarryClient job = QuarryClient.builder(seeds).build()) {
         job.put(BUCKET, PutOp.of("k", 1, "e"));
-        request.getWriteIdBuilder().setSession(lastSessionToWrite(voter)).setSequence(2);
+        request.getWriteIdBuilder().setSession(lastSessionToWrite(cluster)).setSequence(2);
         request.getWriteBuilder().setBucket(BUCKET).getDeleteBuilder().setKey(copyFromUtf8("k"));
         assertThat(client.send(request.build()).join().getError()).isEqualTo(ErrorCode.OK);
       }
@@ -49,7 +49,19 @@ class ClosedClientTest {
     }
   }
 
-  private static long lastSessionToWrite(ClusterFile.Node voter) throws IOException {
+  /** A voter may lack the last write, so it takes the log that has the most. */
+  private static long lastSessionToWrite(LocalCluster cluster) throws IOException {
+    List<SessionEvent> longest = List.of();
+    for (ClusterFile.Node voter : cluster.describe().voters()) {
+      List<SessionEvent> answers = answersOf(voter);
+      if (answers.size() > longest.size()) {
+        longest = answers;
+      }
+    }
+    return longest.getLast().session();
+  }
+
+  private static List<SessionEvent> answersOf(ClusterFile.Node voter) throws IOException {
     List<SessionEvent> events = new ArrayList<>();
     StoppedLog.replay(
         Path.of(voter.dataDir(), "log"),
@@ -60,6 +72,6 @@ class ClosedClientTest {
           }
         });
     events.removeIf(event -> !(event instanceof SessionEvent.Answered));
-    return events.getLast().session();
+    return events;
   }
 }
