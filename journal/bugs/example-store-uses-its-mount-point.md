@@ -26,6 +26,8 @@ Independent model-run testing of that fix found three faults in it:
 - A bucket whose first 1,000 keys had no blob passed for empty. Such keys are now skipped, at the cost of listing them while the folder is unmarked.
 - A collector ended if the folder was absent, which is how the advised layout looks without its volume. It now waits.
 
+A later tester had the volume return while a blob was written on the mount point. The mark was then found, and the put confirmed. A writer now looks for its blob after the mark.
+
 Keeping the cursor in the folder was rejected: it does nothing for writers, and programs name their own cursor file.
 
 ## Tests
@@ -42,4 +44,4 @@ The case waited for the cursor to move on the mount point, so it was rerun with 
 A writer takes the mount point of a bucket with no objects for a new folder, and marks it. `ObjectStoreMishapsTest.notEvenWhileTheBucketIsEmpty` is expected to fail.
 Before the first write nothing can tell the two apart. Later a lasting record could, but the bucket would then never be empty, and could not be deleted. That was not built.
 
-A mount point on which 0.2.0 has already written blobs can pass for the folder too. The mark names no bucket, so another bucket's volume should pass as well; that was only read.
+A mount point on which 0.2.0 has already written blobs can pass for the folder too. The mark names no bucket, so another bucket's volume should pass as well; that was only read. So was this: a volume that returns between a delete and its look for the mark leaks that blob.

@@ -32,3 +32,5 @@ Scripts that grow a cluster from one voter need the flag. Release 0.2.0 refuses 
 
 The fork still happens if the operator vouches wrongly, or if the cluster grew under 0.2.0. So does its like with a larger earlier membership, all of it on whole images and some of it removed.
 Having clients prefer the newer membership to the higher term would protect those that reach both, and was not built.
+
+Correct seeds do not protect a listener from such an image. It asks the voters that it remembers first, also after a kill, and followed the image in three runs of three while its seed was paused.

@@ -63,8 +63,12 @@ public final class ObjectStore {
     boolean recorded = false;
     try {
       blobs.write(upload.location(), data);
+      boolean isVisible = blobs.exists(upload.location());
       // If the collector has abandoned it already, it may have looked for the file too early.
       recorded = metadata.stat(bucket, upload.key()).exists();
+      if (recorded && !isVisible) {
+        throw new IOException("the blob is gone; was its volume mounted while it was written?");
+      }
     } finally {
       if (!recorded) {
         blobs.delete(upload.location());

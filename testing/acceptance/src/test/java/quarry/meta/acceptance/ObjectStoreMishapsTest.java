@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import example.store.Collector;
 import example.store.ObjectStore;
@@ -130,6 +131,41 @@ class ObjectStoreMishapsTest {
     Files.write(blobs.resolve("blob-unfinished"), DATA);
 
     assertThatIOException().isThrownBy(() -> store.put("k", DATA));
+  }
+
+  /** The folder is swapped as its blob is written, which a fast disk may finish too soon. */
+  @Test
+  void aPutWhoseBlobTheVolumeHidesIsNotConfirmed() throws Exception {
+    store.put("old", DATA);
+    Path volume = Files.createDirectory(dir.resolve("volume"));
+    Files.createFile(volume.resolve(".object-store"));
+    Path link = Files.createSymbolicLink(dir.resolve("link"), blobs);
+    Path next = Files.createSymbolicLink(dir.resolve("next"), volume);
+    int size = 32 << 20;
+    ObjectStore linked = new ObjectStore(client, bucket, link);
+    FutureTask<Boolean> put =
+        new FutureTask<>(
+            () -> {
+              try {
+                linked.put("k", new byte[size]);
+                return true;
+              } catch (IOException refused) {
+                return false;
+              }
+            });
+    Thread.ofPlatform().start(put);
+    while (files().size() < 3 && !put.isDone()) {
+      Thread.onSpinWait();
+    }
+    Files.move(next, link, ATOMIC_MOVE);
+    long written = 0;
+    for (String name : files()) {
+      written += Files.size(blobs.resolve(name));
+    }
+    boolean isConfirmed = put.get();
+
+    assumeTrue(written < size, "the blob was written before the swap");
+    assertThat(isConfirmed).isFalse();
   }
 
   @Test
