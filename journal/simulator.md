@@ -122,7 +122,10 @@ Of 20,000 ordinary seeds and 28,000 with `--voters`, four failed. Each stopped a
 | `7baf9e3b` | 1,000,000 to 1,349,999 | 1,000,000 to 1,299,999 | 32 | None |
 | `7ef75792` | 2,000,000 to 2,499,999 | 2,500,000 to 2,999,999 | 11 | One |
 
-Of the first 32, the simulated operator caused 27, by [not finishing an interrupted removal](bugs/second-removal-at-level-1-stops-roll-call.md#tests).
+In seed 2558738 the log forked. The simulator had [passed `--trust-disk` for an old copy](bugs/simulator-trusts-an-old-voter-file.md), which the assumptions exclude.
+The million ran before write sessions got random ids and listeners read the voters from their logs; no quorum rule changed after it.
+
+Of the first 32 stalls, the simulated operator caused 27, by [not finishing an interrupted removal](bugs/second-removal-at-level-1-stops-roll-call.md#tests).
 The rest were sorted by their last states. Only 1032808 and 2735203 were traced.
 
 | Looks like | Seeds |

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Cause;
@@ -95,6 +96,28 @@ class AdminFenceTest {
     assertThat(heldOff.getError()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(heldOff.getCause()).isEqualTo(Cause.NO_CAUSE);
     assertThat(carriedOut).containsExactly("old", "far", "old");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-operator-never-gets-a-turn.md",
+      withExceptions = AssertionError.class)
+  void anOldClientGetsInBesideCallersThatKeepTheLineFull() {
+    Request.Builder waiting = withPass("new");
+    ask(withPass("first"));
+    askAgain(waiting);
+    for (int turn = 0; turn < 20; turn++) {
+      ask(rotation("old"));
+      Request.Builder next = withPass("new");
+      Request.Builder last = withPass("new");
+      ask(waiting);
+      askAgain(next);
+      askAgain(last);
+      ask(next);
+      waiting = last;
+    }
+
+    assertThat(carriedOut).contains("old");
   }
 
   @Test
