@@ -70,6 +70,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A client reports another history where there is none](false-wrong-cluster.md) |
 | fixed | [A leader answers an operator from what it knew before the request](admin-answer-from-old-knowledge.md) |
 | fixed | [A listing of over 10,000 buckets mixes moments](listing-of-many-buckets-mixes-moments.md) |
+| fixed | [A meter that is damaged soon after `adopt` drops whole periods](damage-after-adopt-drops-periods.md) |
 | fixed | [A mirror wrote into a PostgreSQL database that was still being restored](mirror-wrote-into-a-restore.md) |
 | fixed | [A node installs a copy whose sync failed, or a conversion with rows missing](copy-trusted-unchecked.md) |
 | fixed | [A node of 0.1.0 gives the Java client stale scans and changes](old-node-gives-client-stale-reads.md) |
@@ -78,6 +79,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A read was answered after its credential was revoked, or past the lag limit](read-judged-only-on-arrival.md) |
 | fixed | [A release that was unpacked over another ran the older one](release-unpacked-over-another.md) |
 | fixed | [A restored cluster's archive answers for any past time](restored-archive-answers-for-any-time.md) |
+| fixed | [A second reset leaves wrong periods complete](second-reset-forgets-the-jump.md) |
 | fixed | [A standby's reader finds a truncated view empty](standby-reader-sees-truncated-view.md) |
 | fixed | [A view was rebuilt into columns of another type](view-kept-old-column-types.md) |
 | fixed | [A voter whose disk hangs counts as sound](voter-with-hung-disk-counts.md) |
@@ -123,6 +125,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | open | [A restored `node.json` from before two removals stops a roll call at format level 1](restored-configuration-stops-level-1.md) |
 | open | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
 | open | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |
+| open | [An operator's command of 0.2.0 can get no turn](old-operator-never-gets-a-turn.md) |
 | open | [Small or cold listeners recover slowly from a surge](small-listeners-do-not-recover-from-a-surge.md) |
 | open | [Two voters that have grown from one stop if the first is emptied and the second restarts](two-voters-stop-if-the-founder-is-emptied.md) |
 | narrowed | [A corrupt index stops billing](corrupt-index-stops-billing.md) |
@@ -191,7 +194,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | open | [An S3 SDK's hidden retry is a new write](sdk-retry-is-a-new-write.md) |
 | open | [Release 0.2.0 takes half-fetched first entries for a gap](half-fetched-first-entries.md) |
-| open | [The simulator passed `--trust-disk` for an old voter file](simulator-trusts-an-old-voter-file.md) |
 | narrowed | [A voter overwrote an operator's edit of `node.json`](voter-overwrites-edit-of-its-configuration.md) |
 | narrowed | [`upgrade` can leave a stored storage class unknown](upgrade-refuses-stored-classes.md) |
 | fixed | [A bill's CSV left classes such as `1/2` for spreadsheets to change](bill-csv-number-like-classes.md) |
@@ -209,6 +211,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The client mishandled a creation time of 1970 and a wait of a month](client-mishandles-extreme-times.md) |
 | fixed | [The proxy gives 502 for an object with many metadata entries](proxy-refuses-many-headers.md) |
 | fixed | [The simulator did not count entries on a swapped disk](simulator-misses-swapped-entries.md) |
+| fixed | [The simulator passed `--trust-disk` for an old voter file](simulator-trusts-an-old-voter-file.md) |
 | fixed | [`OperationsTest` can damage a table that nobody reads](damage-test-harms-unused-table.md) |
 | fixed | [`SmallNodeTest` sometimes waits for a shortage that cannot come](small-node-test-spends-its-flood.md) |
 | fixed | [`UpgradeRefusalTest` races its own deadline](upgrade-test-races-its-deadline.md) |
