@@ -252,6 +252,7 @@ final class WatchCommand extends ClientCommand {
     return switch (change.getKind()) {
       case OBJECT -> change.hasAfter() ? "put" : "delete";
       case BUCKET_CREATED -> "create-bucket";
+      case BUCKET_UPDATED -> "update-bucket";
       case BUCKET_DELETED -> "delete-bucket";
       case UNRECOGNIZED -> "unknown";
     };

@@ -78,6 +78,15 @@ public final class AsyncSession {
         scope.newRead().setStatBucket(StatBucket.newBuilder().setBucket(bucket)), decoder, true);
   }
 
+  /** See {@link Session#describeBucket}. */
+  public CompletableFuture<Indexed<BucketDetails>> describeBucket(String bucket) {
+    return scope.read(
+        scope.newRead().setStatBucket(StatBucket.newBuilder().setBucket(bucket).setDetails(true)),
+        (reply, from) ->
+            new Indexed<>(
+                reply.getIndex(), new BucketDetails(BucketRecord.parseFrom(reply.getBody()))));
+  }
+
   /** See {@link Session#readIndex}. */
   public CompletableFuture<Long> readIndex() {
     return scope.read(
@@ -112,7 +121,7 @@ public final class AsyncSession {
                 new Indexed<>(reply.getIndex(), ChangePage.parseFrom(reply.getBody())));
   }
 
-  /** See {@link Session#createBucket}. */
+  /** See {@link Session#createBucket(String)}. */
   public CompletableFuture<Receipt> createBucket(String bucket) {
     return write(to(bucket).setCreateBucket(CreateBucket.getDefaultInstance()));
   }
@@ -128,6 +137,11 @@ public final class AsyncSession {
     }
     return write(
         to(bucket).setCreateBucket(CreateBucket.newBuilder().setCreatedMs(created.toEpochMilli())));
+  }
+
+  /** See {@link Session#createBucket(String, BucketUpdate)}. */
+  public CompletableFuture<Receipt> createBucket(String bucket, BucketUpdate initial) {
+    return write(to(bucket).setCreateBucket(CreateBucket.newBuilder().setInitial(initial.wire)));
   }
 
   /** See {@link Session#updateBucket}. */

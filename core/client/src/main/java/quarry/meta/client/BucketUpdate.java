@@ -1,5 +1,7 @@
 package quarry.meta.client;
 
+import com.google.protobuf.ByteString;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.UpdateBucket;
 
 /** The settings that {@link Session#updateBucket} is to change. Immutable. */
@@ -22,5 +24,57 @@ public final class BucketUpdate {
    */
   public BucketUpdate complete(boolean complete) {
     return new BucketUpdate(wire.toBuilder().setComplete(complete).build());
+  }
+
+  /**
+   * Names who is billed for the bucket from now on; nobody, if it is empty. This and the quotas
+   * take a credential that may write to every bucket.
+   */
+  public BucketUpdate owner(String owner) {
+    return new BucketUpdate(wire.toBuilder().setOwner(Utf8.checked(owner)).build());
+  }
+
+  /**
+   * Has every write {@linkplain QuarryException#isQuotaExceeded refused} that adds bytes and would
+   * leave more than this. It may be below what the bucket holds.
+   */
+  public BucketUpdate quotaBytes(long bytes) {
+    return new BucketUpdate(wire.toBuilder().setQuotaBytes(checkedQuota(bytes)).build());
+  }
+
+  /** As {@link #quotaBytes}, for the number of objects. */
+  public BucketUpdate quotaObjects(long objects) {
+    return new BucketUpdate(wire.toBuilder().setQuotaObjects(checkedQuota(objects)).build());
+  }
+
+  public BucketUpdate noQuotaBytes() {
+    return new BucketUpdate(wire.toBuilder().setQuotaBytes(Limits.NO_QUOTA).build());
+  }
+
+  public BucketUpdate noQuotaObjects() {
+    return new BucketUpdate(wire.toBuilder().setQuotaObjects(Limits.NO_QUOTA).build());
+  }
+
+  /**
+   * Stores an opaque value, such as a policy, or removes it if the value is empty. A bucket may
+   * have 64 of them, with 32 KiB of names and values in all.
+   */
+  public BucketUpdate setting(String name, ByteString value) {
+    return new BucketUpdate(wire.toBuilder().putSettings(Utf8.checked(name), value).build());
+  }
+
+  /** Fails with PRECONDITION_FAILED if the bucket has another {@link BucketDetails#id}. */
+  public BucketUpdate ifId(long id) {
+    if (id <= 0) {
+      throw new IllegalArgumentException("a bucket's id is positive, unlike " + id);
+    }
+    return new BucketUpdate(wire.toBuilder().setIfId(id).build());
+  }
+
+  private static long checkedQuota(long quota) {
+    if (quota < 0) {
+      throw new IllegalArgumentException("a quota must not be negative: " + quota);
+    }
+    return quota;
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketPage;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ListBuckets;
 
 /** Lists buckets at one index. */
@@ -25,15 +26,26 @@ final class Buckets {
   }
 
   static List<BucketInfo> listPinned(Scope scope, String prefix, long pinId) {
-    ListBuckets.Builder query = ListBuckets.newBuilder().setPrefix(prefix).setPinId(pinId);
-    List<BucketInfo> buckets = new ArrayList<>();
+    return allPages(scope, ListBuckets.newBuilder().setPrefix(prefix).setPinId(pinId)).stream()
+        .map(BucketInfo::of)
+        .toList();
+  }
+
+  static List<BucketDetails> describePinned(Scope scope, String prefix, long pinId) {
+    ListBuckets.Builder query =
+        ListBuckets.newBuilder().setPrefix(prefix).setPinId(pinId).setDetails(true);
+    return allPages(scope, query).stream().map(BucketDetails::new).toList();
+  }
+
+  private static List<BucketRecord> allPages(Scope scope, ListBuckets.Builder query) {
+    List<BucketRecord> buckets = new ArrayList<>();
     while (true) {
       BucketPage page = fetch(scope, query).value();
-      buckets.addAll(infosOf(page));
+      buckets.addAll(page.getBucketsList());
       if (!page.getTruncated()) {
-        return List.copyOf(buckets);
+        return buckets;
       }
-      query.setStartAfter(buckets.get(buckets.size() - 1).name());
+      query.setStartAfter(buckets.get(buckets.size() - 1).getName());
     }
   }
 

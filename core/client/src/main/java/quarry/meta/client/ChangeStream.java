@@ -36,6 +36,14 @@ public final class ChangeStream {
   }
 
   /**
+   * Returns a stream from this one's cursor that also has the kinds of change of format level 3,
+   * such as {@code BUCKET_UPDATED}. A node of release 0.3.0 refuses it.
+   */
+  public ChangeStream withObjectModel() {
+    return new ChangeStream(scope, cursor(), wanted.toBuilder().setObjectModel(true));
+  }
+
+  /**
    * Returns the next whole entries, waiting up to {@code wait} for one. The cursor may advance even
    * if there are none. After a failure it has not moved.
    *

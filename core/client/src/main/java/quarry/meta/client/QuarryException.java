@@ -52,6 +52,11 @@ public sealed class QuarryException extends RuntimeException
     return reason == Cause.UNKNOWN_STORAGE_CLASS;
   }
 
+  /** Whether a write got ACCESS_DENIED because it would take a bucket past a quota. */
+  public boolean isQuotaExceeded() {
+    return reason == Cause.QUOTA_EXCEEDED;
+  }
+
   /** An event loop's stack says nothing, and is costly to record. Blocking calls add their own. */
   @Override
   public synchronized Throwable fillInStackTrace() {

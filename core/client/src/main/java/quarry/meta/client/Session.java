@@ -114,6 +114,11 @@ public sealed class Session permits QuarryClient {
     return scope.await(() -> async.statBucketWithIndex(bucket));
   }
 
+  /** Returns a bucket's id, owner, quotas, settings and totals. Fails with NO_SUCH_BUCKET. */
+  public Indexed<BucketDetails> describeBucket(String bucket) {
+    return scope.await(() -> async.describeBucket(bucket));
+  }
+
   /** Fetches every bucket whose name begins with the prefix, in order. */
   public List<BucketInfo> listBuckets(String prefix) {
     return listBucketsWithIndex(prefix).value();
@@ -214,6 +219,11 @@ public sealed class Session permits QuarryClient {
   /** Changes a bucket's settings. Fails with NO_SUCH_BUCKET, and needs format level 3. */
   public Receipt updateBucket(String bucket, BucketUpdate update) {
     return scope.await(() -> async.updateBucket(bucket, update));
+  }
+
+  /** Creates a bucket that has its owner, quotas and settings from the start. */
+  public Receipt createBucket(String bucket, BucketUpdate initial) {
+    return scope.await(() -> async.createBucket(bucket, initial));
   }
 
   /** Fails with BUCKET_NOT_EMPTY. */

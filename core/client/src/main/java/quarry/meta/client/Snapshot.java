@@ -140,6 +140,11 @@ public final class Snapshot implements AutoCloseable {
     return Buckets.listPinned(scope, prefix, pin.getPinId());
   }
 
+  /** As {@link #listBuckets}, with each bucket's id, owner, quotas and totals. */
+  public List<BucketDetails> describeBuckets(String prefix) {
+    return Buckets.describePinned(scope, prefix, pin.getPinId());
+  }
+
   /**
    * Ranges of similar size that cover every object once, in order; or every object of the prefix
    * that the snapshot was opened for.

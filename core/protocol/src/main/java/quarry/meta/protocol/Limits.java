@@ -1,6 +1,7 @@
 package quarry.meta.protocol;
 
 import java.time.Duration;
+import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 
 /** The limits that callers can see. A request past one is refused and changes nothing. */
@@ -61,6 +62,20 @@ public final class Limits {
   public static final int FULL_PAGE_BYTES = 1 << 20;
 
   public static final int PAGE_BUCKETS = 10_000;
+
+  /** The same with their owners, quotas and totals. */
+  public static final int DETAILED_PAGE_BUCKETS = 1000;
+
+  public static final int OWNER_BYTES = 256;
+
+  /** In an update of a bucket, it removes the quota. */
+  public static final long NO_QUOTA = -1;
+
+  /** The names and values of one bucket's opaque settings. S3 allows a policy of 20 KB. */
+  public static final int BUCKET_SETTINGS_BYTES = 32 << 10;
+
+  /** How many opaque settings one bucket may have. */
+  public static final int BUCKET_SETTINGS = 64;
 
   /** The page that a caller may ask for to have every bucket at one index: under 8 MB. */
   public static final int LONG_PAGE_BUCKETS = 100_000;
@@ -155,6 +170,12 @@ public final class Limits {
 
   static int pageKeys(int maxKeys) {
     return (int) Math.min(Integer.toUnsignedLong(maxKeys), PAGE_KEYS);
+  }
+
+  /** The most buckets that a listing's page gets. */
+  public static int pageBuckets(ListBuckets list) {
+    int asked = pageBuckets(list.getMaxBuckets());
+    return list.getDetails() ? Math.min(asked, DETAILED_PAGE_BUCKETS) : asked;
   }
 
   public static int pageBuckets(int asked) {

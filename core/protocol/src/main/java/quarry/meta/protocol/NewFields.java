@@ -57,7 +57,13 @@ public final class NewFields {
           "Request", Set.of(30, 31, 32, 40, 41, 42, 43), "Admin", Set.of(20, 30, 31, 32, 40, 41));
 
   /** New fields that this release takes at level 2. Release 0.3.0 refuses them as unknown. */
-  private static final Set<String> ANY_LEVEL = Set.of("Request.bootstrap", "Request.idempotency");
+  private static final Set<String> ANY_LEVEL =
+      Set.of(
+          "Request.bootstrap",
+          "Request.idempotency",
+          "StatBucket.details",
+          "ListBuckets.details",
+          "ReadChanges.object_model");
 
   /** For each message, the fields that are new or can hold a new one. */
   private static final Map<Descriptor, List<FieldDescriptor>> WATCHED = new HashMap<>();

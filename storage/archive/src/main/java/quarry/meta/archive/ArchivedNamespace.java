@@ -157,6 +157,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
           buckets.remove(change.getBucket());
         }
       }
+      case BUCKET_UPDATED -> {} // The entry's other rows have it.
       case UNRECOGNIZED -> throw new IOException("a later release archived a change of a new kind");
     }
   }

@@ -231,7 +231,7 @@ public final class Dispatcher {
       call.pass.replace(reply.getLeaderTime(), now);
     }
     ReplyOutcome verdict = ReplyOutcome.of(call, reply);
-    if (attempt.superseded && !ReplyOutcome.isDecided(reply.getError())) {
+    if (attempt.superseded && !ReplyOutcome.isDecided(reply)) {
       call.inDoubt |= verdict == ReplyOutcome.DOUBTFUL || verdict == ReplyOutcome.UNKNOWABLE;
       retryAfter(attempt, describe(remote, reply));
       return;
@@ -349,7 +349,7 @@ public final class Dispatcher {
         // The oldest write probes a node that has refused, and after a long outage it expires
         // first.
         if (id != Link.UNHEEDED_ID
-            && (ReplyOutcome.isDecided(reply.getError()) || reply.getCause() == Cause.TOO_LATE)) {
+            && (ReplyOutcome.isDecided(reply) || reply.getCause() == Cause.TOO_LATE)) {
           link.remote.onNotRefused(now);
         }
         return;

@@ -1,6 +1,7 @@
 package quarry.meta.client.routing;
 
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
@@ -30,7 +31,7 @@ enum ReplyOutcome {
 
   /** Judges the reply to an attempt that no longer counts as live. */
   static ReplyOutcome of(Call call, Reply reply) {
-    if (isDecided(reply.getError())) {
+    if (isDecided(reply)) {
       return ANSWER;
     }
     // A search meets every node, and one that is broken must not end it.
@@ -55,8 +56,8 @@ enum ReplyOutcome {
   }
 
   /** Whether a write's outcome is logged and remembered, and so the same for every attempt. */
-  static boolean isDecided(ErrorCode code) {
-    return switch (code) {
+  static boolean isDecided(Reply reply) {
+    return switch (reply.getError()) {
       case OK,
           NO_SUCH_KEY,
           NO_SUCH_BUCKET,
@@ -64,7 +65,7 @@ enum ReplyOutcome {
           BUCKET_NOT_EMPTY,
           PRECONDITION_FAILED ->
           true;
-      default -> false;
+      default -> reply.getCause() == Cause.QUOTA_EXCEEDED;
     };
   }
 

@@ -209,6 +209,7 @@ final class JsonReplyWriter {
         switch (change.getKind()) {
           case OBJECT -> change.hasAfter() ? "put" : "delete";
           case BUCKET_CREATED -> "create-bucket";
+          case BUCKET_UPDATED -> "update-bucket";
           case BUCKET_DELETED -> "delete-bucket";
           case UNRECOGNIZED -> throw new IOException("unknown change " + change.getKindValue());
         });
