@@ -5,163 +5,33 @@
 --at naming that machine, and does nothing where it does not apply.
 """
 import argparse
-import http.client
 import json
 import os
-import re
 import shutil
 import signal
-import socket
-import ssl
 import subprocess
 import sys
 import time
 from pathlib import Path
 
+import machines_fleet
 import machines_report
-
-HERE = Path(__file__).resolve().parent
-QUARRY = os.environ.get("QUARRY", str(HERE / "../../quarry-meta"))
-
-# Above a node's native port.
-HTTP, BARE = 1, 3
+from machines_host import BARE, HERE, QUARRY, ROLES, Machine, Metrics, sleep_until, split, thread_seconds
 
 # A JVM must start and connect before the warm-up begins, or that shard's traffic is lost.
 LEAST_NOTICE_SECONDS = 5
 
 BARE_TARGETS = 8
-METRICS = ("is_leader term ready children cpu_seconds_total peer_sent_bytes_total relayed_bytes_total"
-           " snapshot_sent_bytes_total reads_total refused_reads_total writes_total checks_total").split()
-TIMERS = re.compile(r"\w+_seconds_(sum|count)\b")
 
-# Ledgerview gets these to itself, if that leaves the generator beside it at least twice as many.
-LEDGERVIEW_CORES = 2
-
-
-def split(address, above=0):
-    host, port = address.rsplit(":", 1)
-    return [host, str(int(port) + above)]
-
-
-class Machine:
-    """One address of the plan, with its folders."""
-
-    def __init__(self, args):
-        self.folder = args.plan.resolve()
-        self.plan = json.loads((self.folder / "plan.json").read_text())
-        self.address = args.at if ":" in args.at else f"{args.at}:{self.plan['port']}"
-        roles = [role for role in ("voters", "listeners", "generators") if self.address in self.plan[role]]
-        if not roles:
-            sys.exit(f"the plan has no machine at {self.address}")
-        self.role = roles[0][:-1]
-        self.number = self.plan[roles[0]].index(self.address) + 1
-        self.name = f"{self.role}-{self.number}"
-        self.data = args.data.resolve() / self.name
-        self.results = args.results.resolve() / self.name
-        self.results.mkdir(parents=True, exist_ok=True)
-        self.data.mkdir(parents=True, exist_ok=True)
-        self.seeds = ",".join(self.plan["voters"])
-
-    def credentials(self, name):
-        """Returns a private copy, since copying the plan here may have opened its keys to all."""
-        copy = self.data / name
-        if not copy.exists():
-            shutil.copytree(self.folder / "cluster" / name, copy)
-            for file in copy.iterdir():
-                file.chmod(0o600)
-        return copy
-
-    def client(self, *words):
-        return [QUARRY, *words, "--seeds", self.seeds, "--credentials", self.credentials("admin")]
-
-    def pid(self, job):
-        """Returns the id of a job that still runs. Its start time tells it from a later process."""
-        try:
-            pid, began = (self.data / f"{job}.pid").read_text().split()
-            return int(pid) if began_at(pid) == began else None
-        except (FileNotFoundError, ProcessLookupError, ValueError):  # A power cut can empty the file.
-            return None
-
-    def pinned(self, to_ledgerview):
-        """Returns the start of a command that keeps Ledgerview and the generator beside it apart."""
-        cores = sorted(os.sched_getaffinity(0))
-        if len(cores) < 3 * LEDGERVIEW_CORES:
-            return []
-        own = cores[-LEDGERVIEW_CORES:] if to_ledgerview else cores[:-LEDGERVIEW_CORES]
-        return ["taskset", "-c", ",".join(map(str, own))]
-
-    def step(self, name):
-        """Returns the command for another step on this machine."""
-        return [sys.executable, __file__, name, "--plan", self.folder, "--at", self.address,
-                "--data", self.data.parent, "--results", self.results.parent]
-
-    def spawn(self, job, *command):
-        """Starts a job that outlives this command, unless it runs already."""
-        if self.pid(job) is None:
-            with open(self.results / f"{job}.log", "a") as log:
-                pid = subprocess.Popen([str(word) for word in command], stdin=subprocess.DEVNULL,
-                                       stdout=log, stderr=log, start_new_session=True).pid
-            (self.data / f"{job}.pid").write_text(f"{pid} {began_at(pid)}")
-
-    def end(self, job, how):
-        if pid := self.pid(job):
-            os.kill(pid, how)
-        while self.pid(job):
-            time.sleep(0.05)
-
-    def tail(self, job):
-        return (self.results / f"{job}.log").read_text()[-1500:]
-
-
-def began_at(pid):
-    state, *fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return None if state == "Z" else fields[18]
-
-
-def thread_seconds(pid):
-    """Returns the CPU time of a process's live threads, by their names less any numbers."""
-    seconds = {}
-    for task in Path(f"/proc/{pid}/task").glob("*"):
-        try:
-            name = "thread_" + re.sub(r"[-#\d\s]+$", "", (task / "comm").read_text())
-            seconds[name] = seconds.get(name, 0) + int((task / "schedstat").read_text().split()[0]) / 1e9
-        except (FileNotFoundError, ProcessLookupError):  # It has just ended.
-            continue
-    return seconds
-
-
-class Metrics:
-    """A node's metrics, over one connection so that sampling costs it no handshakes."""
-
-    def __init__(self, machine):
-        admin = machine.credentials("admin")
-        keys = dict(line.split("=", 1) for line in (admin / "keys.env").read_text().split() if "=" in line)
-        self.headers = {"Authorization": "Bearer " + keys["QUARRY_META_TOKEN"]}
-        self.tls = ssl.create_default_context(cafile=admin / "ca.pem")
-        self.address = tuple(split(machine.address, HTTP))
-        self.connection = http.client.HTTPConnection("node.quarry-meta.internal")
-
-    def read(self):
-        """Returns nothing while the node does not answer."""
-        try:
-            if self.connection.sock is None:
-                plain = socket.create_connection(self.address, timeout=1)
-                self.connection.sock = self.tls.wrap_socket(plain, server_hostname=self.connection.host)
-            self.connection.request("GET", "/metrics", headers=self.headers)
-            lines = self.connection.getresponse().read().decode().splitlines()
-        except (OSError, http.client.HTTPException):
-            self.connection.close()
-            return {}
-        pairs = (line.removeprefix("quarry_meta_").rsplit(" ", 1) for line in lines if " " in line)
-        return {name: float(value) for name, value in pairs
-                if name in METRICS or name.startswith("voter_") or TIMERS.match(name)}
+# Every bare trip passes through the first voter, so thirty timers would be a load of their own.
+BARE_TIMERS = 4
 
 
 def plan(args, options):
     def addresses(hosts):
         return [host if ":" in host else f"{host}:{args.port}" for host in hosts]
 
-    roles = {role: addresses(getattr(args, role)) for role in ("voters", "listeners", "generators")}
+    roles = {role: addresses(getattr(args, role)) for role in ROLES}
     everyone = sum(roles.values(), [])
     if len(set(everyone)) < len(everyone):
         sys.exit("an address has two roles")
@@ -172,10 +42,15 @@ def plan(args, options):
     (args.plan / "plan.json").write_text(json.dumps({**roles, "port": args.port, "keys": args.keys}))
 
 
-def start(machine, _, options):
-    machine.spawn("record", *machine.step("record"))
-    if machine.role == "generator":
+def start(machine, args, options):
+    if args.start_at:
+        machine.spawn("start", *machine.step("start"), "--after", args.start_at, *options)
         return
+    sleep_until(args.after)
+    machine.spawn("record", *machine.step("record"))
+    if not machine.is_node:
+        return
+    machine.note("events", event="start", time=time.time(), due=args.after, options=options)
     state = machine.data / "state"
     bare = [machine.folder / "two-trips", "serve", *split(machine.address, BARE)]
     if machine.role == "voter":
@@ -195,7 +70,7 @@ def start(machine, _, options):
 
 
 def ready(machine, args, _):
-    if machine.role == "generator":
+    if not machine.is_node:
         return
     metrics, began = Metrics(machine), time.time()
     while not metrics.read().get("ready"):
@@ -235,19 +110,19 @@ def ledgerview(machine, _, options):
 
 
 def bare(machine, args, _):
-    if machine.role == "generator":
-        time.sleep(max(0, args.start_at - time.time()))
-        listeners = machine.plan["listeners"]
+    if machine.role == "generator" and machine.number <= BARE_TIMERS:
+        sleep_until(args.start_at)
+        listeners = machine.plan["listeners"][:args.listeners]
         targets = listeners[::max(1, len(listeners) // BARE_TARGETS)]
         command = [machine.folder / "two-trips", "time", str(args.seconds)]
         figures = subprocess.check_output(command + sum((split(each, BARE) for each in targets), []))
-        with open(machine.results / "bare.jsonl", "a") as file:
-            print(json.dumps({"start_at": args.start_at, **json.loads(figures)}), file=file)
+        machine.note("bare", start_at=args.start_at, **json.loads(figures))
         print(figures.decode(), end="")
 
 
 def run(machine, args, options):
-    if machine.role != "generator":
+    shards = args.generators or len(machine.plan["generators"])
+    if machine.role != "generator" or machine.number > shards:
         return
     note = machine.results / f"{args.name}.run.json"
     notice = args.start_at - time.time()
@@ -261,7 +136,6 @@ def run(machine, args, options):
     if machine.pid("ledgerview"):
         pinned = machine.pinned(to_ledgerview=False)
         options += ["--ledgerview", machine.data / "ledgerview.db"]
-    shards = len(machine.plan["generators"])
     note.write_text(json.dumps({"timed_from": args.start_at + args.warm_up, "shards": shards}))
     files = machine.results / args.name
     machine.spawn("bench", *pinned, *machine.client("bench"), "--keys", machine.plan["keys"], *options,
@@ -273,18 +147,19 @@ def run(machine, args, options):
         note.unlink()
         sys.exit(machine.tail("bench"))
     machine.spawn("bare", *machine.step("bare"), "--start-at", args.start_at + args.warm_up,
-                  "--seconds", args.seconds)
+                  "--seconds", args.seconds, "--listeners", args.listeners or len(machine.plan["listeners"]))
     print(f"timed from {args.start_at + args.warm_up}")
 
 
 def wait(machine, args, _):
-    if machine.role == "generator":
+    if not machine.is_node:
+        job = "bench" if machine.role == "generator" else "history"
         end = time.time() + args.seconds
-        while machine.pid("bench"):
+        while machine.pid(job):
             if time.time() > end:
-                sys.exit("it is still running:\n" + machine.tail("bench"))
+                sys.exit("it is still running:\n" + machine.tail(job))
             time.sleep(0.5)
-        print(machine.tail("bench"))
+        print(machine.tail(job, 1500 if job == "bench" else 6000))
 
 
 def ask(machine, _, options):
@@ -294,14 +169,16 @@ def ask(machine, _, options):
 
 def record(machine, *_):
     """Adds a line each second, so that whatever ends the run, the seconds before it are kept."""
-    metrics = None if machine.role == "generator" else Metrics(machine)
+    metrics = Metrics(machine) if machine.is_node else None
     with open(machine.results / "seconds.jsonl", "a", buffering=1) as file:
         while True:
             time.sleep(1 - time.time() % 1)
             ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
             sample = {"time": int(time.time()), "ticks": sum(ticks), "idle_ticks": ticks[3] + ticks[4],
                       "nice_ticks": ticks[1], "stolen_ticks": ticks[7]}
-            if pid := machine.pid("node"):
+            tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line]
+            sample.update({name: int(count) for name, count in zip(*tcp) if name.endswith("Segs")})
+            if pid := machine.pid("node" if machine.is_node else "bench"):
                 sample.update(thread_seconds(pid))
             print(json.dumps({**sample, **(metrics.read() if metrics else {})}), file=file)
 
@@ -321,23 +198,31 @@ def parser():
 
     one = step(plan, "make the folder that every machine needs; other options go to 'init'", local=False)
     one.add_argument("plan", type=Path)
-    for role in ("voters", "listeners", "generators"):
-        one.add_argument("--" + role, nargs="+", required=True, metavar="HOST[:PORT]")
+    for role in ROLES:
+        one.add_argument("--" + role, nargs="+", required=role != "observers", default=[],
+                         metavar="HOST[:PORT]")
     one.add_argument("--port", type=int, default=7100, help="the first of four on each machine")
     one.add_argument("--keys", type=int, required=True)
-    step(start, "start the node and the recorder; other options go to 'listener'")
+    one = step(start, "start the node and the recorder; other options go to 'listener'")
+    one.add_argument("--start-at", type=int, metavar="EPOCH_SECONDS", help="return now, and start then")
+    one.add_argument("--after", type=int, default=0, metavar="EPOCH_SECONDS", help="wait, and start then")
     step(ready, "wait until the node is ready").add_argument("--seconds", type=int, default=300)
     step(load, "load the keys, from the first generator")
     step(ledgerview, "start Ledgerview on the first generator, and wait for its build; runs then check it")
     one = step(bare, "time a bare program's two round trips; 'run' does so too")
     one.add_argument("--seconds", type=int, default=10)
     one.add_argument("--start-at", type=int, default=0, metavar="EPOCH_SECONDS")
+    one.add_argument("--listeners", type=int, metavar="N", help="only the plan's first N are running")
     one = step(run, "start this generator's shard, and return; other options go to 'bench'")
     one.add_argument("name")
     one.add_argument("--seconds", type=int, default=60)
     one.add_argument("--start-at", type=int, required=True, metavar="EPOCH_SECONDS")
     one.add_argument("--warm-up", type=int, default=40, help="the rate climbs through its first half")
-    step(wait, "wait for the run, and print its figures").add_argument("--seconds", type=int, default=60)
+    for role in ("generators", "listeners"):
+        one.add_argument("--" + role, type=int, metavar="N", help="only the plan's first N are running")
+    one = step(wait, "wait for the run or the history, and print its figures")
+    one.add_argument("--seconds", type=int, default=60)
+    machines_fleet.describe(step)
     step(ask, "run a quarry-meta command, such as 'status', from the first generator")
     one = step(stop, "stop the node")
     one.add_argument("--kill", action="store_true", help="as in a crash")
@@ -345,6 +230,9 @@ def parser():
     one.add_argument("--all", action="store_true", help="and all else that was started here")
     step(record, "record each second; 'start' runs this")
     machines_report.describe(step(machines_report.report, "sum up a run from gathered results", local=False))
+    one = step(machines_report.fill, "say how long the listeners took to be ready", local=False)
+    one.add_argument("folder", type=Path, help="holds every machine's results, at any depth")
+    one.add_argument("start_at", type=int, metavar="EPOCH_SECONDS", help="as given to 'start'")
     return top
 
 

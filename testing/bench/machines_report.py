@@ -24,8 +24,23 @@ def read_samples(folder, timed_from):
     machines = {}
     for path in sorted(folder.rglob("seconds.jsonl")):
         samples = (json.loads(line) for line in path.read_text().splitlines() if line.endswith("}"))
-        machines[path.parent.name] = {sample["time"] - timed_from: sample for sample in samples}
+        machines.setdefault(path.parent.name, {}).update(
+            {sample["time"] - timed_from: sample for sample in samples})
     return machines
+
+
+def read_notes(folder, file):
+    """Returns each machine's name with each of its notes, once, however often they were gathered."""
+    lines = {(path.parent.name, line) for path in folder.rglob(f"{file}.jsonl")
+             for line in path.read_text().splitlines()}
+    return [(name, json.loads(line)) for name, line in sorted(lines)]
+
+
+def spread(values):
+    ranked = sorted(values)
+    places = {"least": 0, "p10": 0.1, "median": 0.5, "p90": 0.9, "p99": 0.99, "most": 1}
+    return ", ".join(f"{label} {ranked[round(place * (len(ranked) - 1))]:.0f}"
+                     for label, place in places.items() if ranked)
 
 
 def rate(samples, name, begin, end):
@@ -49,6 +64,26 @@ def latencies(timelines, kind, begin, end):
             f" {sum(column(f'{kind}_failed', sum)):6.0f}")
 
 
+def busy(machines, role, begin, end):
+    """Returns how busy each machine of a role was, in percent."""
+    return [100 * (1 - rate(samples, "idle_ticks", begin, end) / ticks) for name, samples in machines.items()
+            if name.startswith(role) and (ticks := rate(samples, "ticks", begin, end))]
+
+
+def print_shares(machines, end):
+    for name, samples in machines.items():
+        if any(samples.get(second, {}).get("is_leader") for second in range(end)):
+            print(f"Leader {name}: {rate(samples, 'peer_sent_bytes_total', 0, end) / 1e6:.2f} MB/s to nodes,"
+                  f" {rate(samples, 'cpu_seconds_total', 0, end):.2f} cores,"
+                  f" {rate(samples, 'OutSegs', 0, end):.0f} packets/s sent")
+    reads = [rate(samples, "reads_total", 0, end) for name, samples in machines.items()
+             if name.startswith("listener") and rate(samples, "ticks", 0, end)]
+    print(f"Reads/s at {len(reads)} listeners, of which {sum(each < 1 for each in reads)} had none:",
+          spread(reads))
+    for role in ("listener", "generator"):
+        print(f"% busy, {role}s: {spread(busy(machines, role, 0, end))}")
+
+
 def load_of(machines, begin, end):
     voters = {name: samples for name, samples in machines.items() if name.startswith("voter")}
     leaders = sorted({(sample["term"], name) for name, samples in voters.items()
@@ -58,13 +93,11 @@ def load_of(machines, begin, end):
                         for samples in voters.values())
 
     def busiest(role):
-        return max((1 - rate(samples, "idle_ticks", begin, end) / ticks
-                    for name, samples in machines.items()
-                    if name.startswith(role) and (ticks := rate(samples, "ticks", begin, end))), default=0)
+        return max(busy(machines, role, begin, end), default=0)
 
     strays = sum(rate(samples, "reads_total", begin, end) for samples in voters.values())
     return (f"{'>'.join(name.removeprefix('voter-') for _, name in leaders):8} {megabits:20} {strays:7.0f} "
-            + "/".join(f"{100 * busiest(role):.0f}" for role in ("voter", "listener", "generator")))
+            + "/".join(f"{busiest(role):.0f}" for role in ("voter", "listener", "generator")))
 
 
 def waits(machines, begin, end):
@@ -91,10 +124,10 @@ def report(args, _):
                  for shard in shards if shard in paths]
     length = min(map(len, timelines), default=0)
     machines = read_samples(args.folder, run["timed_from"])
-    for path in sorted(args.folder.rglob("bare.jsonl")):
-        for bare in map(json.loads, path.read_text().splitlines()):
-            if bare["start_at"] == run["timed_from"]:
-                print(f"Bare trips from {path.parent.name}: p50 {bare['p50_ms']}, p99 {bare['p99_ms']} ms")
+    for name, bare in read_notes(args.folder, "bare"):
+        if bare["start_at"] == run["timed_from"]:
+            print(f"Bare trips from {name}: p50 {bare['p50_ms']}, p99 {bare['p99_ms']} ms")
+    print_shares(machines, length)
     print(f"Mean waits at listeners, in ms: {waits(machines, 0, length)}")
     print("Percentiles are the median second's, in ms, averaged over the generators.")
     print(f"{'':16} {'reads/s    p50     p99 slowest failed':>38} {'writes/s    p50     p99 slowest failed'}"
@@ -106,3 +139,14 @@ def report(args, _):
         for label, first, last in [(label, begin, end), *parts] if begin < end else []:
             print(f"{label:16} {latencies(timelines, 'read', first, last)}"
                   f" {latencies(timelines, 'write', first, last)} {load_of(machines, first, last)}")
+
+
+def fill(args, _):
+    machines = read_samples(args.folder, args.start_at)
+    started = {name: note["time"] - args.start_at for name, note in read_notes(args.folder, "events")
+               if note["event"] == "start" and note["due"] == args.start_at}
+    ready = {name: min((second for second, sample in machines.get(name, {}).items()
+                        if second >= 0 and sample.get("ready")), default=None) for name in started}
+    print(f"{len(started)} started, after seconds: {spread(started.values())}")
+    print(f"Ready after seconds: {spread(each for each in ready.values() if each is not None)}")
+    print("Never ready:", " ".join(name for name, second in ready.items() if second is None) or "none")

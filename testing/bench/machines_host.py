@@ -1,0 +1,160 @@
+"""One machine of a plan that machines.py has made: its folders, its jobs and its node's metrics."""
+import http.client
+import json
+import os
+import re
+import shutil
+import socket
+import ssl
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+QUARRY = os.environ.get("QUARRY", str(HERE / "../../quarry-meta"))
+
+# Above a node's native port.
+HTTP, BARE = 1, 3
+
+ROLES = ("voters", "listeners", "generators", "observers")
+
+METRICS = ("is_leader term ready children cpu_seconds_total peer_sent_bytes_total relayed_bytes_total"
+           " snapshot_sent_bytes_total reads_total refused_reads_total writes_total checks_total"
+           " keys parent_changes_total uncached_reads_total snapshot_received_bytes_total routed_ranges"
+           " catch_up_remaining_bytes merge_backlog_ratio memory_ratio connections").split()
+TIMERS = re.compile(r"\w+_seconds_(sum|count)\b")
+
+# Ledgerview gets these to itself, if that leaves the generator beside it at least twice as many.
+LEDGERVIEW_CORES = 2
+
+
+def split(address, above=0):
+    host, port = address.rsplit(":", 1)
+    return [host, str(int(port) + above)]
+
+
+class Machine:
+    """One address of the plan, with its folders."""
+
+    def __init__(self, args):
+        self.folder = args.plan.resolve()
+        self.plan = json.loads((self.folder / "plan.json").read_text())
+        self.address = args.at if ":" in args.at else f"{args.at}:{self.plan['port']}"
+        roles = [role for role in ROLES if self.address in self.plan[role]]
+        if not roles:
+            sys.exit(f"the plan has no machine at {self.address}")
+        self.role = roles[0][:-1]
+        self.number = self.plan[roles[0]].index(self.address) + 1
+        self.is_node = self.role in ("voter", "listener")
+        self.name = f"{self.role}-{self.number}"
+        self.data = args.data.resolve() / self.name
+        self.results = args.results.resolve() / self.name
+        self.results.mkdir(parents=True, exist_ok=True)
+        self.data.mkdir(parents=True, exist_ok=True)
+        self.seeds = ",".join(self.plan["voters"])
+
+    def credentials(self, name):
+        """Returns a private copy, since copying the plan here may have opened its keys to all."""
+        copy = self.data / name
+        if not copy.exists():
+            shutil.copytree(self.folder / "cluster" / name, copy)
+            for file in copy.iterdir():
+                file.chmod(0o600)
+        return copy
+
+    def client(self, *words):
+        return [QUARRY, *words, "--seeds", self.seeds, "--credentials", self.credentials("admin")]
+
+    def pid(self, job):
+        """Returns the id of a job that still runs. Its start time tells it from a later process."""
+        try:
+            pid, began = (self.data / f"{job}.pid").read_text().split()
+            return int(pid) if began_at(pid) == began else None
+        except (FileNotFoundError, ProcessLookupError, ValueError):  # A power cut can empty the file.
+            return None
+
+    def pinned(self, to_ledgerview):
+        """Returns the start of a command that keeps Ledgerview and the generator beside it apart."""
+        cores = sorted(os.sched_getaffinity(0))
+        if len(cores) < 3 * LEDGERVIEW_CORES:
+            return []
+        own = cores[-LEDGERVIEW_CORES:] if to_ledgerview else cores[:-LEDGERVIEW_CORES]
+        return ["taskset", "-c", ",".join(map(str, own))]
+
+    def step(self, name):
+        """Returns the command for another step on this machine."""
+        return [sys.executable, HERE / "machines.py", name, "--plan", self.folder, "--at", self.address,
+                "--data", self.data.parent, "--results", self.results.parent]
+
+    def spawn(self, job, *command):
+        """Starts a job that outlives this command, unless it runs already."""
+        if self.pid(job) is None:
+            with open(self.results / f"{job}.log", "a") as log:
+                pid = subprocess.Popen([str(word) for word in command], stdin=subprocess.DEVNULL,
+                                       stdout=log, stderr=log, start_new_session=True).pid
+            (self.data / f"{job}.pid").write_text(f"{pid} {began_at(pid)}")
+
+    def end(self, job, how):
+        if pid := self.pid(job):
+            os.kill(pid, how)
+        while self.pid(job):
+            time.sleep(0.05)
+
+    def tail(self, job, characters=1500):
+        return (self.results / f"{job}.log").read_text()[-characters:]
+
+    def note(self, file, **fields):
+        with open(self.results / f"{file}.jsonl", "a") as lines:
+            print(json.dumps(fields), file=lines)
+
+
+def sleep_until(epoch_seconds):
+    time.sleep(max(0, epoch_seconds - time.time()))
+
+
+def began_at(pid):
+    state, *fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return None if state == "Z" else fields[18]
+
+
+def thread_seconds(pid):
+    """Returns the CPU time of a process's live threads, by their names less any numbers."""
+    seconds = {}
+    for task in Path(f"/proc/{pid}/task").glob("*"):
+        try:
+            name = "thread_" + re.sub(r"[-#\d\s]+$", "", (task / "comm").read_text())
+            seconds[name] = seconds.get(name, 0) + int((task / "schedstat").read_text().split()[0]) / 1e9
+        except (FileNotFoundError, ProcessLookupError):  # It has just ended.
+            continue
+    return seconds
+
+
+class Metrics:
+    """A node's metrics, over one connection so that sampling costs it no handshakes."""
+
+    def __init__(self, machine, address=None):
+        admin = machine.credentials("admin")
+        keys = dict(line.split("=", 1) for line in (admin / "keys.env").read_text().split() if "=" in line)
+        self.headers = {"Authorization": "Bearer " + keys["QUARRY_META_TOKEN"]}
+        self.tls = ssl.create_default_context(cafile=admin / "ca.pem")
+        self.address = tuple(split(address or machine.address, HTTP))
+        self.connection = http.client.HTTPConnection("node.quarry-meta.internal")
+
+    def get(self, path):
+        """Returns nothing while the node does not answer."""
+        try:
+            if self.connection.sock is None:
+                plain = socket.create_connection(self.address, timeout=1)
+                self.connection.sock = self.tls.wrap_socket(plain, server_hostname=self.connection.host)
+            self.connection.request("GET", path, headers=self.headers)
+            return self.connection.getresponse().read().decode()
+        except (OSError, http.client.HTTPException):
+            self.connection.close()
+            return ""
+
+    def read(self):
+        lines = self.get("/metrics").splitlines()
+        pairs = (line.removeprefix("quarry_meta_").rsplit(" ", 1) for line in lines if " " in line)
+        return {name: float(value) for name, value in pairs
+                if name in METRICS or name.startswith("voter_") or TIMERS.match(name)}
