@@ -18,7 +18,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | assumed | [Damage at a log's end passed for a torn write](damaged-log-end-passes-for-a-tear.md) |
 | assumed | [SQLite's files were trusted after a sync had failed](sqlite-log-trusted-after-failed-sync.md) |
 | fixed | [The example store took an empty mount point for its folder](example-store-uses-its-mount-point.md) |
-| narrowed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
+| fixed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
 | assumed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
 | narrowed | [`import` lets older data win](import-lets-older-data-win.md) |
 | fixed | [The proxy let listeners answer for a bucket that was not fully recorded](proxy-answers-for-incomplete-bucket.md) |

@@ -1,7 +1,7 @@
 # Time stays unbilled though its entries can be had
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of billing and of leads
 - **Cases:** ledger/adopt-leaves-new-cluster-unbilled, leads/verify-cannot-sum-old-clusters-last-period, ledger/standby-without-archive-starves-billing
 
@@ -54,19 +54,31 @@ After `adopt` or a gap the log is searched and read twice, and billing stalls me
 `PeriodRepairTest` covers the first. `GapsTest.aDatabasesFirstPeriodIsFilledToo` and `DamagedMeterTest.entriesThatTurnUpLaterMakeItExactToo` had been expected to fail.
 One test of `DamageAfterAdoptionTest` now expects a complete period with its true sum, and one of `DamageTest` trims the log so that its period still lacks entries.
 
-## What remains
+## A detached log whose beginning was trimmed
 
-A period stays incomplete if neither a log nor one archive holds all its entries, or if a wrong clock dated them.
+A log that a returning node has kept was served only to a cursor with a hash, and `LogStart` and `Rewind` have none. So once the entry after the meter's was trimmed from it, billing could not use the rest.
 
-A log that a returning node has kept is served only to a cursor with a hash, and `LogStart` and `Rewind` have none. So once the entry after the meter's is trimmed from it, billing cannot use the rest.
+| Option | Result |
+|---|---|
+| Serve the stretch without a hash | Another log's entries were summed, and a stretch that ends too early cost part of the other logs |
+| Ask for it with a new field in the meter's own `Rewind`, and check its hashes | Nothing foreign was summed. But a stretch that was trimmed meanwhile made the meter lose its totals again, and so part of the other logs |
+| Undo the entries while checking them | Rejected on paper. `ChangePrefetcher` reads ahead without hashes, so it could step from a foreign stretch into the true log unchecked, and `SharedChanges` would hand foreign pages to the views |
+| **Prove the stretch first, in `GapFiller`, where a failure costs nothing** | Chosen |
 
-- If it ends before the other logs begin, no fix is possible without an archive. Entries hold changes, and no totals are known at either end.
-- If it reaches them, the totals could be worked back through it. `DetachedLogTest.soAreLaterOnesThatLeadUpToTheOtherLogs` is expected to fail.
+`ReadChanges.include_detached` needs format level 3. `DetachedStretch` uses it to find where the stretch begins, and reads it a page at a time, each with the last one's hash, until it shares an
+index with the known log. Equal hashes there prove every earlier entry to be committed and of this history. `Rewind` and the replay then read it with proved cursors, as any reader may.
+If its start is trimmed meanwhile, `Rewind` goes on from half way. With the field set, a node answers a foreign hash with `CURSOR_COMPACTED`, since the cursor says nothing against the node.
 
-Two fixes were tried, both on the model's log only. Each passed that test, and failed others of `DetachedLogTest`:
+**A wrong guess.** The hash stored at a gap's end seemed enough. It is usually 0, since the meter resumes where a log begins, and no node tells the hash before its first entry.
+The test that had been expected to fail passed all the same, because the other logs still began there. Under writes they soon do not. A gap now stores the hash of the first entry after it.
 
-1. Serve the stretch without a hash. Another log's entries were then summed, and a stretch that ends too early cost part of the other logs.
-2. Let a new field of `ReadChanges` ask for it, after `Rewind` has reached the other logs' start. Follow its chain of hashes, and use it only if that arrives at a hash of those logs.
-   This summed nothing foreign. But a stretch that was trimmed meanwhile, as it is under writes, made the meter lose its totals again, and so part of the other logs.
+It costs one more reading of the stretch, and one more small request to each node a minute for each gap. A foreign stretch is read again at each try.
 
-The second should be safe in `GapFiller`, where a failure costs nothing. Each gap now stores the totals that this needs, but the new field was not built.
+`DetachedLogTest` covers this on the model's log, `ChangeFeedTest` the node's side, and `ReturningListenerTest` the new field on a real cluster. No test bills from such a stretch on a real cluster.
+
+## What cannot be billed
+
+- Entries that neither a log nor one archive holds, or that a wrong clock dated.
+- A stretch that reaches neither end of its gap. Entries hold changes, so without totals at one of its ends it gives no amounts, and no hash ties it to this history.
+- The time from a stretch's first entry to its second. The first one supplies the hash with which the rest is read.
+- A stretch before an adopted log's first measured entry, if no hash is known there and the other logs have moved on. That kind of gap stores no later hash.

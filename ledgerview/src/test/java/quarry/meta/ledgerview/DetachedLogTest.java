@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Detached;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
@@ -34,9 +33,6 @@ class DetachedLogTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/billing-gap-is-never-filled.md",
-      withExceptions = AssertionError.class)
   void soAreLaterOnesThatLeadUpToTheOtherLogs() throws Exception {
     cluster.detached = new Detached(cluster, 25, 110);
 
@@ -79,6 +75,35 @@ class DetachedLogTest extends OnEachEngine {
     cluster.detached = new Detached(other, 25, 110);
 
     assertThat(completePeriods()).isEqualTo(9);
+  }
+
+  @Test
+  void norAreThoseOfAnotherLogThatEndWhereTheOtherLogsBegin() throws Exception {
+    FakeCluster other = new FakeCluster(cluster.clusterId(), rig.random);
+    write(other, ENTRIES, 1000);
+    cluster.detached = new Detached(other, 25, 100);
+
+    assertThat(completePeriods()).isEqualTo(9);
+  }
+
+  @Test
+  void theGapsOwnEndIsEnoughOnceTheOtherLogsHaveMovedOn() throws Exception {
+    assertThat(completePeriods()).isEqualTo(9);
+    cluster.regain(150);
+    cluster.detached = new Detached(cluster, 25, 120);
+
+    assertThat(completePeriods()).isEqualTo(17);
+  }
+
+  @Test
+  void soIsTheEndOfWhatAnotherNodeHasLeftOfTheGap() throws Exception {
+    assertThat(completePeriods()).isEqualTo(9);
+    cluster.regain(65);
+    assertThat(completePeriods()).isEqualTo(13);
+    cluster.regain(150);
+    cluster.detached = new Detached(cluster, 25, 80);
+
+    assertThat(completePeriods()).isEqualTo(17);
   }
 
   /** The rig checks each period's sums against the writes. */

@@ -54,14 +54,17 @@ final class FakeCluster implements Source {
   }
 
   /**
-   * What a node kept of a log when it copied a checkpoint. It goes only to a cursor with a hash.
+   * What a node kept of a log when it copied a checkpoint. It goes to a cursor with a hash, or on
+   * request.
    */
   record Detached(FakeCluster log, long afterIndex, long lastIndex) {
     boolean serves(ReadChanges read) {
       long after = read.getAfterIndex();
       return after >= afterIndex
           && after < lastIndex
-          && read.getAfterHash() == log.hashes.get((int) after);
+          && (read.getAfterHash() == 0
+              ? read.getIncludeDetached()
+              : read.getAfterHash() == log.hashes.get((int) after));
     }
   }
 
@@ -299,7 +302,9 @@ final class FakeCluster implements Source {
       return Replies.error(ErrorCode.CURSOR_COMPACTED, "compacted");
     }
     if (read.getAfterHash() != 0 && read.getAfterHash() != hashes.get((int) after)) {
-      return Replies.error(ErrorCode.WRONG_CLUSTER, "another log");
+      return Replies.error(
+          read.getIncludeDetached() ? ErrorCode.CURSOR_COMPACTED : ErrorCode.WRONG_CLUSTER,
+          "another log");
     }
     long last = Math.min(applied, after + 1 + random.nextInt(PAGE_ITEMS));
     return Replies.ok(applied, changePage(after, last));

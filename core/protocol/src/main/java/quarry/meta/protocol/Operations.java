@@ -216,6 +216,7 @@ public final class Operations {
         !read.hasSinceMs() || (read.getAfterIndex() == 0 && read.getAfterHash() == 0),
         "sinceMs takes the place of a cursor");
     require(read.hasSinceMs() || !read.getCursorOnly(), "cursorOnly needs sinceMs");
+    require(!read.hasSinceMs() || !read.getIncludeDetached(), "includeDetached needs a cursor");
   }
 
   private static void checkTombstoneKeys(ReadTombstones read) throws InvalidRequest {

@@ -204,7 +204,7 @@ public final class ChangeFeed {
   private void admit(ChangePoll poll) {
     LogPosition cursor = poll.cursor();
     if (Lineage.judgeByHash(cursor, hashAt(cursor.index())) == Verdict.OTHER_LOG) {
-      poll.finish(HistoryGuard.OTHER);
+      poll.finish(otherLog(poll));
     } else if (poll.request().hasSinceMs()) {
       readyForDisk.add(poll.credential(), poll);
     } else if (!poll.awaitsMatch(clock.nanos()) || !quiet.offer(poll, gate.appliedIndex())) {
@@ -279,11 +279,13 @@ public final class ChangeFeed {
 
   /**
    * No chain of hashes leads from detached entries to this node's state. So they go only to a
-   * reader whose cursor has a hash, which must be the one that they follow.
+   * reader whose cursor has a hash, which must be the one that they follow, or to one that says
+   * that it will check them itself.
    */
   private boolean isInDetached(ChangePoll poll) {
     ReadChanges request = poll.request();
-    return request.getAfterHash() != 0 && log.holdsDetached(request.getAfterIndex() + 1);
+    return (request.getAfterHash() != 0 || request.getIncludeDetached())
+        && log.holdsDetached(request.getAfterIndex() + 1);
   }
 
   /** Counts a poll until its loop has run the task that delivers the reply. */
@@ -313,7 +315,7 @@ public final class ChangeFeed {
         && Lineage.judgeByNext(cursor, entries.getFirst()) == Verdict.OTHER_LOG) {
       // Of a cursor and a detached entry, either may be the one of another log.
       boolean isJoined = cursor.index() >= log.coldBaseIndex();
-      poll.finish(isJoined ? HistoryGuard.OTHER : compacted());
+      poll.finish(isJoined ? otherLog(poll) : compacted());
     } else {
       // While a checkpoint is awaited, the log may start beyond what has been applied.
       send(poll, entries.stream().filter(entry -> entry.getIndex() <= applied).toList(), applied);
@@ -353,6 +355,11 @@ public final class ChangeFeed {
       poll.finish(Freshness.LAGGING);
     }
     return lagging;
+  }
+
+  /** A cursor that may come from a detached log says nothing against this node's. */
+  private Reply otherLog(ChangePoll poll) {
+    return poll.request().getIncludeDetached() ? compacted() : HistoryGuard.OTHER;
   }
 
   private Reply compacted() {

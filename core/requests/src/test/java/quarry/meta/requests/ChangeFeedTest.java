@@ -160,6 +160,19 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
+  void orToAReaderThatChecksThemItself() throws InvalidProtocolBufferException {
+    log.compact(4, 0);
+    log.detachedThrough = 3;
+    poll(after(1).setIncludeDetached(true));
+    assertThat(ChangePage.parseFrom(take(OK).getBody()).getLastIndex()).isEqualTo(3);
+
+    poll(after(1).setIncludeDetached(true).setAfterHash(log.positionAt(2).getHash()));
+    take(CURSOR_COMPACTED);
+    poll(after(4).setIncludeDetached(true).setAfterHash(log.positionAt(2).getHash()));
+    take(CURSOR_COMPACTED);
+  }
+
+  @Test
   void aPollWaitsForNewsButForASecondAtMost() {
     poll(after(5).setWaitMs(-1));
     assertThat(replies).isEmpty();

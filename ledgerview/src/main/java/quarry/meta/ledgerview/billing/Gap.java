@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 public record Gap(
     PeriodStore.Stored meter, long lastIndex, long firstNumber, int resets, @Nullable End end) {
   /**
-   * The log's hash and the meter's pages after the last entry, from which totals can be worked
-   * back.
+   * The meter's pages after the last entry, from which totals can be worked back, and the log's
+   * hash at that entry or a later one.
    */
-  public record End(long hash, Map<Integer, ByteString> pages) {}
+  public record End(long hashIndex, long hash, Map<Integer, ByteString> pages) {}
 
   public Gap(PeriodStore.Stored meter, long lastIndex, long firstNumber, int resets) {
     this(meter, lastIndex, firstNumber, resets, null);
@@ -49,12 +49,23 @@ public record Gap(
     return new Gap(later, lastIndex, firstNumber, resets, end);
   }
 
+  /** No node tells the hash from before its log's first entry, so a later one must do. */
+  Gap followedBy(long index, long hash) {
+    return end == null || end.hash() != 0
+        ? this
+        : new Gap(meter, lastIndex, firstNumber, resets, new End(index, hash, end.pages()));
+  }
+
   /** The part of it before a meter that has resumed within it. */
   Gap until(PeriodStore.Stored resumed) {
     long index = resumed.version().index();
     return isOfAdoption()
         ? new Gap(resumed, index, firstNumber, resets)
         : new Gap(
-            meter, index, firstNumber, resets, new End(resumed.history().hash(), resumed.pages()));
+            meter,
+            index,
+            firstNumber,
+            resets,
+            new End(index, resumed.history().hash(), resumed.pages()));
   }
 }

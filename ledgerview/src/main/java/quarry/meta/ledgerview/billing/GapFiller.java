@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
@@ -118,6 +119,7 @@ final class GapFiller {
     private final MeterFeed probe;
 
     private long measuredUntilMs;
+    private @Nullable DetachedStretch stretch;
     private @Nullable Rewind rewind;
 
     LookBack(Gap gap) {
@@ -130,9 +132,19 @@ final class GapFiller {
     @Override
     public long advance(long nowMs, long meterIndex) {
       try {
-        return rewind == null ? probe(nowMs) : rewind(rewind, nowMs);
+        if (rewind != null) {
+          return rewind(rewind, nowMs);
+        }
+        return stretch == null ? probe(nowMs) : search(stretch, nowMs);
       } catch (QuarryException e) {
-        return rewind == null && turnsToArchive(probe, e) ? nowMs : end();
+        if (rewind != null || stretch != null || e.code() != ErrorCode.CURSOR_COMPACTED) {
+          return end();
+        } else if (!turnsToArchive(probe, e)) {
+          stretch =
+              new DetachedStretch(
+                  source.in(gap.meter().history()), firstIndex(), gap.lastIndex(), gapsEnd());
+        }
+        return nowMs;
       }
     }
 
@@ -141,30 +153,60 @@ final class GapFiller {
       if (probe.index() < gap.lastIndex()) {
         return probe.receive(nowMs) ? nowMs : probe.dueMs();
       }
+      if (!findMeasuredTime()) {
+        return end();
+      }
+      boolean isMeasured = entry != null && entry.getTimeMs() < measuredUntilMs;
+      long index = isMeasured ? gap.lastIndex() - 1 : firstIndex();
+      rewind = new Rewind(source, options, totalsAtEnd(), index, measuredUntilMs);
+      return nowMs;
+    }
+
+    private long search(DetachedStretch going, long nowMs) {
+      NavigableMap<Long, Long> cursors = going.search();
+      if (cursors == null) {
+        return Long.MAX_VALUE;
+      } else if (cursors.isEmpty() || !findMeasuredTime()) {
+        return end();
+      }
+      rewind =
+          new Rewind(source, options, totalsAtEnd(), firstIndex(), measuredUntilMs)
+              .through(cursors);
+      return nowMs;
+    }
+
+    /** Returns false if the gap's first period is not among the closed ones. */
+    private boolean findMeasuredTime() {
       measuredUntilMs = open.timeMs();
       if (isLost()) {
         GapStore.Span first = store.spanFrom(gap.firstNumber());
         if (first.number() != gap.firstNumber()) {
           store.forget(gap);
-          return end();
+          return false;
         } else if (first.startMs() == Long.MAX_VALUE) {
-          return end();
+          return false;
         }
         measuredUntilMs = first.startMs();
       }
-      boolean isMeasured = entry != null && entry.getTimeMs() < measuredUntilMs;
-      long index = isMeasured ? gap.lastIndex() - 1 : gap.isOfAdoption() ? 0 : gap.index();
-      rewind = new Rewind(source, options, totalsAtEnd(), index, measuredUntilMs);
-      return nowMs;
+      return true;
+    }
+
+    private long firstIndex() {
+      return gap.isOfAdoption() ? 0 : gap.index();
+    }
+
+    private Gap.End gapsEnd() {
+      return Objects.requireNonNullElse(
+          gap.end(),
+          new Gap.End(gap.lastIndex(), gap.meter().history().hash(), gap.meter().pages()));
     }
 
     private UsageAtIndex totalsAtEnd() {
-      History history = gap.meter().history();
-      Gap.End end =
-          Objects.requireNonNullElse(gap.end(), new Gap.End(history.hash(), gap.meter().pages()));
+      Gap.End end = gapsEnd();
       return new UsageAtIndex(
           gap.lastIndex(),
-          new History(history.id(), end.hash()),
+          new History(
+              gap.meter().history().id(), end.hashIndex() == gap.lastIndex() ? end.hash() : 0),
           new Accounts(end.pages()).holdings());
     }
 
@@ -177,7 +219,7 @@ final class GapFiller {
       boolean isAtStart =
           going.hasReachedMeasuredTime() || (earlier.index() == gap.index() && open.complete());
       if (isLost() && isAtStart && !going.hasMetReset()) {
-        split(measuringFromStart(earlier, earlier.index() == 0 ? 1 : going.nextIndex()), false);
+        split(measuringFromStart(earlier, earlier.index() == 0 ? 1 : going.nextIndex()), null);
         return end();
       }
       // A meter that has its own totals can still use every earlier entry.
@@ -189,15 +231,20 @@ final class GapFiller {
         Meter meter =
             new Meter(isLost() ? atPeriodsStart(earlier.index() + 1) : gap.meter(), length());
         meter.resume(earlier);
-        split(meter.save(earlier.index(), earlier.history()), wantsEarlier);
+        PeriodStore.Stored resumed = meter.save(earlier.index(), earlier.history());
+        split(
+            resumed,
+            wantsEarlier
+                ? gap.until(resumed).followedBy(going.nextIndex(), going.nextHash())
+                : null);
       } else if (!wantsEarlier) {
         store.forget(gap);
       }
       return end();
     }
 
-    private void split(PeriodStore.Stored meter, boolean wantsEarlier) {
-      store.split(gap.from(meter), wantsEarlier ? gap.until(meter) : null);
+    private void split(PeriodStore.Stored meter, @Nullable Gap earlier) {
+      store.split(gap.from(meter), earlier);
       pauses.remove(gap.lastIndex());
     }
 

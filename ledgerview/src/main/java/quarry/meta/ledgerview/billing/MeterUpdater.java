@@ -233,6 +233,7 @@ final class MeterUpdater {
       if (held == null && entry.getIndex() > version.index()) {
         timeSteps.beforeEntry(entry.getTimeMs());
       }
+      gap = gap == null ? null : gap.followedBy(entry.getIndex(), entry.getHash());
       held = entry;
       uncommitted = true;
       for (PeriodUsage usage; (usage = meter.closeBefore(entry, feed.history().id())) != null; ) {

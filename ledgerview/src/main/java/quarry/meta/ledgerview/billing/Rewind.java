@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.History;
@@ -36,9 +38,13 @@ final class Rewind {
   /** While it looks for where the log begins, as a restored one does after its backup's index. */
   private @Nullable LogStart start;
 
+  /** Hashes by index, with which a detached log can be read. */
+  private final NavigableMap<Long, Long> cursors = new TreeMap<>();
+
   private boolean hasSearched;
   private boolean hasUndone;
   private long firstUndoneIndex;
+  private long firstUndoneHash;
   private boolean hasMetEarlierTime;
   private boolean hasMetReset;
   private long lastEntryMs = Long.MIN_VALUE;
@@ -70,6 +76,13 @@ final class Rewind {
     return this;
   }
 
+  /** Starts at the first of the cursors that a {@link DetachedStretch} has proved. */
+  Rewind through(NavigableMap<Long, Long> proved) {
+    cursors.putAll(proved);
+    startAfter(proved.firstKey());
+    return this;
+  }
+
   boolean hasGoneBack() {
     return hasUndone;
   }
@@ -77,6 +90,11 @@ final class Rewind {
   /** The first entry after the result that is known to have a time. */
   long nextIndex() {
     return hasUndone ? firstUndoneIndex : known.index() + 1;
+  }
+
+  /** The hash at {@link #nextIndex}, or 0 if it has not gone back. */
+  long nextHash() {
+    return hasUndone ? firstUndoneHash : 0;
   }
 
   /** Whether the result held when the measured time ended, since its last entry is before that. */
@@ -115,6 +133,7 @@ final class Rewind {
         hasUndone = entry.getTimeMs() >= measuredUntilMs;
         hasMetEarlierTime |= !hasUndone;
         firstUndoneIndex = entry.getIndex();
+        firstUndoneHash = entry.getHash();
       }
       lastEntryMs = entry.getTimeMs();
       if (hasUndone) {
@@ -142,6 +161,11 @@ final class Rewind {
   private void onCompacted() {
     LogArchive archive = options.archive();
     if (archive != null && feed.readFrom(archive)) {
+      return;
+    }
+    Long halfWay = cursors.higherKey(feed.index() + (known.index() - feed.index()) / 2);
+    if (halfWay != null) {
+      startAfter(halfWay);
       return;
     }
     UsageAtIndex base = archive == null ? null : archive.usageAfterGap(feed.index());
@@ -177,7 +201,7 @@ final class Rewind {
     hasUndone = false;
     hasMetEarlierTime = false;
     index = later;
-    history = new History(history.id(), 0);
+    history = new History(history.id(), cursors.getOrDefault(later, 0L));
     feed = new MeterFeed(source, options.pacing(), index, history);
   }
 

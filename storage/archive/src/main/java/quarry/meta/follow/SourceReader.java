@@ -33,16 +33,18 @@ public final class SourceReader {
   private final Source source;
   private final Runnable onReply;
   private final long historyId;
+  private final boolean includesDetached;
 
   /** Calls {@code onReply}, on any thread, after each call is done. */
   public SourceReader(Source source, Runnable onReply) {
-    this(source, onReply, 0);
+    this(source, onReply, 0, false);
   }
 
-  private SourceReader(Source source, Runnable onReply, long historyId) {
+  private SourceReader(Source source, Runnable onReply, long historyId, boolean includesDetached) {
     this.source = source;
     this.onReply = onReply;
     this.historyId = historyId;
+    this.includesDetached = includesDetached;
   }
 
   /** For a caller that blocks in {@link Call#get}. */
@@ -56,7 +58,14 @@ public final class SourceReader {
 
   /** A reader whose calls fail with WRONG_CLUSTER if the history has another id. */
   public SourceReader in(History history) {
-    return new SourceReader(source, onReply, history.id());
+    return new SourceReader(source, onReply, history.id(), includesDetached);
+  }
+
+  /**
+   * A reader whose {@link #resume} may give entries of another log, which its caller must detect.
+   */
+  public SourceReader includingDetached() {
+    return new SourceReader(source, onReply, historyId, true);
   }
 
   /**
@@ -77,6 +86,7 @@ public final class SourceReader {
         ReadChanges.newBuilder()
             .setAfterIndex(afterIndex)
             .setAfterHash(afterHash)
+            .setIncludeDetached(includesDetached)
             .setMaxBytes(PAGE_BYTES)
             .setWaitMs(waitMs);
     // A node catches up to the cursor unasked. With a minIndex beyond the log it would answer

@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
@@ -13,6 +14,11 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.server.NodeConfig;
 
 /** A listener with a long log stops, and is then the only node with some entries. */
@@ -57,8 +63,31 @@ class ReturningListenerTest {
 
       assertThatCode(() -> client.fullEntriesAfter(cursor).nextPage(Duration.ZERO))
           .doesNotThrowAnyException();
+      assertServedWithoutAHash(client, cursor);
     } finally {
       cluster.discard();
+    }
+  }
+
+  /** A reader that has no hash can ask for them, and gets hashes with which to go on. */
+  private static void assertServedWithoutAHash(QuarryClient client, Cursor cursor)
+      throws Exception {
+    ReadChanges.Builder read =
+        ReadChanges.newBuilder()
+            .setAfterIndex(cursor.index())
+            .setMaxBytes(1)
+            .setIncludeDetached(true);
+    for (int pages = 0; pages < 3; pages++) {
+      Reply reply =
+          client
+              .send(Request.newBuilder().setMaxStalenessMs(2000).setReadChanges(read).build())
+              .join();
+      assertThat(reply.getError()).isEqualTo(ErrorCode.OK);
+      ChangePage page = ChangePage.parseFrom(reply.getBody());
+      assertThat(page.getLastIndex()).isGreaterThan(read.getAfterIndex());
+      assertThat(page.getCursor().getHash()).isNotZero();
+      assertThat(page.getEntriesList()).allMatch(entry -> entry.getHash() != 0);
+      read.setAfterIndex(page.getLastIndex()).setAfterHash(page.getCursor().getHash());
     }
   }
 

@@ -58,6 +58,7 @@ public final class GapCodec {
       write(meter.pages(), out);
       if (gap.end() != null) {
         out.writeInt32NoTag(END);
+        out.writeInt64NoTag(gap.end().hashIndex());
         out.writeInt64NoTag(gap.end().hash());
         write(gap.end().pages(), out);
       }
@@ -101,7 +102,8 @@ public final class GapCodec {
       int resets = in.readInt32();
       MeterState.Phase phase = PHASES.get(in.readInt32());
       Map<Integer, ByteString> pages = readPages(in);
-      Gap.End end = in.isAtEnd() ? null : new Gap.End(in.readInt64(), readPages(in));
+      Gap.End end =
+          in.isAtEnd() ? null : new Gap.End(in.readInt64(), in.readInt64(), readPages(in));
       MeterState state = new MeterState(length, phase, open);
       return new Gap(
           new PeriodStore.Stored(version, history, state, lastEntryMs, pages, closedPeriods, false),
