@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchiveOfPage;
 import quarry.meta.ledgerview.audit.PeriodRepair;
@@ -96,6 +98,45 @@ class PeriodRepairTest extends OnEachEngine {
     repair(fresh);
 
     assertThat(incomplete()).containsExactly("3", "4", "5", "6", "7", "8", "9");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2000000, false", "2000000, true"})
+  void neitherArchiveCompletesAPeriodThatTwoRunningClustersShare(long newSize, boolean usesOld)
+      throws Exception {
+    rig.stopCheckingPeriods();
+    cluster.entryGapMs = 100;
+    while (cluster.head() < 26) {
+      cluster.write(FakeCluster.Op.put("old", 1_000_000));
+    }
+    run();
+    while (cluster.head() < 60) {
+      cluster.write(FakeCluster.Op.put("old", 1_000_000));
+    }
+    Archive old =
+        ArchiveOfPage.write(
+            archives.resolve("a"), cluster.clusterId(), cluster.changePage(0, cluster.head()));
+    cluster = new FakeCluster("cluster-b", rig.random);
+    cluster.entryGapMs = 100;
+    while (cluster.head() < 60) {
+      cluster.write(FakeCluster.Op.put("new", newSize));
+    }
+    try (Database database = new Database(rig.dialect())) {
+      database.adopt("cluster-b", 0);
+    }
+    run();
+    String amount = "SELECT sum(byte_ms) FROM ledgerview_period_rows WHERE period = 3";
+    List<String> measured = rig.query(amount);
+    assertThat(incomplete()).contains("3");
+
+    repair(
+        usesOld
+            ? old
+            : ArchiveOfPage.write(
+                archives.resolve("b"), "cluster-b", cluster.changePage(0, cluster.head())));
+
+    assertThat(rig.query(amount)).isEqualTo(measured);
+    assertThat(incomplete()).contains("3");
   }
 
   /** Returns the old cluster's archive, which has entries that the mirror has not read. */

@@ -11,6 +11,7 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.periods.SharedPeriod;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.views.Catalog;
 import quarry.meta.ledgerview.sql.views.RowTable;
@@ -103,11 +104,15 @@ public final class Database implements AutoCloseable {
 
   /**
    * Gives an incomplete period the sums that a cluster's archive proves, unless it has changed
-   * since it was read. Returns whether it is complete now. Any thread may call it.
+   * since it was read or is a {@link SharedPeriod}. Returns whether it is complete now. Any thread
+   * may call it.
    */
   public boolean completePeriod(StoredPeriod before, PeriodUsage proved, String clusterId) {
     main.update(sql -> new Schema(sql).migrate());
-    return main.transact(sql -> SqlPeriodStore.complete(sql, before, proved, clusterId));
+    return main.transact(
+        sql ->
+            !SharedPeriod.lacksOtherLog(sql, before, proved, clusterId)
+                && SqlPeriodStore.complete(sql, before, proved, clusterId));
   }
 
   private WriterConnection homeOf(String view) {
