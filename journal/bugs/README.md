@@ -70,7 +70,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | State | Bug |
 |---|---|
 | fixed | [A filtered watch's cursor passes the rest of its entry](filtered-watch-passes-rest-of-entry.md) |
-| narrowed | [A watch's cursor means another place under another credential](watch-cursor-depends-on-credential.md) |
+| fixed | [A watch's cursor means another place under another credential](watch-cursor-depends-on-credential.md) |
 | fixed | [`watch` skips changes when it resumes inside an entry with another filter](watch-counts-changes-of-another-entry.md) |
 | assumed | [A frozen machine answers a bounded-stale read past its bound](frozen-machine-answers-past-its-bound.md) |
 | fixed | [A write to the settings erased the record of a step of the clocks](settings-write-erases-clock-step.md) |

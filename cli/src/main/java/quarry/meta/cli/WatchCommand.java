@@ -58,6 +58,13 @@ final class WatchCommand extends ClientCommand {
   private boolean trustIndex;
 
   @Option(
+      names = "--same-buckets",
+      description =
+          "Needed with a credential and a cursor ending in +N from below format level 3: vouches"
+              + " that it was printed with a credential for the same buckets.")
+  private boolean sameBuckets;
+
+  @Option(
       names = "--limit",
       paramLabel = "N",
       description = "Stop at the end of the log entry that holds the Nth change.")
@@ -74,6 +81,10 @@ final class WatchCommand extends ClientCommand {
     scope = WatchPosition.scopeOf(credentialBuckets());
     position = start(client);
     position.requireScope(scope);
+    // In a cluster without credentials, everybody counts the same changes.
+    if (cluster.credentials() != null && !sameBuckets) {
+      position.requireKnownScope();
+    }
     requireAccess(client, filter.bucket());
     output.err().println("Watching after " + position.token());
     noteShown();

@@ -51,6 +51,17 @@ record WatchPosition(Cursor cursor, int changesSeen, String scope) {
     }
   }
 
+  /** Refuses a count of which nothing tells who made it. */
+  void requireKnownScope() {
+    if (changesSeen > 0 && scope.isEmpty()) {
+      throw new IllegalArgumentException(
+          "this cursor stands inside a log entry, and does not say for which buckets it was"
+              + " printed. Add --same-buckets if that was with a credential for the same buckets"
+              + " as this one, or get that whole entry again with --after "
+              + cursor.token());
+    }
+  }
+
   /**
    * Passes the entries that nodes have filtered out, so that a count of changes means the same
    * under any filter. Their hashes are unknown, so the era of the entry in hand names the log.

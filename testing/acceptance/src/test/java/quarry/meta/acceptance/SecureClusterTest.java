@@ -110,9 +110,22 @@ class SecureClusterTest {
     assertThat(watch("admin", "", admins).out()).contains("\"h2\"").hasLineCount(1);
     assertThat(watch("alike", "", tenants).out()).contains("\"s2\"").hasLineCount(1);
     assertThat(watch("ours", "", admins.replace("+1", "")).out()).contains("\"s1\"", "\"s2\"");
-    Cursor at = Cursor.parse(tenants);
-    String old = new Cursor(at.clusterId(), at.historyId(), at.index(), at.hash()).token() + "+1";
-    assertThat(watch("ours", "", old).out()).contains("\"s2\"").hasLineCount(1);
+
+    for (Cli.Run run :
+        List.of(watch("ours", "", unscoped(admins)), watch("admin", "", unscoped(tenants)))) {
+      assertThat(run.code()).as(run.out()).isEqualTo(2);
+      assertThat(run.err()).contains("--same-buckets");
+    }
+    Cli.Run vouched =
+        cluster.as(
+            "ours", "watch", "--after", unscoped(tenants), "--same-buckets", "--limit=1", "--json");
+    assertThat(vouched.out()).contains("\"s2\"").hasLineCount(1);
+  }
+
+  /** Returns the cursor of an entry's first line as release 0.3.0 prints it. */
+  private static String unscoped(String token) {
+    Cursor at = Cursor.parse(token);
+    return new Cursor(at.clusterId(), at.historyId(), at.index(), at.hash()).token() + "+1";
   }
 
   private Cli.Run watch(String name, String target, Object after) {
