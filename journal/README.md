@@ -88,7 +88,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [hadoop-connector](hadoop-connector.md) | A subclass of S3A that reads each listing from one snapshot, and checks it if it must start again | Yes |
 | [overload](overload.md) | The client keeps an overload off the voters, and ends every call by its deadline | Yes |
 | [client-cost](client-cost.md) | Larger packets, streamed checks in the generator, and a quicker first call | Yes |
-| [many-clients](many-clients.md) | A small client asks two seeds and reads from two listeners | Yes |
+| [many-clients](many-clients.md) | A small client shakes hands with two seeds and reads from two listeners | Yes |
 | [client-jar](client-jar.md) | One jar, with Netty and protobuf renamed | Yes |
 | [http-front-ends](http-front-ends.md) | Netty's HTTP/1.1 decoder, and one request at a time on such a connection | Yes |
 | [s3-path](s3-path.md) | S3 over bytes, XML from stored rows, and HTTP/2 for the short replies | Yes |

@@ -7,14 +7,34 @@ When 8,000 started at a seed that had just restarted, 5,815 failed their first s
 
 | Change | Its own gain, among scripted nodes (`SmallClientTest`) | Cost |
 |---|---|---|
-| A new reader asks two random seeds, and does not search while it only awaits a handshake | It never dials a leader that is no seed | Two silent seeds cost 1 s. Two revoked seeds can mislead a reader that lacks `revoked.txt` |
-| If either seed fails or is silent, `FirstGreetings` hears all the others first | One revoked seed cannot be the only voice | Up to 500 ms more |
+| A new reader asks two random seeds, and does not search while it only awaits a handshake | It never dials a leader that is no seed | Two silent seeds cost 1 s |
+| `FirstGreetings` hears all the other seeds first, [mostly without a handshake](#hearing-every-seed) | Revoked seeds cannot be the only voices | Up to 500 ms for a silent seed |
 | It refreshes where it reads, at two nodes or more. Every 64th refresh asks a follower | Under 12 dials in five minutes | |
 | `ReadSpread` dials two listeners, and one more for each 50 reads a second, or as they fail or stall | 2 connections of 20 at ten reads a second | Without zones, both of a small client's listeners may be far away |
 | Connections close after 30 idle seconds | None at rest | The next call pays for a handshake |
 | Pauses have jitter, and a repeated first handshake gets 10 s | See below | |
 
 A client whose first call is a write still asks every seed and voter. [The writer that stayed dead](bugs/back-off-probes-with-expiring-writes.md) is explained and fixed.
+
+## Hearing every seed
+
+At first a reader heard the other seeds only if one of its two failed, so two revoked seeds could mislead a reader without `revoked.txt`. 0.3.0's manual promised that
+a new client waits for all of its seeds. Any seed may be the only valid one, so all must be asked. But they need not all shake hands.
+
+| Option | Verdict |
+|---|---|
+| Shake hands with every seed | With the voters as seeds, it is the storm that this work removed |
+| Hear a majority of the seeds | Less than was promised |
+| Skip the seeds that the first two name as members | Whoever holds a revoked key can name any |
+| Fetch the signed list without TLS | It shows key ids to anyone, and five bytes would buy a long answer |
+| **Ask for the list's length without TLS, and shake hands only if it is longer than the client's** | Chosen. Of two lists the longer includes the other |
+
+The count is not signed. Whoever can forge it can also drop the seed's packets, which defeated 0.3.0 too. Any failure leads to a handshake, so a seed of 0.3.0 is heard as before.
+The questions go out beside the first two handshakes. Each costs the seed a TCP connection and five bytes each way; that was not measured with 8,000 clients.
+`RevokedNodeTest.oneValidSeedKeepsAReaderWithAnOldFolderFromAllRevokedOnes` has three revoked seeds and a valid one.
+
+Nodes of an old history are another matter. 0.3.0 promised only that a client keeps to the first history that it meets, and that still holds. An old history answers a linearizable read only while a majority of its voters runs.
+Nor could hearing all seeds do better. Let two histories run among a new client's seeds. Whether A was restored from B or B from A, the client sees two ids without an order, each with a leader.
 
 ## On real processes
 

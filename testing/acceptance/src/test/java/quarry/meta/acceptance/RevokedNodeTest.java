@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +26,7 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
+import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.security.Authority;
@@ -78,6 +83,47 @@ class RevokedNodeTest {
       }
       assertThat(cluster.as("admin", "stat", "photos/later").code()).isZero();
       assertThat(voter.confirmedWrites() + listener.confirmedWrites()).isZero();
+    }
+  }
+
+  @Test
+  void oneValidSeedKeepsAReaderWithAnOldFolderFromAllRevokedOnes() throws IOException {
+    try (QuarryClient writer = cluster.client("writer")) {
+      writer.put("photos", PUT);
+    }
+    try (PosingNode a = pose("voter-3");
+        PosingNode b = pose("voter-3");
+        PosingNode c = pose("voter-3")) {
+      cluster.kill("voter-3");
+      assertThat(credentials("revoke", "voter-3", "--not-leaked").code()).isZero();
+      Files.delete(cluster.folder("writer").resolve(Revocations.FILE));
+
+      // Each reader begins with two seeds at random, which are both revoked half of the time.
+      for (int i = 0; i < 12; i++) {
+        try (QuarryClient reader =
+            client(a.address(), b.address(), c.address(), cluster.address("voter-1"))) {
+          assertThat(reader.stat("photos", "k").object().map(found -> found.etag())).contains("e");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aNodeCountsItsRevocationsWithoutAHandshake() throws IOException {
+    assertThat(countAt("voter-1")).isZero();
+    assertThat(credentials("revoke", "writer").code()).isZero();
+    // The list also has a line that names its cluster.
+    await().atMost(MixedCluster.PATIENCE).until(() -> countAt("voter-1") == 2);
+  }
+
+  private int countAt(String node) throws IOException {
+    InetSocketAddress address = Addresses.parse(cluster.address(node));
+    try (Socket socket = new Socket(address.getHostString(), address.getPort())) {
+      socket.setSoTimeout(5000);
+      socket.getOutputStream().write("QREV?".getBytes(StandardCharsets.US_ASCII));
+      DataInputStream answer = new DataInputStream(socket.getInputStream());
+      assertThat(answer.read()).isEqualTo('Q');
+      return answer.readInt();
     }
   }
 

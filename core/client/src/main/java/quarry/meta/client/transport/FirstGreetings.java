@@ -9,10 +9,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Holds back a new client's first connections until every node that it has dialled has answered or
- * failed. One of them may be revoked, and only the others would say so. A reader dials only two
- * seeds, so if any node fails or stays silent, the remaining seeds are heard too. Used on one event
- * loop.
+ * Holds back a new client's first connections until every seed has answered or failed. Any of them
+ * may be revoked, and only the others would say so. A reader dials only two seeds, so the remaining
+ * ones are heard after those. Used on one event loop.
  */
 final class FirstGreetings<C> {
   /** What a silent seed may cost, from the first greeting on. */
@@ -22,7 +21,6 @@ final class FirstGreetings<C> {
   private final Set<C> awaited = new HashSet<>();
   private final List<Runnable> held = new ArrayList<>();
   private final Supplier<List<C>> dialOtherSeeds;
-  private boolean anyFailed;
   private boolean widened;
   private boolean over;
 
@@ -53,7 +51,6 @@ final class FirstGreetings<C> {
   }
 
   void onClosed(C connection) {
-    anyFailed |= awaits(connection);
     if (awaited.remove(connection) && awaited.isEmpty() && !held.isEmpty()) {
       // Events must not come from inside the dispatcher's own call.
       loop.execute(this::onAllHeard);
@@ -61,7 +58,7 @@ final class FirstGreetings<C> {
   }
 
   private void onAllHeard() {
-    if (anyFailed && !widened && !over) {
+    if (!widened && !over) {
       widen();
     } else if (awaited.isEmpty()) {
       release();

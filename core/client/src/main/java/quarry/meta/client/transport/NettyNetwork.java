@@ -5,7 +5,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import quarry.meta.client.routing.Network;
 import quarry.meta.protocol.wire.Reply;
@@ -18,6 +22,10 @@ final class NettyNetwork implements Network {
   private final EventLoop loop;
   private final Targets targets;
   private final List<String> unheardSeeds;
+
+  /** How many revocations each unheard seed knows. */
+  private final Map<String, CompletableFuture<Integer>> counts = new HashMap<>();
+
   private final FirstGreetings<NettyConnection> firstGreetings;
   private final List<NettyConnection> unflushed = new ArrayList<>();
   private final Runnable flushTask = this::flush;
@@ -31,23 +39,47 @@ final class NettyNetwork implements Network {
 
   @Override
   public Connection open(String address, Events events) {
-    NettyConnection connection = dial(address, events);
+    NettyConnection connection = dial(targets.find(address), events);
     if (firstGreetings.awaits(connection)) {
       unheardSeeds.remove(address);
+      // Behind the other first dials, and while they shake hands.
+      loop.execute(() -> unheardSeeds.forEach(this::countAt));
     }
     return connection;
   }
 
   private List<NettyConnection> dialUnheardSeeds() {
-    return unheardSeeds.stream().map(seed -> new GreetingOnly(seed).connection).toList();
+    NodeTrust trust = targets.trust();
+    return trust == null
+        ? List.of()
+        : unheardSeeds.stream()
+            .map(seed -> new GreetingOnly(findIfItKnowsMore(seed, trust)).connection)
+            .toList();
+  }
+
+  /**
+   * Of two lists of revocations the longer includes the other, so a count can spare a handshake.
+   */
+  private CompletableFuture<Targets.Target> findIfItKnowsMore(String seed, NodeTrust trust) {
+    return countAt(seed)
+        .thenCompose(
+            count ->
+                count > trust.revoked().size()
+                    ? targets.find(seed)
+                    : CompletableFuture.failedFuture(new CancellationException("it has no news")));
+  }
+
+  private CompletableFuture<Integer> countAt(String seed) {
+    return counts.computeIfAbsent(
+        seed, unasked -> RevocationProbe.ask(bootstrap(), targets.find(seed)));
   }
 
   /** A connection that is made for the revocations in a node's greeting. */
   private final class GreetingOnly implements Events {
     final NettyConnection connection;
 
-    GreetingOnly(String address) {
-      connection = dial(address, this);
+    GreetingOnly(CompletableFuture<Targets.Target> target) {
+      connection = dial(target, this);
       loop.schedule(connection::close, FirstGreetings.PATIENCE_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -63,14 +95,16 @@ final class NettyNetwork implements Network {
     public void onClosed(String reason) {}
   }
 
-  private NettyConnection dial(String address, Events events) {
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(loop)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.TCP_NODELAY, true);
+  private NettyConnection dial(CompletableFuture<Targets.Target> target, Events events) {
     return new NettyConnection(
-        bootstrap, targets.find(address), targets.trust(), firstGreetings, events, this::flushSoon);
+        bootstrap(), target, targets.trust(), firstGreetings, events, this::flushSoon);
+  }
+
+  private Bootstrap bootstrap() {
+    return new Bootstrap()
+        .group(loop)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.TCP_NODELAY, true);
   }
 
   @Override

@@ -40,6 +40,17 @@ class FirstGreetingsTest {
   }
 
   @Test
+  void theRemainingSeedsAreHeardEvenIfAllOthersHaveAnswered() {
+    otherSeeds.add("d");
+    List.of("b", "c").forEach(this::greet);
+    assertThat(opened).isEmpty();
+
+    greetings.onClosed("d");
+    host.runPendingTasks();
+    assertThat(opened).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void theRemainingSeedsAreHeardInPlaceOfFailedOnes() {
     otherSeeds.add("d");
     List.of("b", "c").forEach(greetings::onClosed);

@@ -71,6 +71,10 @@ public final class NativePort {
 
   public void install(ChannelPipeline pipeline, ConnectionBudget budget) {
     access.protect(Access.Link.NATIVE_IN, pipeline);
+    ChannelHandlerContext tls = pipeline.context(SslHandler.class);
+    if (tls != null) {
+      pipeline.addBefore(tls.name(), null, new RevocationCounter(access));
+    }
     ChannelHandler decoder = Frames.decoder(HELLO_BYTES);
     pipeline.addLast(decoder, new Greeter(decoder, budget));
   }
