@@ -37,6 +37,18 @@ later put then asked for its tombstone in a round of its own. The write ran out 
 The filter sets five bits in one of 256 blocks of 2,048 bits. By calculation it mistakes about 1 new name in 100,000 after 10,000 removals, 1 in 300 after
 40,000, and most after 300,000. A mistake only asks for a migration.
 
+## Buckets that were removed below level 3
+
+A cluster that removed a bucket below level 3 holds the same bytes as one that never had it. We first left this open, because doubting every missing bucket would refuse
+first loads for ever. But the doubt has an end in time: a file that was begun at level 3 cannot list what was removed before.
+
+The first entry of level 3 logs `removed-buckets/since`: 0 if the namespace has no past, and otherwise the entry's time. A new bucket's claim starts at that time, so
+making the bucket by hand does not let an old file in. Backups carry the setting. One without it gets the time of the restore. An entry below level 3 removes it, since 0.3.0 can have restored a newer backup.
+
+Below level 3 the import reads the log from its first entry, and refuses if the log is trimmed or shows a removal. Reading it only when a bucket proved missing failed: that can be in a callback, which may not block.
+
+The cost is that an upgraded cluster needs `--as-of` or `--revive` for each first load of a file without a time. As in a migration, the file's clock is believed.
+
 ## Passed over
 
 | Option | Why not |
@@ -45,4 +57,3 @@ The filter sets five bits in one of 256 blocks of 2,048 bits. By calculation it 
 | The time of each bucket's last delete, and no `begin` | It lets in more files, but makes the default depend on two clocks, and on the inventory being exact at its time. Amazon's documents say that theirs is only eventually consistent. It also logs a row with most deletes |
 | A row's own time as the file's | It would spare `--as-of` for files of recent changes, but one wrong time would then let a key in |
 | Reading the change stream, as for own exports | A delete of a key that is not yet imported is not in it, it does not reach back a day, and no put can be conditional on it. It remains the means below level 3 |
-| Doubting every missing bucket on an upgraded cluster | It would close the last hole, a bucket that was removed below level 3. But such a cluster holds the same bytes as a cluster that never had the bucket, so every first load of a file without a time would be refused there, for ever |

@@ -22,6 +22,8 @@ for an exact one. `GZIPInputStream` takes a bad later header for the end.
   stream second, so a key that is deleted meanwhile is seen one way or the other. Where the log is too short it refuses, and `--revive` vouches.
 - A row from elsewhere takes a free key only if the leader can tell that the key was not deleted after the file: no client has deleted from the bucket, or
   a migration has kept tombstones since before the file was begun. A change of class that no time proves is unsettled. See [the design](../import-tombstones.md).
+- A bucket that was removed below format level 3 left no trace, so a cluster with such a past [vouches only for later files](../import-tombstones.md#buckets-that-were-removed-below-level-3).
+  `MigrationTest.aBucketThatThePreviousReleaseRemovedStaysRemoved` was expected to fail until then.
 - A local time that comes twice or never is a bad row. Carrying a range would not do, since a new key would be stored with a guess. Times within a minute that one may have been cut to, and times in the future, settle nothing.
 - `StrictGzipStream` requires that nothing but zeros follows the last member.
 
@@ -37,8 +39,6 @@ Importing a cluster's own export reads the log from the export's index on, and s
 
 ## What remains
 
-- A bucket that was removed below format level 3 left no trace, so a file from elsewhere makes it again with its keys. The design says what refusing that would cost.
-  `MigrationTest.aBucketThatThePreviousReleaseRemovedStaysRemoved` is expected to fail.
 - Where the change stream stands in for tombstones, a free key that another writer both writes and deletes, in the second between the check and the put, comes back. The import reports it afterwards, unless it is stopped first.
 - Times that clients give are believed. If a client replaces an object with a record that it dates earlier, a row of the replaced object counts as newer.
 - A time from a wrong clock passes for a true one once the present has overtaken it.

@@ -66,7 +66,10 @@ final class MigrationCommand {
     private static String describe(DeleteTracking tracking) {
       return switch (tracking.getState()) {
         case MIGRATING -> "migrating since " + Instant.ofEpochMilli(tracking.getSinceMs());
-        case NO_DELETES -> "no key has been deleted";
+        case NO_DELETES ->
+            tracking.getSinceMs() == 0
+                ? "no key has been deleted"
+                : "no key has been deleted since " + Instant.ofEpochMilli(tracking.getSinceMs());
         case MARKERS_ONLY -> "only imports have deleted keys, and those have tombstones";
         case UNTRACKED, UNRECOGNIZED -> "keys may have been deleted; an import needs a migration";
       };

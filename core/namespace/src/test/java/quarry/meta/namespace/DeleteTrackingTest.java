@@ -186,6 +186,17 @@ class DeleteTrackingTest {
   }
 
   @Test
+  void anEntryBelowTheThirdLevelEndsTheClaimToKnowEveryRemoval() {
+    assertThat(RemovedBuckets.sinceMs(node.namespace.settings())).hasValue(0);
+    node.formatLevel = FormatLevel.SECOND;
+    node.write(Requests.delete("stored"));
+    node.formatLevel = FormatLevel.THIRD;
+    node.write(Requests.deleteBucket());
+
+    assertThat(RemovedBuckets.sinceMs(node.namespace.settings()).orElseThrow()).isPositive();
+  }
+
+  @Test
   void tenThousandRemovedBucketsAreAllKnownAndFewOthersAreMistakenForThem() {
     Settings settings = Settings.none();
     for (int i = 0; i < 10_000; i++) {

@@ -1,10 +1,12 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,14 +18,16 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.client.Cursor;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /** A file from elsewhere brings back no deleted key, and a migration lets the others in. */
 @ExtendWith(SharedCluster.Extension.class)
@@ -161,6 +165,12 @@ class MigrationTest {
       assertRefused(load(file, other, "--as-of", since), "been deleted", "been removed");
       assertThat(keys()).isEmpty();
       assertThat(client.statBucket(removed)).isEmpty();
+      // Or an import below format level 3 would take a restored cluster's log for its whole past.
+      Cursor start = new Cursor(client.clusterId(), client.historyId(), 0, 0);
+      assertThatThrownBy(() -> client.changesAfter(start).next(Duration.ZERO))
+          .isInstanceOfSatisfying(
+              QuarryException.class,
+              e -> assertThat(e.code()).isEqualTo(ErrorCode.CURSOR_COMPACTED));
     }
   }
 
@@ -190,7 +200,6 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/import-lets-older-data-win.md")
   void aBucketThatThePreviousReleaseRemovedStaysRemoved() throws Exception {
     try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
       cli = new Cli(dir.resolve("c"));
@@ -199,9 +208,30 @@ class MigrationTest {
       old.client.delete(bucket, "a");
       old.client.deleteBucket(bucket);
 
-      load(file);
+      Instant early = Instant.now();
 
-      assertThat(old.client.statBucket(bucket)).isEmpty();
+      assertRefused(load(file), "may have been removed", "--revive");
+      old.stop("voter-1");
+      old.start("voter-1", MixedCluster.Build.NEW);
+      old.awaitReady("voter-1");
+      assertRefused(load(file), "may have been removed");
+      client = old.client;
+      client.admin().upgrade();
+      client.createBucket("other");
+      assertRefused(load(file), "before format level 3", "--as-of");
+      assertRefused(load(file, "--as-of", early), "later inventory");
+      assertThat(client.statBucket(bucket)).isEmpty();
+
+      client.createBucket(bucket);
+      load(csv("b,,,2020-03-01T10:00:30Z,,true"));
+      assertRefused(load(file, "--as-of", early), "later inventory");
+      assertThat(keys()).isEmpty();
+      client.deleteBucket("other");
+      assertThat(load(listing("c"), "--as-of", Instant.now()).code()).isZero();
+      Path other = Files.writeString(dir.resolve("b.csv"), "bucket,key,size\nother,a,1");
+      assertThat(load(other, "--as-of", Instant.now()).code()).isZero();
+      assertThat(keys()).containsExactly("c");
+      assertThat(client.stat("other", "a").object()).isPresent();
     }
   }
 

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.DeleteTracking.State;
@@ -20,6 +21,7 @@ final class ForeignRows {
   private static final String MIGRATE =
       "run 'quarry-meta migration begin %s', and import an inventory that is made after that";
   private static final String UPGRADE_AND_MIGRATE = "; run 'quarry-meta upgrade', then " + MIGRATE;
+  private static final String OR_REVIVE = ", or add --revive if there never was such a bucket";
 
   private final ImportOptions options;
   private final OwnExports exports;
@@ -27,6 +29,9 @@ final class ForeignRows {
 
   /** When each file was begun, or 0. */
   private final Map<Path, Long> fileTimesMs = new HashMap<>();
+
+  private final long earliestFileMs;
+  private final @Nullable LoggedDeletes wholeLog;
 
   /**
    * @param logged the deletes since the import began, if the cluster cannot track deletes itself
@@ -39,7 +44,9 @@ final class ForeignRows {
     this.options = options;
     this.exports = exports;
     this.logged = logged;
+    this.wholeLog = logged == null ? null : logged.ofBucketsFromTheStart();
     inputs.forEach(input -> fileTimesMs.merge(input.file(), input.asOfMs(), Math::min));
+    this.earliestFileMs = inputs.stream().mapToLong(Input::asOfMs).min().orElse(0);
   }
 
   /** Whether these rules decide if the row may take a free key. */
@@ -49,14 +56,40 @@ final class ForeignRows {
 
   /** Returns why a missing bucket may not be made, or null. */
   @Nullable String vetoOfBucket(String bucket, DeleteTracking tracking) {
+    if (options.revives()) {
+      return null;
+    }
     boolean mayHaveBeenRemoved =
         logged == null
             ? tracking.getState() == State.UNTRACKED
             : logged.whyUnknown() != null || logged.ofBucket(bucket) != 0;
-    return mayHaveBeenRemoved && !options.revives()
-        ? ("the bucket may have been removed since the file was made; make it again, " + MIGRATE)
-            .formatted(bucket)
-        : null;
+    if (mayHaveBeenRemoved) {
+      return ("the bucket may have been removed since the file was made; make it again, " + MIGRATE)
+          .formatted(bucket);
+    }
+    return logged == null
+        ? doubtOfEarlierBucket(bucket, earliestFileMs, tracking)
+        : doubtOfEarlierBucket(bucket);
+  }
+
+  /** At format level 3, returns why the file may be of a bucket that was removed before that. */
+  private static @Nullable String doubtOfEarlierBucket(
+      String bucket, long fileMs, DeleteTracking tracking) {
+    String problem = tracking.getSinceMs() == 0 ? null : timeProblem(fileMs, tracking);
+    return problem == null
+        ? null
+        : "a bucket %s may have been removed before format level 3 began at %s, and %s%s"
+            .formatted(bucket, Instant.ofEpochMilli(tracking.getSinceMs()), problem, OR_REVIVE);
+  }
+
+  /** Below format level 3, only a log that is whole can show that no such bucket was removed. */
+  private @Nullable String doubtOfEarlierBucket(String bucket) {
+    LoggedDeletes all = Objects.requireNonNull(wholeLog);
+    return all.whyUnknown() == null && all.ofBucket(bucket) == 0
+        ? null
+        : ("the bucket may have been removed since the file was made; run 'quarry-meta upgrade',"
+                + " and import an inventory that is made after that")
+            + OR_REVIVE;
   }
 
   /** Returns whether a row may take its free key, and counts the row if not. */
@@ -85,15 +118,16 @@ final class ForeignRows {
    */
   boolean mayReclassify(Row row, ObjectRecord stored, DeleteTracking tracking) {
     return options.reclassify()
-        || (stored.getVersion() < tracking.getVersion() && timeProblem(row, tracking) == null);
+        || (stored.getVersion() < tracking.getVersion()
+            && timeProblem(fileTimeMs(row), tracking) == null);
   }
 
   /** Returns why tombstones may lack a delete that the row has not seen, or null. */
   private @Nullable String doubtOf(String bucket, Row row, DeleteTracking tracking) {
     return switch (tracking.getState()) {
-      case NO_DELETES, MARKERS_ONLY -> null;
+      case NO_DELETES, MARKERS_ONLY -> doubtOfEarlierBucket(bucket, fileTimeMs(row), tracking);
       case MIGRATING -> {
-        String problem = timeProblem(row, tracking);
+        String problem = timeProblem(fileTimeMs(row), tracking);
         yield problem == null
             ? null
             : "deletes from %s are known only since its migration began at %s, and %s"
@@ -104,26 +138,25 @@ final class ForeignRows {
     };
   }
 
-  private static @Nullable String doubtOf(String bucket, LoggedDeletes logged) {
+  private @Nullable String doubtOf(String bucket, LoggedDeletes logged) {
     if (logged.whyUnknown() != null) {
       return ("the key may have been deleted since the import began, and %s" + UPGRADE_AND_MIGRATE)
           .formatted(logged.whyUnknown(), bucket);
     }
     return logged.wasCreated(bucket) && logged.ofBucket(bucket) == 0
-        ? null
+        ? doubtOfEarlierBucket(bucket)
         : ("the key may have been deleted since the file was made" + UPGRADE_AND_MIGRATE)
             .formatted(bucket);
   }
 
-  /** Returns null if the row's file was begun during the migration. */
-  private @Nullable String timeProblem(Row row, DeleteTracking migration) {
-    long timeMs = fileTimeMs(row);
+  /** Returns null if a file was begun in the time that the tracking covers. */
+  private static @Nullable String timeProblem(long timeMs, DeleteTracking tracking) {
     Instant time = Instant.ofEpochMilli(timeMs);
     if (timeMs == 0) {
       return "the file does not say when it was begun; give that time with --as-of";
-    } else if (timeMs < migration.getSinceMs()) {
+    } else if (timeMs < tracking.getSinceMs()) {
       return "the file was begun earlier, at " + time + "; import a later inventory";
-    } else if (timeMs > migration.getSinceMs() && Settlement.isInFuture(time)) {
+    } else if (timeMs > tracking.getSinceMs() && Settlement.isInFuture(time)) {
       return "the file's time, " + time + ", is in the future";
     }
     return null;

@@ -62,6 +62,13 @@ final class LoggedDeletes {
         client.changesAfter(new Cursor(client.clusterId(), client.historyId(), afterIndex, 0));
   }
 
+  /** Reads the removals of the same buckets, from the log's first entry up to now. */
+  LoggedDeletes ofBucketsFromTheStart() {
+    LoggedDeletes all = new LoggedDeletes(client, 0, buckets, _ -> false);
+    all.catchUp();
+    return all;
+  }
+
   /** Why the deletes are not known, once they are not. */
   @Nullable String whyUnknown() {
     return whyUnknown;

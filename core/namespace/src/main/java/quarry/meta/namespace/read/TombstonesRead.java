@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.TombstoneRows;
+import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.Replies;
@@ -22,8 +23,10 @@ record TombstonesRead(ReadTombstones asked) implements Read {
     if (rows.get(Keys.bucket(bucket)) != null) {
       byte[] tracking = rows.get(TombstoneRows.trackingKey(bucket).bytes());
       found.setBucketExists(true).setTracking(TombstoneRows.decodeTracking(tracking));
-    } else if (!RemovedBuckets.mayInclude(context.view().settings(), bucket)) {
+    } else if (context.view().position().totals().equals(Totals.EMPTY)) {
       found.getTrackingBuilder().setState(DeleteTracking.State.NO_DELETES);
+    } else {
+      found.setTracking(RemovedBuckets.trackingOfNew(context.view().settings(), bucket));
     }
     List<byte[]> keys =
         asked.getKeysList().stream().map(key -> TombstoneRows.key(bucket, key).bytes()).toList();

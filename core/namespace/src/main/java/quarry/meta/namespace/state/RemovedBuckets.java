@@ -2,8 +2,10 @@ package quarry.meta.namespace.state;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.protocol.wire.DeleteTracking;
 
 /**
  * The names of removed buckets from which keys may have been deleted, so that an import does not
@@ -21,7 +23,39 @@ public final class RemovedBuckets {
   private static final int BIT_NUMBER_BITS = 11;
   private static final int BITS_PER_NAME = 5;
 
+  private static final String SINCE = PREFIX + "since";
+
   private RemovedBuckets() {}
+
+  /**
+   * Returns the time from which removals are recorded, or 0 if all are. Those below format level 3
+   * left no trace. It is empty until that level's first entry.
+   */
+  public static OptionalLong sinceMs(Settings settings) {
+    ByteString since = settings.get(SINCE);
+    return since == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(Long.parseLong(since.toStringUtf8()));
+  }
+
+  public static Settings withSinceMs(Settings settings, long timeMs) {
+    return settings.with(SINCE, ByteString.copyFromUtf8(Long.toString(timeMs)));
+  }
+
+  public static Settings withoutSince(Settings settings) {
+    return settings.without(SINCE);
+  }
+
+  /** Returns what a new bucket of this name can claim of the deletes under that name. */
+  public static DeleteTracking trackingOfNew(Settings settings, ByteString bucket) {
+    OptionalLong since = sinceMs(settings);
+    return since.isEmpty() || mayInclude(settings, bucket)
+        ? DeleteTracking.getDefaultInstance()
+        : DeleteTracking.newBuilder()
+            .setState(DeleteTracking.State.NO_DELETES)
+            .setSinceMs(since.getAsLong())
+            .build();
+  }
 
   public static boolean mayInclude(Settings settings, ByteString bucket) {
     long hash = hashOf(bucket);

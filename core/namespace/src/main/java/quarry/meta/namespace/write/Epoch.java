@@ -51,6 +51,7 @@ public final class Epoch {
     this.answers = new LeaderAnswers(host, settings);
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.survey = new ClassSurvey(state, settings, totals.objects(), host, this::submit);
+    RemovalHorizon removals = new RemovalHorizon(host, settings, start.totals());
     this.drafts =
         new Drafts(
             number,
@@ -63,6 +64,7 @@ public final class Epoch {
               sessions.startEntry(draft, host.nanoTime());
               survey.startEntry(draft);
               answers.startEntry(draft);
+              removals.startEntry(draft);
             });
     this.decider =
         new Decider(

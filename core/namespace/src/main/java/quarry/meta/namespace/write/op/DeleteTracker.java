@@ -37,9 +37,10 @@ final class DeleteTracker {
   }
 
   void onBucketCreated(Transaction txn) {
+    DeleteTracking tracking = RemovedBuckets.trackingOfNew(txn.settings(), bucket);
     if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel())
-        && !RemovedBuckets.mayInclude(txn.settings(), bucket)) {
-      set(txn, DeleteTracking.newBuilder().setState(State.NO_DELETES));
+        && tracking.getState() != State.UNTRACKED) {
+      set(txn, tracking.toBuilder());
     }
   }
 
@@ -67,7 +68,7 @@ final class DeleteTracker {
     if (state == State.UNTRACKED) {
       return;
     } else if (state == State.NO_DELETES) {
-      set(txn, DeleteTracking.newBuilder().setState(State.MARKERS_ONLY));
+      set(txn, tracking(txn).toBuilder().setState(State.MARKERS_ONLY));
     }
     Tombstone old = tombstone(txn, key);
     if (!wasFree || old.getVersion() == 0 || (old.getMarker() && old.getTimeMs() < timeMs)) {
