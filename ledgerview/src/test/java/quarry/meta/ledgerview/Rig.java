@@ -31,6 +31,7 @@ import quarry.meta.ledgerview.view.ObjectInventory;
 import quarry.meta.ledgerview.view.PrefixUsage;
 import quarry.meta.ledgerview.view.SizeHistogram;
 import quarry.meta.ledgerview.view.View;
+import quarry.meta.follow.Source;
 
 /**
  * A fake cluster and a real database, in simulated time. An SQL reader checks every view after each
@@ -83,7 +84,11 @@ final class Rig implements AutoCloseable {
   }
 
   MirrorProcess start(List<View> views) {
-    MirrorProcess process = new MirrorProcess(url, cluster, views);
+    return start(cluster, views);
+  }
+
+  MirrorProcess start(Source source, List<View> views) {
+    MirrorProcess process = new MirrorProcess(url, source, views);
     processes.add(process);
     return process;
   }

@@ -19,9 +19,21 @@ import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.BucketUsage;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.follow.Source;
+import quarry.meta.protocol.TimeReset;
+import quarry.meta.protocol.wire.Pin;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 /** Which periods a reset of the log's time puts in doubt. They last 100 s, and times are in s. */
 class WrongClocksTest extends OnEachEngine {
+  /** What a pin tells of release 0.2.0. Null for nodes before 0.4.0. */
+  private @Nullable ByteString oldReset;
+
   @BeforeEach
   void runWithRightClocks() throws Exception {
     rig.stopCheckingPeriods();
@@ -319,17 +331,116 @@ class WrongClocksTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
-      withExceptions = AssertionError.class)
   void aResetInAGapIsFoundThoughTheSecondReleaseMadeIt() throws Exception {
+    at(520);
+    mirror();
+    tick(255, 600);
+    upgradeWithLastReset(520, 255);
+    missUpTo(610);
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+    assertThat(bill().coverage().flaws()).anyMatch(flaw -> flaw.contains("closed early"));
+  }
+
+  /** The cluster keeps only the later reset, which is too short to put anything in doubt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatALaterResetHasOverwritten(boolean isInSameGap) throws Exception {
+    at(520);
+    mirror();
+    tick(255, 400);
+    if (isInSameGap) {
+      at(399);
+    }
+    tick(405, 600);
+    cluster.settings.clear();
+    missUpTo(610);
+    tick(615, 850);
+    if (!isInSameGap) {
+      at(849);
+    }
+    mirror();
+    assertThat(exact("usage_periods")).contains(200, 300, 400);
+
+    upgradeWithLastReset(isInSameGap ? 400 : 850, isInSameGap ? 399 : 849);
+    at(851);
+    mirror();
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100, 700);
+  }
+
+  @Test
+  void aRunningMirrorLearnsOfItWhenItsNodeIsUpgraded() throws Exception {
     at(520);
     mirror();
     tick(255, 600);
     cluster.settings.clear();
     missUpTo(610);
+    MirrorProcess mirror = start();
+    LongStream.range(0, 50).forEach(step -> mirror.poll(50 * step));
+    assertThat(exact("usage_periods")).contains(200, 300, 400);
 
-    assertThat(exact("usage_periods")).doesNotContain(200, 300, 400);
+    upgradeWithLastReset(520, 255);
+    at(611);
+    LongStream.range(0, 50).forEach(step -> mirror.poll(70_000 + 50 * step));
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+  }
+
+  @Test
+  void anOutageBeforeAGapStaysExactIfTheSecondReleaseMadeNoReset() throws Exception {
+    at(520);
+    mirror();
+    tick(525, 600);
+    oldReset = ByteString.EMPTY;
+    missUpTo(610);
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100, 200, 300, 400);
+  }
+
+  @Test
+  void soDoesOneAfterItsLastReset() throws Exception {
+    at(249);
+    tick(250, 310);
+    at(620);
+    mirror();
+    tick(625, 700);
+    upgradeWithLastReset(250, 249);
+    missUpTo(710);
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100, 300, 400, 500);
+  }
+
+  /** Nothing tells whether the clocks jumped at the start of such a period, or ran through it. */
+  @Test
+  void anyPeriodOfFormatTwoBeforeSuchAGapIsInDoubt() throws Exception {
+    tick(270, 420);
+    mirror();
+    Engine.execute(
+        rig.url,
+        "DELETE FROM ledgerview_time_jumps",
+        "INSERT INTO ledgerview_time_resets SELECT 1, time_ms, 0 FROM ledgerview_meter");
+    tick(425, 440);
+    tick(425, 600);
+    upgradeWithLastReset(440, 425);
+    missUpTo(610);
+
+    assertThat(closedEarly()).containsExactly(0, 100, 200, 300);
+  }
+
+  /** Every reset so far was made by release 0.2.0, and the nodes now tell its last. */
+  private void upgradeWithLastReset(int from, int to) {
+    cluster.settings.clear();
+    oldReset = new TimeReset(millis(from), millis(to)).value();
+  }
+
+  private Reply withOldReset(Reply reply) {
+    if (oldReset == null) {
+      return reply;
+    }
+    // A field that is appended to a message is merged into it.
+    ByteString more = Pin.newBuilder().setOldReset(oldReset).build().toByteString();
+    return reply.toBuilder().setBody(reply.getBody().concat(more)).build();
   }
 
   private void missUpTo(int second) throws Exception {
@@ -345,7 +456,19 @@ class WrongClocksTest extends OnEachEngine {
   }
 
   private MirrorProcess start() {
-    return rig.start(List.of(new BucketUsage())).withMeter(new PeriodLength(100_000), null);
+    Source nodes =
+        new Source() {
+          @Override
+          public String clusterId() {
+            return cluster.clusterId();
+          }
+
+          @Override
+          public CompletableFuture<Reply> send(Request request) {
+            return cluster.send(request).thenApply(reply -> request.hasOpenPin() ? withOldReset(reply) : reply);
+          }
+        };
+    return rig.start(nodes, List.of(new BucketUsage())).withMeter(new PeriodLength(100_000), null);
   }
 
   private Bill bill() {

@@ -16,6 +16,7 @@ import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.ScanPage;
+import java.util.Optional;
 
 /**
  * The whole namespace at one log index, pinned on one node. Every listing and scan reflects exactly
@@ -116,6 +117,14 @@ public final class Snapshot implements AutoCloseable {
   /** The cluster's settings that belong to its data, for a backup to carry. */
   public Map<String, ByteString> settings() {
     return pin.getSettingsMap();
+  }
+
+  /**
+   * The last reset of the log's time that release 0.2.0 made, as it stored it, or no bytes if it
+   * made none. Absent if the node is older than 0.4.0, or if {@link #isLimited}.
+   */
+  public Optional<ByteString> oldReset() {
+    return pin.hasOldReset() ? Optional.of(pin.getOldReset()) : Optional.empty();
   }
 
   public ListPage list(ListQuery query) {

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.Optional;
 
 /**
  * One {@code reset-time}. The cluster keeps each as a setting, so that a reader which has missed
@@ -13,6 +14,14 @@ import java.util.TreeMap;
 public record TimeReset(long fromMs, long toMs) {
   /** Followed by a number of a fixed width, which counts the resets. */
   public static final String PREFIX = "time-reset/";
+
+  /** The one setting in which release 0.2.0 kept its last reset. It recorded no earlier one. */
+  public static final String OLD_SETTING = "time-reset";
+
+  /** Reads {@link #OLD_SETTING}, for which an empty value means that there was no reset. */
+  public static Optional<TimeReset> ofOld(ByteString value) {
+    return value.isEmpty() ? Optional.empty() : Optional.of(parse(value.toStringUtf8()));
+  }
 
   /** Those among a cluster's settings, oldest first. */
   public static List<TimeReset> in(Map<String, ByteString> settings) {

@@ -37,6 +37,7 @@ final class MeterUpdater {
   private final Meter meter;
   private final StagingQueue staging;
   private final TimeSteps timeSteps;
+  private final OldResets oldResets;
   private MeterFeed feed;
   private PeriodStore.Version version;
   private Generation committed;
@@ -80,6 +81,7 @@ final class MeterUpdater {
     this.version = stored.version();
     this.feed = new MeterFeed(source, pacing, version.index(), stored.history());
     this.committed = progress(0);
+    this.oldResets = new OldResets(store);
     if (store.mayLackDoubts()) {
       askForSettings();
     }
@@ -176,7 +178,13 @@ final class MeterUpdater {
       flush(wallMs);
       return nowMs;
     }
+    if (!uncommitted && state().phase() == MeterState.Phase.MEASURING) {
+      oldResets.committedAt(version.index());
+    }
     if (feed.receive(nowMs)) {
+      if (oldResets.takeTurnToAsk(nowMs)) {
+        askForSettings();
+      }
       // After a restart it has yet to pass the entry that closed the last period.
       uncommitted |= !meter.awaitsTime() && feed.index() >= version.index();
       return nowMs;
@@ -262,7 +270,9 @@ final class MeterUpdater {
 
   private void takeSettings(SourceReader.Call<Pin> answered) {
     try {
-      Map<String, ByteString> logged = answered.get().body().getSettingsMap();
+      Pin pin = answered.get().body();
+      Map<String, ByteString> logged = pin.getSettingsMap();
+      oldResets.hear(pin, answered.get().index(), meter.awaitsTime());
       if (mayLackResets) {
         timeSteps.afterGap(TimeReset.in(logged), store.resetTimes());
       }

@@ -10,6 +10,7 @@ import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.TimeReset;
 
 /**
  * The meter and the periods that it has closed. Each call is one transaction, and may block. One
@@ -103,6 +104,20 @@ public interface PeriodStore {
   default boolean mayLackDoubts() {
     return false;
   }
+
+  /** Whether a gap may still hide a reset that release 0.2.0 made, and that nothing has judged. */
+  default boolean mayLackOldResets() {
+    return false;
+  }
+
+  /**
+   * Marks the periods that a reset of release 0.2.0 in a gap would put in doubt.
+   *
+   * @param last the last that it made, or null if it made none
+   * @param isInGap the meter has missed entries, and not yet met the next
+   * @param isFinal the meter has passed every entry of that release
+   */
+  default void judgeOldResets(@Nullable TimeReset last, boolean isInGap, boolean isFinal) {}
 
   /** Records why the meter does not advance, until its next commit. */
   void setProblem(String problem);

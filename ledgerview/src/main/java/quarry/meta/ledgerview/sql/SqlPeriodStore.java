@@ -32,6 +32,8 @@ import quarry.meta.ledgerview.sql.periods.TimeTables;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.TimeReset;
+import quarry.meta.ledgerview.sql.periods.HiddenResets;
 
 /** The meter and its periods in an SQL database. For one thread. */
 final class SqlPeriodStore implements PeriodStore {
@@ -295,6 +297,24 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public boolean mayLackDoubts() {
     return own.transact(sql -> new DoubtTable(sql).isUnknown());
+  }
+
+  @Override
+  public boolean mayLackOldResets() {
+    return own.transact(sql -> !new HiddenResets(sql).areJudged());
+  }
+
+  @Override
+  public void judgeOldResets(@Nullable TimeReset last, boolean isInGap, boolean isFinal) {
+    own.update(
+        sql -> {
+          MeterRow.lock(sql);
+          HiddenResets resets = new HiddenResets(sql);
+          resets.mark(last, isInGap);
+          if (isFinal) {
+            resets.setJudged();
+          }
+        });
   }
 
   @Override

@@ -58,7 +58,34 @@ final class ArchiveTimes {
                 .formatted(reset.position()));
       }
     }
+    for (Gap hole : clocks.mayHideUnrecordedResets(index)) {
+      if (followsJump(next, hole)) {
+        String unknown =
+            archive.manifest.hasOldReset()
+                ? ""
+                : " (a running archiver learns at its next base whether there was any)";
+        throw inDoubt(
+            timeMs,
+            index,
+            "the log's time had jumped, and the gap %s may hide a `reset-time` of release 0.2.0%s"
+                .formatted(hole, unknown));
+      }
+    }
     return index;
+  }
+
+  /** Whether the entry comes with or after a jump that a reset in the hole can have undone. */
+  private boolean followsJump(ChangeEntry entry, Gap hole) throws IOException {
+    long lastResetMs = clocks.lastOldResetMs();
+    long sinceMs = Math.min(hole.from().timeMs(), lastResetMs) - TimeStep.DOUBT_MS;
+    if (entry.getTimeMs() < sinceMs) {
+      return false;
+    }
+    TimeStep hidden = new TimeStep(hole.to().index(), hole.from().timeMs(), hole.to().timeMs());
+    return new ArchivedSteps(archive)
+        .jumpsBefore(hidden, sinceMs).stream()
+            .filter(jump -> jump.toMs() >= sinceMs && jump.fromMs() <= lastResetMs)
+            .anyMatch(jump -> jump.position() <= entry.getIndex());
   }
 
   private static IllegalArgumentException inDoubt(long timeMs, long index, String why) {
@@ -72,7 +99,7 @@ final class ArchiveTimes {
     long index = next.getIndex() - 1;
     Optional<Gap> hole = clocks.undoing(index, next.getTimeMs()).findFirst();
     if (hole.isPresent()) {
-      String why = "it has a gap " + hole.get() + ", in which the log's time was reset";
+      String why = "it has a gap " + hole.get() + ", in which the log's time may have been reset";
       throw undated(timeMs, next, hole.get().to(), why);
     }
     return next;
@@ -95,7 +122,7 @@ final class ArchiveTimes {
       }
     }
     return new IllegalArgumentException(
-        "the archive cannot date %s: the clocks were ahead after index %d, and %s. Name the moment with --index: it lies from %d to %d"
+        "the archive cannot date %s: the clocks may have been ahead after index %d, and %s. Name the moment with --index: it lies from %d to %d"
             .formatted(Instant.ofEpochMilli(timeMs), lastIndex, why, lastIndex, lastReset));
   }
 

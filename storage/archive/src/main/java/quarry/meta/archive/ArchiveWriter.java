@@ -58,6 +58,7 @@ final class ArchiveWriter implements Closeable {
             .setBaseIntervalMs(ArchiveOptions.DEFAULT_BASE_INTERVAL.toMillis())
             .setNextBase(first)
             .addFiles(emptyFile(Point.of(first.getAt())));
+    noteOldReset(first, empty);
     Archive created = new Archive(sink.store(), options.applyTo(empty).build());
     sink.create(created.manifest);
     archive = created;
@@ -161,6 +162,12 @@ final class ArchiveWriter implements Closeable {
     }
   }
 
+  private static void noteOldReset(NextBase base, Manifest.Builder manifest) {
+    if (base.hasOldReset() && !manifest.hasOldReset()) {
+      manifest.setOldReset(base.getOldReset());
+    }
+  }
+
   /** Gives the point itself if there is none. */
   private Point firstPinAfter(Point point) {
     Manifest manifest = current().manifest;
@@ -198,6 +205,7 @@ final class ArchiveWriter implements Closeable {
   private Manifest.Builder withNextBase(NextBase base) {
     NextBase earlier = current().manifest.getNextBase();
     Manifest.Builder manifest = edit().setNextBase(base);
+    noteOldReset(base, manifest);
     long index = earlier.getAt().getIndex();
     if (!earlier.getToken().isEmpty()
         && index < base.getAt().getIndex()

@@ -28,7 +28,7 @@ final class ArchivedClocks {
     this.archive = archive;
   }
 
-  /** The holes after an index that are known to take the log's time back before this one. */
+  /** The holes after an index that, by what is recorded, can take the log's time back before this one. */
   Stream<Gap> undoing(long afterIndex, long timeMs) {
     return archive.holes().stream()
         .filter(hole -> hole.to().index() > afterIndex)
@@ -76,6 +76,40 @@ final class ArchivedClocks {
     return resets;
   }
 
+  /**
+   * The holes after an index that may hide a reset of which nothing is recorded. Release 0.2.0 kept
+   * only its last one, so that is any hole before that one.
+   */
+  List<Gap> mayHideUnrecordedResets(long afterIndex) {
+    Optional<TimeReset> last = oldReset();
+    if (archive.manifest.hasOldReset() && last.isEmpty()) {
+      return List.of();
+    }
+    return archive.holes().stream()
+        .filter(hole -> hole.to().index() > afterIndex && mayPrecedeOldReset(hole))
+        .toList();
+  }
+
+  /** Release 0.2.0 made no reset when a right clock showed a later time. */
+  long lastOldResetMs() {
+    return oldReset().map(TimeReset::toMs).orElse(Long.MAX_VALUE);
+  }
+
+  private Optional<TimeReset> oldReset() {
+    return TimeReset.ofOld(archive.manifest.getOldReset().getSetting());
+  }
+
+  private boolean mayPrecedeOldReset(Gap hole) {
+    if (!archive.manifest.hasOldReset()) {
+      return true;
+    }
+    long index = hole.from().index();
+    return index < archive.manifest.getOldReset().getIndex()
+        && archive.files().stream()
+            .map(ChangeFile::getStart)
+            .noneMatch(start -> start.getIndex() <= index && start.getTimeMs() == lastOldResetMs());
+  }
+
   /** A damaged file must not cost the moments before it. */
   private Optional<TimeStep> readableResetEnding(ChangeFile file) {
     try {
@@ -92,12 +126,21 @@ final class ArchivedClocks {
     return new TimeStep(point.index(), reset.fromMs(), reset.toMs());
   }
 
-  /**
-   * The resets that are new in the base after a hole. One whose entry is held starts a file. A node
-   * of 0.2.0 left all resets out of a base, but the first one in a hole cannot begin before the
-   * hole does.
-   */
+  /** The recorded resets that can lie in a hole. One whose entry is held starts a file. */
   private List<TimeReset> within(Gap hole) {
+    Stream<TimeReset> old =
+        oldReset().stream()
+            .filter(reset -> mayPrecedeOldReset(hole) && !startsFile(reset))
+            .filter(reset -> reset.fromMs() >= hole.from().timeMs())
+            .filter(reset -> reset.toMs() <= hole.to().timeMs());
+    return Stream.concat(old, newAfter(hole).stream()).distinct().toList();
+  }
+
+  /**
+   * The resets that are new in the base after a hole. A node of 0.2.0 left all resets out of a
+   * base, but the first one in a hole cannot begin before the hole does.
+   */
+  private List<TimeReset> newAfter(Gap hole) {
     List<Point> bases = archive.bases();
     List<TimeReset> after =
         TimeReset.in(inFirstReadable(bases.stream().filter(at -> at.index() >= hole.to().index())));

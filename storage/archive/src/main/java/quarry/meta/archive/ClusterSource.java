@@ -35,7 +35,7 @@ final class ClusterSource implements LogSource {
 
   private static Pinned pinned(PinnedSource source) {
     Snapshot snapshot = source.snapshot();
-    return new Pinned(snapshot.cursor(), snapshot.timeMs(), source, snapshot::close);
+    return new Pinned(snapshot.cursor(), snapshot.timeMs(), snapshot.oldReset(), source, snapshot::close);
   }
 
   @Override

@@ -7,6 +7,7 @@ import quarry.meta.client.Cursor;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangePage;
+import com.google.protobuf.ByteString;
 
 /**
  * The cluster, as an archiver sees it. Calls block, and throw {@link QuarryException}. Thread-safe.
@@ -15,18 +16,19 @@ interface LogSource {
   /**
    * A namespace that a node holds still.
    *
+   * @param oldReset see {@link quarry.meta.client.Snapshot#oldReset}
    * @param release lets the node drop it
    */
-  record Pinned(Cursor cursor, long timeMs, BackupSource namespace, Runnable release) {
+  record Pinned(Cursor cursor, long timeMs, Optional<ByteString> oldReset, BackupSource namespace, Runnable release) {
     Point point() {
       return new Point(cursor.index(), cursor.hash(), timeMs);
     }
 
     NextBase toStored() {
-      return NextBase.newBuilder()
-          .setAt(point().toStored())
-          .setToken(namespace.token().orElse(""))
-          .build();
+      NextBase.Builder base =
+          NextBase.newBuilder().setAt(point().toStored()).setToken(namespace.token().orElse(""));
+      oldReset.ifPresent(told -> base.getOldResetBuilder().setSetting(told).setIndex(cursor.index()));
+      return base.build();
     }
   }
 

@@ -98,6 +98,11 @@ final class ModelCluster implements LogSource, InstantSource {
   /** Pins are served by release 0.2.0, which has no settings for resets of the time. */
   boolean pinsOmitResets;
 
+  /** Pins are served by a release before 0.4.0, which does not tell the last reset of 0.2.0. */
+  boolean pinsOmitOldReset;
+
+  private ByteString oldReset = ByteString.EMPTY;
+
   private final List<State> states = new ArrayList<>();
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
   private final SortedMap<String, BucketRecord> buckets = new TreeMap<>();
@@ -225,11 +230,14 @@ final class ModelCluster implements LogSource, InstantSource {
     return this;
   }
 
-  /** Logs a {@code reset-time}, which release 0.2.0 did not record among the settings. */
+  /** Logs a {@code reset-time}, which release 0.2.0 kept out of the settings of a base. */
   long resetTime(long backMs, boolean isRecorded) {
+    TimeReset reset = new TimeReset(logTimeMs, logTimeMs - backMs + 100);
     if (isRecorded) {
       String name = TimeReset.nameOf(TimeReset.in(settings).size() + 1L);
-      set(name, new TimeReset(logTimeMs, logTimeMs - backMs + 100).value());
+      set(name, reset.value());
+    } else {
+      oldReset = reset.value();
     }
     logTimeMs -= backMs;
     return commit();
@@ -287,6 +295,7 @@ final class ModelCluster implements LogSource, InstantSource {
     return new Pinned(
         new Cursor("model", historyId, index, entry.getHash()),
         entry.getTimeMs(),
+        pinsOmitResets || pinsOmitOldReset ? Optional.empty() : Optional.of(oldReset),
         new Pin(index),
         () -> openPins.computeIfPresent(index, (_, count) -> count == 1 ? null : count - 1));
   }

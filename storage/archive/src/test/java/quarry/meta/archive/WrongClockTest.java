@@ -11,14 +11,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
+import java.util.List;
+import java.util.stream.IntStream;
+import quarry.meta.protocol.TimeReset;
 
 /** Moments that are named by their time, where the clocks were an hour ahead for a while. */
 class WrongClockTest extends ArchiveFixture {
   private static final long HOUR_MS = 3_600_000;
-  private static final String OPEN = "journal/bugs/archive-misdates-moments-of-wrong-clocks.md";
 
   private long rightIndex;
   private long rightMs;
@@ -118,27 +119,113 @@ class WrongClockTest extends ArchiveFixture {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aMomentInALongGapThatHidesAnUnrecordedResetIsRefused() throws IOException {
+    cluster.pinsOmitOldReset = true;
     try (Archiver archiver = archiver()) {
       jumpAhead(archiver);
       cluster.resetTime(HOUR_MS, false);
       cluster.put("logs", "new").commit();
       long askedMs = cluster.logTimeMs;
       cluster.logTimeMs += 2 * HOUR_MS;
+      cluster.pinsOmitOldReset = false;
       Archive archive = leaveGap(archiver);
 
-      assertThatThrownBy(() -> archive.indexAt(askedMs));
+      assertThatThrownBy(() -> archive.indexAt(askedMs)).hasMessageContaining("--index");
+      assertThat(archive.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
+    }
+  }
+
+  /** The last reset is all that 0.2.0 kept, and an older node does not tell even that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMomentAfterAJumpIsRefusedIfAGapMayHideAnEarlierUnrecordedReset(boolean isTold)
+      throws IOException {
+    cluster.pinsOmitOldReset = true;
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      cluster.resetTime(HOUR_MS, false);
+      long askedMs = cluster.logTimeMs;
+      cluster.logTimeMs += 2 * HOUR_MS;
+      Point afterGap = leaveGap(archiver).end();
+      churn(archiver, 3);
+      cluster.resetTime(150, false);
+      churn(archiver, 3);
+      cluster.pinsOmitOldReset = !isTold;
+      Archive archive = isTold ? leaveGap(archiver) : churn(archiver, 3);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(askedMs))
+          .hasMessageContainingAll("may hide a `reset-time` of release 0.2.0", "--index");
+      assertThat(archive.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
+      assertThat(archive.indexAtMoment(afterGap.timeMs() - 1)).isEqualTo(afterGap.index() - 1);
     }
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
-  void aResetThatTheEarlierBaseOmitsDoesNotCountAgainstALaterGap() throws IOException {
+  void anOutageBeforeAnOldGapIsDatedOnceANodeHasToldThatThereWasNoReset() throws IOException {
+    cluster.pinsOmitOldReset = true;
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      Archive untold = leaveGap(archiver);
+      assertThatThrownBy(() -> untold.indexAtMoment(rightMs + 150))
+          .hasMessageContaining("at its next base");
+
+      cluster.pinsOmitOldReset = false;
+      assertThat(leaveGap(archiver).indexAtMoment(rightMs + 150)).isEqualTo(rightIndex);
+    }
+  }
+
+  /**
+   * The archive begins at index 4 and has a gap after index 6. If the reset came before it, its
+   * entries are dated rightly. If the reset lies in the gap, they are all dated too late. What is
+   * stored is the same, so only a refusal is right for both.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResetBeforeTheArchiveCannotBeToldFromOneInItsGap(boolean isInGap) throws IOException {
+    Runnable jumpAndReset =
+        () -> {
+          cluster.logTimeMs = ModelCluster.START_MS + HOUR_MS - 100;
+          cluster.commit();
+          cluster.resetTime(HOUR_MS - 100, false);
+        };
+    Runnable twoEntries = () -> IntStream.range(0, 2).forEach(_ -> cluster.commit());
+    (isInGap ? twoEntries : jumpAndReset).run();
+    cluster.logTimeMs = ModelCluster.START_MS + 60_000;
+    cluster.trimmedThrough = cluster.commit();
+    cluster.pinsOmitOldReset = true;
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      twoEntries.run();
+      catchUp(archiver);
+      (isInGap ? jumpAndReset : twoEntries).run();
+      cluster.logTimeMs = ModelCluster.START_MS + 120_000;
+      cluster.pinsOmitOldReset = false;
+      Archive archive = leaveGap(archiver);
+
+      assertThat(archive.holes())
+          .map(hole -> List.of(hole.from().index(), hole.to().index()))
+          .containsExactly(List.of(6L, 11L));
+      assertThat(TimeReset.ofOld(archive.manifest.getOldReset().getSetting()))
+          .contains(new TimeReset(ModelCluster.START_MS + HOUR_MS, ModelCluster.START_MS + 200));
+      assertThatThrownBy(() -> archive.indexAtMoment(ModelCluster.START_MS + 60_200))
+          .hasMessageContainingAll("may have been reset", "--index");
+    }
+  }
+
+  @Test
+  void anUnrecordedResetBeforeTheArchiveDoesNotCountAgainstAGapAfterTheUpgrade() throws IOException {
     cluster.logTimeMs += HOUR_MS;
     cluster.commit();
-    cluster.resetTime(HOUR_MS, true);
-    assertMomentBeforeAGapIsGivenThoughTheFirstBaseOmitsResets();
+    cluster.resetTime(HOUR_MS, false);
+    cluster.churn(3);
+    cluster.trimmedThrough = cluster.index();
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      Point asked = churn(archiver, 2).end();
+      churn(archiver, 2);
+
+      assertThat(leaveGap(archiver).indexAtMoment(asked.timeMs())).isEqualTo(asked.index());
+    }
   }
 
   private void assertMomentBeforeAGapIsGivenThoughTheFirstBaseOmitsResets() throws IOException {
@@ -157,7 +244,7 @@ class WrongClockTest extends ArchiveFixture {
   }
 
   @Test
-  void norDoesOneWhoseWrongTimeHadPassedBeforeTheGap() throws IOException {
+  void aResetThatTheEarlierBaseOmitsDoesNotCountAgainstAGapAfterItsWrongTime() throws IOException {
     cluster.logTimeMs += HOUR_MS;
     cluster.commit();
     cluster.resetTime(HOUR_MS, true);

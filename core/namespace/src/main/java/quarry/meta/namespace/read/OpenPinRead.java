@@ -10,6 +10,8 @@ import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import java.util.Objects;
+import quarry.meta.protocol.TimeReset;
 
 /** Pins the lasting view that it is run on, on a worker. */
 record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Read {
@@ -44,6 +46,8 @@ record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Re
       Totals totals = view.position().totals();
       pin.setEstimatedObjects(totals.objects()).setDigest(totals.digest());
       pin.putAllSettings(view.settings().ofData()).setTimeMs(totals.timeMs());
+      pin.setOldReset(
+          Objects.requireNonNullElse(view.settings().get(TimeReset.OLD_SETTING), ByteString.EMPTY));
       pin.setOtherRowsLevel(OtherRowScans.level(view.rows()));
     }
     return Replies.ok(view.index(), pin.build());
