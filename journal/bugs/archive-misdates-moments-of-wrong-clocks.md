@@ -1,7 +1,7 @@
 # An archive misdates some moments at which the clocks were ahead
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed; an assumption remains
 - **Found by:** reading the fix of [a moment that the clocks jumped over](archive-answers-for-a-moment-that-a-clock-jumped-over.md)
 
 ## How it showed in 0.3.0
@@ -27,9 +27,22 @@ A reset from below level 3 has no such record. For it the archive uses billing's
 
 A base that 0.2.0 served has no `time-reset/` settings, so an old reset could seem to lie in a later gap, and rightly dated moments were refused. A reset that began before the gap's first time no longer counts.
 
+Release 0.2.0 kept its last reset in a setting that no base holds. A pin [now tells it](periods-left-unmarked-by-0.2.0.md), and the manifest keeps the first answer with its index. That reset counts against a gap in which it can lie.
+Any gap before it may hide an earlier one, so the moments between a jump of the 31 days before and that gap are refused. If 0.2.0 made no reset, or the gap came after the answer, nothing is refused. Until an answer comes, every gap may hide one.
+
+## A refusal that has to stay
+
+Take an archive whose entries are dated 00:01, with a gap from 00:01 to 00:02, and a reset from 01:00 to 00:00 that no base before the gap shows.
+
+- The clocks jumped and were reset before the archive began. Its entries are dated rightly.
+- The clocks were ahead when it began, jumped again in the gap, and were reset there. All of its entries are dated too late.
+
+Both store the same, and an answer that is right for one is wrong for the other. So the archive refuses, says that the time may have been reset, and names `--index`.
+`aResetBeforeTheArchiveCannotBeToldFromOneInItsGap` runs both. It replaces `aResetThatTheEarlierBaseOmitsDoesNotCountAgainstALaterGap`, which was expected to fail and demanded an answer.
+
 ## Tests
 
-`WrongClockTest`, where `aMomentIsRefusedIfTheClocksStayedWrongForLongerThanTheyJumped` had been expected to fail, and `ClockStepTest` on real processes.
+`WrongClockTest`, where `aMomentIsRefusedIfTheClocksStayedWrongForLongerThanTheyJumped` and `aMomentInALongGapThatHidesAnUnrecordedResetIsRefused` had been expected to fail, and `ClockStepTest` on real processes.
 
 ## Cost
 
@@ -37,7 +50,4 @@ A reset from below level 3 can cost up to 31 days of rightly dated moments, if a
 
 ## What remains
 
-- Clocks that drift, or come up wrong after a restart of all voters, as [for bills](exact-bills-after-wrong-clocks.md#what-remains).
-- Nothing records a reset by 0.2.0 that lies in a long gap. `aMomentInALongGapThatHidesAnUnrecordedResetIsRefused` is expected to fail.
-- The false refusal remains if the gap began before the clocks had reached the old reset's wrong time. The archive then looks the same as one with a reset in the gap.
-  `aResetThatTheEarlierBaseOmitsDoesNotCountAgainstALaterGap` is expected to fail.
+Clocks that drift, or come up wrong after a restart of all voters, as [for bills](exact-bills-after-wrong-clocks.md#what-remains).
