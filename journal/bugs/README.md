@@ -110,6 +110,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Totals with an unreadable page say `following`](unreadable-totals-say-following.md) |
 | fixed | [Two mirrors rebuild a corrupt view without end](two-mirrors-rebuild-a-corrupt-view-without-end.md) |
 | fixed | [Views with wrong rows went on, and said `following`](wrong-rows-were-moved-on.md) |
+| fixed | [A rebuilt view lacked the changes of a commit that had failed](failed-commit-of-deferred-changes.md) |
 | fixed | [`export --deleted` ignores all after a later gap](deleted-export-ignores-later-gap.md) |
 | fixed | [`status` asked for no action when no restored voter had a store](status-misleads-when-no-voter-has-a-store.md) |
 | fixed | [`verify --archive --month` passed a month whose periods had been deleted](verify-misses-deleted-periods.md) |

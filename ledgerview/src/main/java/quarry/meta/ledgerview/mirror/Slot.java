@@ -77,7 +77,14 @@ final class Slot {
   boolean align(Generation stored, long nowMs) {
     if (updater != null) {
       isInDoubt = false;
-      if (stored.standsWith(updater.committed())) {
+      if (unconfirmed != null && movesOnlyRows(unconfirmed)) {
+        // Only the times that each commit stores can tell. If they are the same, nothing does.
+        boolean isBefore = isExactly(stored, unconfirmed.before());
+        if (isBefore != isExactly(stored, unconfirmed.next())) {
+          unconfirmed = isBefore ? unconfirmed : null;
+          return false;
+        }
+      } else if (stored.standsWith(updater.committed())) {
         unconfirmed = null;
         return false;
       } else if (unconfirmed != null && stored.standsWith(unconfirmed.before())) {
@@ -98,5 +105,14 @@ final class Slot {
         || !isContested
         || stored.index() < contested.index()
         || standby.mayWork(stored, nowMs);
+  }
+
+  /** While a build applies the changes that it deferred, its stored position stands still. */
+  private static boolean movesOnlyRows(Batch batch) {
+    return !batch.rows().isEmpty() && batch.before().standsWith(batch.next());
+  }
+
+  private static boolean isExactly(Generation stored, Generation expected) {
+    return stored.standsWith(expected) && stored.freshness().equals(expected.freshness());
   }
 }
