@@ -43,6 +43,7 @@ Both store the same, and an answer that is right for one is wrong for the other.
 ## Tests
 
 `WrongClockTest`, where `aMomentIsRefusedIfTheClocksStayedWrongForLongerThanTheyJumped` and `aMomentInALongGapThatHidesAnUnrecordedResetIsRefused` had been expected to fail, and `ClockStepTest` on real processes.
+It was also run once by hand on the real 0.2.0, with a reset in a gap. That release exported an index from before the jump. This one refused, both before and after its next base, and still gave a moment before the jump.
 
 ## Cost
 

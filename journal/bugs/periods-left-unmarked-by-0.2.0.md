@@ -38,6 +38,7 @@ The first version stopped judging once the feed said that it was caught up. A fe
 `BillingFixtureTest.periodsThatAResetUnderFormatTwoLeftExactAreMarked`, on dumps from the real 0.2.0 and 0.3.0, asserts that the six periods are unmarked before the migration and marked after it.
 `soAreThoseBeforeAResetThatStayedWithinItsOpenPeriod` has the other trace.
 `WrongClocksTest.aResetInAGapIsFoundThoughTheSecondReleaseMadeIt` had been expected to fail. Its model of 0.2.0 had wrongly kept no setting at all. The five tests after it cover an overwritten reset, a node that is upgraded later, and what stays exact.
+It was also run once by hand on the real 0.2.0, with periods of 2 s: a jump of 15 s, and its reset in a gap. All 13 periods before the gap were exact, and after the upgrade all were marked, also the right ones before the jump.
 
 ## Cost
 

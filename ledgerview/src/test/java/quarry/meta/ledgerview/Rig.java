@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import quarry.meta.follow.Source;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.audit.Cut;
 import quarry.meta.ledgerview.audit.Export;
@@ -31,7 +32,6 @@ import quarry.meta.ledgerview.view.ObjectInventory;
 import quarry.meta.ledgerview.view.PrefixUsage;
 import quarry.meta.ledgerview.view.SizeHistogram;
 import quarry.meta.ledgerview.view.View;
-import quarry.meta.follow.Source;
 
 /**
  * A fake cluster and a real database, in simulated time. An SQL reader checks every view after each

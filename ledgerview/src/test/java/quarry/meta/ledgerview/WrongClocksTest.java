@@ -3,15 +3,20 @@ package quarry.meta.ledgerview;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.time.YearMonth;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.follow.Source;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
 import quarry.meta.ledgerview.audit.MonthCoverage;
@@ -19,11 +24,6 @@ import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.BucketUsage;
-import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import quarry.meta.follow.Source;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
@@ -465,7 +465,9 @@ class WrongClocksTest extends OnEachEngine {
 
           @Override
           public CompletableFuture<Reply> send(Request request) {
-            return cluster.send(request).thenApply(reply -> request.hasOpenPin() ? withOldReset(reply) : reply);
+            return cluster
+                .send(request)
+                .thenApply(reply -> request.hasOpenPin() ? withOldReset(reply) : reply);
           }
         };
     return rig.start(nodes, List.of(new BucketUsage())).withMeter(new PeriodLength(100_000), null);

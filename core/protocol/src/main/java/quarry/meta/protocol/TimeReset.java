@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * One {@code reset-time}. The cluster keeps each as a setting, so that a reader which has missed

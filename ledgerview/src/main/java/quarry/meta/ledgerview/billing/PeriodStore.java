@@ -9,8 +9,8 @@ import quarry.meta.follow.History;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.protocol.ClockDoubt;
-import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.TimeReset;
+import quarry.meta.protocol.TimeStep;
 
 /**
  * The meter and the periods that it has closed. Each call is one transaction, and may block. One

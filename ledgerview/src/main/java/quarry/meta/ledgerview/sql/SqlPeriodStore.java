@@ -24,6 +24,7 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
+import quarry.meta.ledgerview.sql.periods.HiddenResets;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
@@ -31,9 +32,8 @@ import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.periods.TimeTables;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.Table;
-import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.TimeReset;
-import quarry.meta.ledgerview.sql.periods.HiddenResets;
+import quarry.meta.protocol.TimeStep;
 
 /** The meter and its periods in an SQL database. For one thread. */
 final class SqlPeriodStore implements PeriodStore {

@@ -59,7 +59,8 @@ class SlotTest {
 
   private Batch failCommit(Generation before, Generation next) {
     Pacing pacing = new Pacing(20, 100, 4);
-    slot.start(new GenerationUpdater(new BucketUsage(), new SourceReader(SILENT), pacing, next, null));
+    slot.start(
+        new GenerationUpdater(new BucketUsage(), new SourceReader(SILENT), pacing, next, null));
     ViewRow row = new ViewRow(List.of("logs", "STANDARD"), List.of(1L, 1L));
     Batch batch = new Batch(before, next, List.of(row), 0, 1);
     slot.setUnconfirmed(batch);

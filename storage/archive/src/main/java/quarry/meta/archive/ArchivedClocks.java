@@ -28,7 +28,10 @@ final class ArchivedClocks {
     this.archive = archive;
   }
 
-  /** The holes after an index that, by what is recorded, can take the log's time back before this one. */
+  /**
+   * The holes after an index that, by what is recorded, can take the log's time back before this
+   * one.
+   */
   Stream<Gap> undoing(long afterIndex, long timeMs) {
     return archive.holes().stream()
         .filter(hole -> hole.to().index() > afterIndex)

@@ -35,7 +35,8 @@ final class ClusterSource implements LogSource {
 
   private static Pinned pinned(PinnedSource source) {
     Snapshot snapshot = source.snapshot();
-    return new Pinned(snapshot.cursor(), snapshot.timeMs(), snapshot.oldReset(), source, snapshot::close);
+    return new Pinned(
+        snapshot.cursor(), snapshot.timeMs(), snapshot.oldReset(), source, snapshot::close);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package quarry.meta.archive;
 
+import com.google.protobuf.ByteString;
 import java.util.Optional;
 import quarry.meta.archive.wire.NextBase;
 import quarry.meta.backup.BackupSource;
@@ -7,7 +8,6 @@ import quarry.meta.client.Cursor;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ChangePage;
-import com.google.protobuf.ByteString;
 
 /**
  * The cluster, as an archiver sees it. Calls block, and throw {@link QuarryException}. Thread-safe.
@@ -19,7 +19,12 @@ interface LogSource {
    * @param oldReset see {@link quarry.meta.client.Snapshot#oldReset}
    * @param release lets the node drop it
    */
-  record Pinned(Cursor cursor, long timeMs, Optional<ByteString> oldReset, BackupSource namespace, Runnable release) {
+  record Pinned(
+      Cursor cursor,
+      long timeMs,
+      Optional<ByteString> oldReset,
+      BackupSource namespace,
+      Runnable release) {
     Point point() {
       return new Point(cursor.index(), cursor.hash(), timeMs);
     }
@@ -27,7 +32,8 @@ interface LogSource {
     NextBase toStored() {
       NextBase.Builder base =
           NextBase.newBuilder().setAt(point().toStored()).setToken(namespace.token().orElse(""));
-      oldReset.ifPresent(told -> base.getOldResetBuilder().setSetting(told).setIndex(cursor.index()));
+      oldReset.ifPresent(
+          told -> base.getOldResetBuilder().setSetting(told).setIndex(cursor.index()));
       return base.build();
     }
   }

@@ -165,7 +165,11 @@ class ClusterCopyTest extends ArchiveFixture {
           public Pinned pin(Optional<String> token) {
             Pinned fresh = cluster.pin(Optional.empty());
             return new Pinned(
-                fresh.cursor(), fresh.timeMs(), fresh.oldReset(), lostAtAScan(fresh.namespace()), fresh.release());
+                fresh.cursor(),
+                fresh.timeMs(),
+                fresh.oldReset(),
+                lostAtAScan(fresh.namespace()),
+                fresh.release());
           }
 
           @Override

@@ -6,15 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
-import java.util.List;
-import java.util.stream.IntStream;
 import quarry.meta.protocol.TimeReset;
 
 /** Moments that are named by their time, where the clocks were an hour ahead for a while. */
@@ -213,7 +213,8 @@ class WrongClockTest extends ArchiveFixture {
   }
 
   @Test
-  void anUnrecordedResetBeforeTheArchiveDoesNotCountAgainstAGapAfterTheUpgrade() throws IOException {
+  void anUnrecordedResetBeforeTheArchiveDoesNotCountAgainstAGapAfterTheUpgrade()
+      throws IOException {
     cluster.logTimeMs += HOUR_MS;
     cluster.commit();
     cluster.resetTime(HOUR_MS, false);

@@ -1,17 +1,17 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
+import java.util.Objects;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import java.util.Objects;
-import quarry.meta.protocol.TimeReset;
 
 /** Pins the lasting view that it is run on, on a worker. */
 record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Read {

@@ -18,7 +18,11 @@ public final class TimeTables {
   }
 
   public Set<Long> resetTimes() throws SQLException {
-    return Set.copyOf(sql.query("SELECT to_ms FROM ledgerview_time_resets WHERE to_ms <> ?", row -> row.getLong(1), HiddenResets.JUDGED));
+    return Set.copyOf(
+        sql.query(
+            "SELECT to_ms FROM ledgerview_time_resets WHERE to_ms <> ?",
+            row -> row.getLong(1),
+            HiddenResets.JUDGED));
   }
 
   /** Whether the meter met a reset, or learned of one in a gap, while this period was open. */
