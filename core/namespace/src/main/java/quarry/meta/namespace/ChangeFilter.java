@@ -29,20 +29,23 @@ public final class ChangeFilter {
   /** How the wanted places start. Empty if the reader named no bucket. */
   private final byte[] wanted;
 
-  private ChangeFilter(List<String> patterns, ByteString wanted) {
+  private final boolean objectModel;
+
+ private ChangeFilter(List<String> patterns, ByteString wanted, boolean objectModel) {
+ this.objectModel = objectModel;
     this.patterns = patterns;
     this.wanted = wanted.toByteArray();
   }
 
   public static ChangeFilter limitedTo(List<String> patterns) {
-    return new ChangeFilter(patterns, ByteString.EMPTY);
+    return new ChangeFilter(patterns, ByteString.EMPTY, false);
   }
 
   public static ChangeFilter of(Request request) {
     ReadChanges read = request.getReadChanges();
     return new ChangeFilter(
         request.getCallerBucketsList(),
-        read.hasBucket() ? ScanPosition.of(read.getBucket(), read.getPrefix()) : ByteString.EMPTY);
+        read.hasBucket() ? ScanPosition.of(read.getBucket(), read.getPrefix()) : ByteString.EMPTY, read.getObjectModel());
   }
 
   /** Returns the place of a row, or null if the stream leaves out its kind. */
@@ -51,7 +54,8 @@ public final class ChangeFilter {
       return null;
     }
     byte[] key = row.bytes();
-    return Arrays.copyOfRange(key, 1, row.kind() == RowKind.BUCKET ? key.length + 1 : key.length);
+    boolean isOfBucket = row.kind() == RowKind.BUCKET || row.kind() == RowKind.BUCKET_CONFIG;
+ return Arrays.copyOfRange(key, 1, isOfBucket ? key.length + 1 : key.length);
   }
 
   public boolean passesEverything() {
@@ -74,7 +78,7 @@ public final class ChangeFilter {
 
   /** Whether the stream has the row's changes, and the credential may see them. */
   boolean allows(RowKey row) {
-    if (!(row.kind().codec() instanceof RowCodec.Streamed)) {
+ if (!(row.kind().codec() instanceof RowCodec.Streamed codec) || (codec.needsObjectModel() && !objectModel)) {
       return false;
     } else if (patterns.isEmpty()) {
       return true;

@@ -1,5 +1,6 @@
 package quarry.meta.namespace;
 
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,22 +32,23 @@ public final class Loader {
   private final List<Row> batch = new ArrayList<>();
   private long newestVersion;
   private final Tally tally = new Tally();
+ private final LoadedUsage usage = new LoadedUsage();
 
   public Loader(OrderedStore store) {
     this.store = store;
   }
 
   public void add(BucketRecord bucket) {
-    put(tally.add(bucket));
+    putData(tally.add(bucket));
   }
 
   public void add(ByteString bucket, ObjectRecord object) {
     newestVersion = Math.max(newestVersion, object.getVersion());
-    put(tally.add(bucket, object));
+    putData(tally.add(bucket, object));
   }
 
   public void add(StoredRow other) {
-    put(tally.add(other));
+    putData(tally.add(other));
   }
 
   public void addSetting(String name, ByteString value) {
@@ -60,9 +62,15 @@ public final class Loader {
 
   /** Makes the store stand at an index. The caller must still flush it. */
   public void finish(long index, byte[] stateMetadata) {
-    Totals totals = new Totals(0, 0, newestVersion + SERIAL_GAP, tally.objects(), tally.digest());
+    long serial = usage.finish(Math.max(newestVersion, usage.highestId()) + SERIAL_GAP, this::put);
+ Totals totals = new Totals(0, 0, serial, tally.objects(), tally.digest());
     batch.add(new StorePosition(index, stateMetadata, totals, 0).toRow());
     store.write(batch);
+  }
+
+  private void putData(Row row) {
+    usage.add(row.key(), requireNonNull(row.value()));
+    put(row);
   }
 
   private void put(Row row) {

@@ -31,6 +31,8 @@ public enum Feature {
 
   /** The directory names each node's zone. */
   ZONES(FormatLevel.THIRD),
+  /** The rows with each bucket's id and totals. */
+  BUCKET_USAGE(FormatLevel.THIRD),
   ;
 
   private final int level;

@@ -47,14 +47,9 @@ final class WriteRules {
       case DELETE -> delete(write.getDelete());
       case RENAME -> rename(write.getRename());
       case BATCH -> batch(known(write.getBatch()));
-      case CREATE_BUCKET ->
-          FieldRules.time(
-              "The bucket's creation time", known(write.getCreateBucket()).getCreatedMs());
+      case CREATE_BUCKET -> BucketRules.create(write.getCreateBucket());
       case DELETE_BUCKET -> known(write.getDeleteBucket());
-      case UPDATE_BUCKET ->
-          require(
-              known(write.getUpdateBucket()).hasComplete(),
-              "The update names no setting to change");
+      case UPDATE_BUCKET -> BucketRules.update(write.getUpdateBucket());
       case BEGIN_MIGRATION -> known(write.getBeginMigration());
       case FINISH_MIGRATION -> known(write.getFinishMigration());
       case OPEN_SESSION -> known(write.getOpenSession());

@@ -79,6 +79,15 @@ public final class Keys {
     throw new MalformedException("an object's key names no bucket");
   }
 
+  /** Returns the bucket's name in the key of a row that a bucket owns. */
+  public static ByteString bucketOf(byte[] key) {
+    int end = 1;
+    while (end < key.length && key[end] != 0) {
+      end++;
+    }
+    return ByteString.copyFrom(key, 1, end - 1);
+  }
+
   /** Returns the lowest key above {@code key}. */
   public static byte[] after(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);

@@ -4,7 +4,17 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.Change;
 
 /** An object's row, whose value {@link Records} lays out. */
-final class ObjectCodec implements RowCodec.Streamed {
+final class ObjectCodec implements RowCodec.Streamed, RowCodec.Counted {
+  @Override
+  public int countedObjects(byte[] value) {
+    return 1;
+  }
+
+  @Override
+  public long countedBytes(byte[] value) {
+    return Records.size(value);
+  }
+
   @Override
   public int objects() {
     return 1;

@@ -173,13 +173,17 @@ public final class Records {
     return in.varint();
   }
 
-  /** Returns how long an inline body this object can have had, in a record that has lost it. */
-  public static int mostBodyBytes(byte[] stored) {
+  public static long size(byte[] stored) {
     ByteReader in = new ByteReader(stored);
     in.u8();
     in.varint();
     in.varint();
-    long size = in.varint();
+    return in.varint();
+  }
+
+  /** Returns how long an inline body this object can have had, in a record that has lost it. */
+  public static int mostBodyBytes(byte[] stored) {
+ long size = size(stored);
     return Long.compareUnsigned(size, Limits.INLINE_BODY_BYTES) <= 0 ? (int) size : 0;
   }
 

@@ -20,8 +20,22 @@ public interface RowCodec {
     return value;
   }
 
+  /** The codec of a kind whose rows count towards their bucket's totals and quotas. */
+  interface Counted extends RowCodec {
+    /** Returns how many objects a value, or its {@link #loggedOldValue}, adds to the totals. */
+    int countedObjects(byte[] value);
+
+    /** The same for bytes. It is never negative. */
+    long countedBytes(byte[] value);
+  }
+
   /** The codec of a kind whose effects readers of the change stream see. */
   interface Streamed extends RowCodec {
+    /** Whether only readers that ask for the object model are told of this kind. */
+    default boolean needsObjectModel() {
+      return false;
+    }
+
     /** Writes the fields of a {@code Change} that describe the effect. */
     void writeChange(Effect effect, boolean fullEntries, ByteWriter out);
   }

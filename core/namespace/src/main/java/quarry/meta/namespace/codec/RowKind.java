@@ -22,6 +22,10 @@ public enum RowKind {
 
   // RowScope.DATA: 'a' to 'q'.
   BUCKET(Keys.BUCKET, Owner.BUCKET, new BucketCodec(), FormatLevel.FIRST),
+  /** A bucket's owner and quotas, once it has been updated. */
+  BUCKET_CONFIG('c', Owner.BUCKET, new BucketConfigs.Codec(), FormatLevel.THIRD),
+  /** A bucket's opaque settings. They can be large, so they lie apart from what writes read. */
+  BUCKET_SETTINGS('d', Owner.BUCKET, RowCodec.OPAQUE, FormatLevel.THIRD),
   OBJECT(Keys.OBJECT, Owner.BUCKET, new ObjectCodec(), FormatLevel.FIRST),
 
   // RowScope.REPLICAS: 'r' to 'z'.
@@ -33,6 +37,8 @@ public enum RowKind {
   SETTING('t', Owner.CLUSTER, RowCodec.OPAQUE),
   /** Exists while a bucket is marked complete. */
   COMPLETE_MARK('u', Owner.BUCKET, RowCodec.OPAQUE),
+  /** A bucket's id and totals. A load from a backup works them out again. */
+  BUCKET_USAGE('v', Owner.BUCKET, RowCodec.OPAQUE),
   /** How much is known of a bucket's deletes. */
   DELETE_TRACKING('w', Owner.BUCKET, RowCodec.OPAQUE),
   /** A deleted key that an import must not bring back. */
@@ -89,14 +95,7 @@ public enum RowKind {
 
   /** Returns the name of the bucket that owns a row, or null if none does. */
   public static @Nullable String bucketOf(byte[] key) {
-    if (of(key).owner != Owner.BUCKET) {
-      return null;
-    }
-    int end = 1;
-    while (end < key.length && key[end] != 0) {
-      end++;
-    }
-    return new String(key, 1, end - 1, US_ASCII);
+    return of(key).owner == Owner.BUCKET ? Keys.bucketOf(key).toString(US_ASCII) : null;
   }
 
   /** Returns the format level that a release must know to restore data of this kind. */

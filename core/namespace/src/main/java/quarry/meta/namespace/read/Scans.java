@@ -39,7 +39,7 @@ final class Scans {
    */
   static @Nullable ByteString buckets(
       StoreView rows, ListBuckets request, List<String> patterns, long maxBytes) {
-    int left = Limits.pageBuckets(request.getMaxBuckets());
+    int left = Limits.pageBuckets(request);
     byte[] prefix = Keys.bucket(request.getPrefixBytes());
     byte[] from = Keys.max(prefix, Keys.after(Keys.bucket(request.getStartAfterBytes())));
     ByteString encoded = ByteString.EMPTY;
@@ -59,8 +59,8 @@ final class Scans {
         }
         ByteString name = ByteString.copyFrom(cursor.keyBuffer(), 1, cursor.keyLength() - 1);
         page.addBuckets(
-            StatBucketRead.withSettings(
-                Records.decodeBucket(name, cursor.valueBuffer(), cursor.valueLength()), rows));
+            StatBucketRead.describe(
+                Records.decodeBucket(name, cursor.valueBuffer(), cursor.valueLength()), request.getDetails(), rows));
       }
     }
     return encoded.concat(page.build().toByteString());

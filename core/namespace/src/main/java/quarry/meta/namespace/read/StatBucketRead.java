@@ -1,5 +1,7 @@
 package quarry.meta.namespace.read;
 
+import quarry.meta.namespace.codec.BucketUsage;
+import quarry.meta.namespace.codec.BucketConfigs;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
@@ -14,9 +16,11 @@ import quarry.meta.protocol.wire.StatBucket;
 /** A stat of one bucket. */
 final class StatBucketRead implements Read {
   private final ByteString name;
+ private final boolean details;
 
   StatBucketRead(StatBucket request) {
     this.name = request.getBucketBytes();
+ this.details = request.getDetails();
   }
 
   @Override
@@ -27,15 +31,31 @@ final class StatBucketRead implements Read {
 
   private Reply reply(long index, StoreView rows) {
     byte[] row = rows.get(Keys.bucket(name));
-    return row == null
-        ? ReadReplies.noSuchBucket(index)
-        : Replies.ok(index, withSettings(Records.decodeBucket(name, row, row.length), rows));
+    if (row == null) {
+      return ReadReplies.noSuchBucket(index);
+    }
+    BucketRecord.Builder bucket = describe(Records.decodeBucket(name, row, row.length), details, rows);
+    if (details) {
+      bucket.putAllSettings(BucketConfigs.decodeSettings(rows.get(BucketConfigs.settingsKey(name).bytes())));
+    }
+    return Replies.ok(index, bucket.build());
   }
 
   /** Adds what the bucket's other rows say of it. */
-  static BucketRecord withSettings(BucketRecord bucket, StoreView rows) {
-    return bucket.toBuilder()
-        .setComplete(CompleteBucketRead.isComplete(bucket.getNameBytes(), rows))
-        .build();
+  static BucketRecord.Builder describe(BucketRecord plain, boolean details, StoreView rows) {
+    ByteString name = plain.getNameBytes();
+    BucketRecord.Builder bucket = plain.toBuilder().setComplete(CompleteBucketRead.isComplete(name, rows));
+    if (details) {
+      BucketUsage usage = BucketUsage.decode(name, rows.get(BucketUsage.key(name).bytes()));
+      byte[] config = rows.get(BucketConfigs.key(name).bytes());
+      bucket.setId(usage.id());
+      if (usage.isCounted()) {
+        bucket.setTotals(usage.totals().toWire());
+      }
+      if (config != null) {
+        bucket.setConfig(BucketConfigs.decode(config));
+      }
+    }
+    return bucket;
   }
 }

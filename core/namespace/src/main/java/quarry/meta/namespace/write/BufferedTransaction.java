@@ -1,5 +1,7 @@
 package quarry.meta.namespace.write;
 
+import com.google.protobuf.ByteString;
+import quarry.meta.namespace.codec.BucketUsage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -30,6 +32,7 @@ final class BufferedTransaction implements Transaction {
   private final PendingRows pending;
   private final LeaderSettings decidedSettings;
   private final LeaderSessions sessions;
+ private final BucketAccounts accounts;
 
   /** Their old values are whole, unlike those in the log. */
   private final List<Effect> changes = new ArrayList<>(2);
@@ -54,7 +57,8 @@ final class BufferedTransaction implements Transaction {
     this.pending = decided.rows();
     this.decidedSettings = decided.settings();
     this.sessions = decided.sessions();
-    this.reads = reads;
+    this.accounts = decided.accounts();
+ this.reads = reads;
     for (RowRead row : reads.rows()) {
       row.current = pending.current(row.key, row.stored);
     }
@@ -62,6 +66,11 @@ final class BufferedTransaction implements Transaction {
 
   Footprint footprint() {
     return footprint;
+  }
+
+  /** Completes the footprint. It may have to read more. */
+  boolean isWithinQuotas() {
+    return accounts.admit(changes, this, footprint);
   }
 
   /** Adds the changes to the open draft, and returns how many effects that gained. */
@@ -143,6 +152,11 @@ final class BufferedTransaction implements Transaction {
     }
     moves.set(changes.size());
     footprint.addMove(change(read(from), null), change(read(to), value));
+  }
+
+  @Override
+  public BucketUsage usage(ByteString bucket) {
+    return accounts.usage(bucket, this);
   }
 
   @Override

@@ -6,4 +6,4 @@ record DecidedState(
     PendingRows rows,
     LeaderSettings settings,
     LeaderSessions sessions,
-    LeaderAnswers answers) {}
+    LeaderAnswers answers, BucketAccounts accounts) {}

@@ -145,6 +145,8 @@ final class Decider {
     Footprint footprint = txn.footprint();
     if (outcome.error() != ErrorCode.OK) {
       return outcome;
+    } else if (!txn.isWithinQuotas()) {
+      return WriteReplies.OVER_QUOTA;
     } else if (footprint.weight() > Limits.WRITE_WEIGHT) {
       return WriteReplies.TOO_HEAVY;
     }

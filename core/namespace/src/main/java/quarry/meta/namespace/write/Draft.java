@@ -55,6 +55,16 @@ final class Draft {
     digest = previous.digest();
   }
 
+  /** Returns its place among all payloads. */
+  long number() {
+    return number;
+  }
+
+  /** Counts the weight of an effect that will be added as the entry closes. */
+  void reserveWeight(int effectWeight) {
+    weight += effectWeight;
+  }
+
   long timeMs() {
     return timeMs;
   }

@@ -23,6 +23,7 @@ final class Drafts {
   private final ClockWatch clocks;
   private final DeadlineClock deadlines;
   private final Consumer<Draft> onBegun;
+  private final Consumer<Draft> onClosing;
 
   /** Proposed and not yet retired, oldest first. */
   private final Deque<Draft> proposed = new ArrayDeque<>();
@@ -42,7 +43,7 @@ final class Drafts {
       WriteLimits limits,
       LeaderSettings settings,
       DeadlineClock deadlines,
-      Consumer<Draft> onBegun) {
+      Consumer<Draft> onBegun, Consumer<Draft> onClosing) {
     this.epoch = epoch;
     this.totals = totals;
     this.host = host;
@@ -50,6 +51,7 @@ final class Drafts {
     this.clocks = new ClockWatch(host, settings);
     this.deadlines = deadlines;
     this.onBegun = onBegun;
+ this.onClosing = onClosing;
     this.begunNanos = host.nanoTime();
   }
 
@@ -81,6 +83,11 @@ final class Drafts {
     begunNanos = host.nanoTime();
     onBegun.accept(draft);
     return draft;
+  }
+
+  /** Returns the number of the newest payload, even if it is still open. */
+  long lastNumber() {
+    return open != null ? open.number() : totals.payloads();
   }
 
   long lastTimeMs() {
@@ -139,7 +146,8 @@ final class Drafts {
       return;
     }
     open = null;
-    Payload payload = draft.toPayload();
+ onClosing.accept(draft);
+ Payload payload = draft.toPayload();
     totals = payload.totals();
     proposed.add(draft);
     uncommitted++;

@@ -24,6 +24,7 @@ public final class Epoch {
   private final Drafts drafts;
   private final Decider decider;
   private final ClassSurvey survey;
+  private final UsageSurvey usageSurvey;
   private final OldRecordBytes old;
   private final PendingRows pending = new PendingRows();
   private final BucketRows buckets = new BucketRows();
@@ -52,7 +53,9 @@ public final class Epoch {
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.survey = new ClassSurvey(state, settings, totals.objects(), host, this::submit);
     RemovalHorizon removals = new RemovalHorizon(host, settings, start.totals());
-    this.drafts =
+    UncountedChanges uncounted = new UncountedChanges();
+ BucketAccounts accounts = new BucketAccounts(host, pending, uncounted);
+ this.drafts =
         new Drafts(
             number,
             totals,
@@ -65,16 +68,18 @@ public final class Epoch {
               survey.startEntry(draft);
               answers.startEntry(draft);
               removals.startEntry(draft);
-            });
+ }, accounts::closeEntry);
+ this.usageSurvey = new UsageSurvey(state, host, drafts, accounts, uncounted, this::submit);
     this.decider =
         new Decider(
             host,
             deadlines,
-            new DecidedState(drafts, pending, settings, sessions, answers),
+            new DecidedState(drafts, pending, settings, sessions, answers, accounts),
             old,
             effect -> {
               buckets.onChanged(effect.key());
               scans.onDecided(effect);
+ accounts.onDecided(effect, drafts.open());
               survey.onDecided(effect, drafts.open());
             });
     this.undecided = new UndecidedWrites(state, host, old, pending, buckets, scans, this::decide);
@@ -103,6 +108,7 @@ public final class Epoch {
   /** Decides what it can, and proposes only the entries that are full. */
   public void decideReady() {
     survey.poll();
+ usageSurvey.poll();
     startGathered();
     undecided.decideReady(this::refuseUnread);
     retireApplied();

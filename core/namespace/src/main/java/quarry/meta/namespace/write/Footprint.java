@@ -38,6 +38,11 @@ final class Footprint {
     weight += target.key().bytes().length;
   }
 
+  /** Counts an effect that the pipeline will log for the write. */
+  void addWeight(int effectWeight) {
+    weight += effectWeight;
+  }
+
   /** Returns what the changes weigh in the change stream. */
   long weight() {
     return weight;

@@ -1,5 +1,7 @@
 package quarry.meta.namespace.write;
 
+import com.google.protobuf.ByteString;
+import quarry.meta.namespace.codec.BucketUsage;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -36,6 +38,12 @@ public interface Transaction {
 
   /** Deletes an object that exists and puts another, which the change stream shows as a rename. */
   void move(RowKey from, RowKey to, byte[] value);
+
+  /**
+   * Returns a copy of a bucket's usage, which its row may lag behind. The pipeline keeps the totals.
+   * A write that puts that row must change nothing that they count.
+   */
+  BucketUsage usage(ByteString bucket);
 
   /** Returns a number above every version that has been given out. */
   long newVersion();

@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.state.LoggedOutcome;
@@ -24,6 +25,9 @@ public final class WriteReplies {
 
   static final Outcome TOO_HEAVY = Outcome.refused(ErrorCode.INVALID_ARGUMENT);
 
+  /** No other refusal with this code is logged. An older client would not know a code of its own. */
+  static final Outcome OVER_QUOTA = Outcome.refused(ErrorCode.ACCESS_DENIED);
+
   /** Room for two tags and their numbers. */
   private static final int RESULT_BYTES = 22;
 
@@ -46,7 +50,8 @@ public final class WriteReplies {
     Reply.Builder reply = Reply.newBuilder();
     if (outcome.error() != ErrorCode.OK) {
       String where = outcome.number() == 0 ? "" : "ops[" + (outcome.number() - 1) + "]: ";
-      return reply.setError(outcome.error()).setMessage(where + explain(outcome.error()));
+      reply.setCause(outcome.equals(OVER_QUOTA) ? Cause.QUOTA_EXCEEDED : Cause.NO_CAUSE);
+ return reply.setError(outcome.error()).setMessage(where + explain(outcome.error()));
     }
     return reply.setBody(
         new ByteWriter(RESULT_BYTES)
@@ -62,7 +67,8 @@ public final class WriteReplies {
       case BUCKET_ALREADY_EXISTS -> "the bucket already exists";
       case BUCKET_NOT_EMPTY -> "the bucket still holds objects";
       case PRECONDITION_FAILED -> "the condition does not hold";
-      case INVALID_ARGUMENT ->
+      case ACCESS_DENIED -> "the write would take a bucket past its quota";
+ case INVALID_ARGUMENT ->
           "the batch's keys and its old and new records come to more than %d MiB; split it up"
               .formatted(Limits.WRITE_WEIGHT >> 20);
       case SESSION_EXPIRED -> "the session has expired; open a new one";

@@ -16,11 +16,11 @@ final class DeleteBucketOp implements WriteOp {
   private final RowKey bucket;
   private final KeyRange objects;
   private final DeleteTracker deletes;
-  private final RowKey completeMark;
+  private final BucketAttachments attachments;
 
   DeleteBucketOp(ByteString bucket) {
     this.bucket = new RowKey(Keys.bucket(bucket));
-    this.completeMark = new RowKey(CompleteMark.key(bucket));
+    this.attachments = new BucketAttachments(bucket);
     this.objects = KeyRange.withPrefix(Keys.object(bucket, ByteString.EMPTY));
     this.deletes = new DeleteTracker(bucket);
   }
@@ -29,7 +29,7 @@ final class DeleteBucketOp implements WriteOp {
   public void declare(ReadSet reads) {
     reads.exclusive(bucket);
     deletes.declare(reads);
-    reads.unlocked(completeMark);
+    attachments.declareAll(reads);
   }
 
   @Override
@@ -39,12 +39,10 @@ final class DeleteBucketOp implements WriteOp {
     } else if (!txn.range(objects, 1).isEmpty()) {
       return Outcome.refused(ErrorCode.BUCKET_NOT_EMPTY);
     }
-    txn.delete(bucket);
+    attachments.delete(txn);
+txn.delete(bucket);
     deletes.onBucketDeleted(txn);
-    // Below format level 3 there is no mark, and not even its deletion may be logged.
-    if (txn.get(completeMark) != null) {
-      txn.delete(completeMark);
-    }
+    
     return new Outcome(ErrorCode.OK, 0, txn.timeMs());
   }
 }

@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write.op;
 
+import quarry.meta.namespace.write.WriteRefusal;
 import com.google.protobuf.ByteString;
 import quarry.meta.namespace.codec.CompleteMark;
 import quarry.meta.namespace.codec.Keys;
@@ -14,30 +15,27 @@ import quarry.meta.protocol.wire.UpdateBucket;
 /** Changes the settings of a bucket that the request names, and leaves the others. */
 final class UpdateBucketOp implements WriteOp {
   private final RowKey bucket;
-  private final RowKey completeMark;
+  private final BucketAttachments attachments;
   private final UpdateBucket update;
 
   UpdateBucketOp(ByteString bucket, UpdateBucket update) {
     this.bucket = new RowKey(Keys.bucket(bucket));
-    this.completeMark = new RowKey(CompleteMark.key(bucket));
+    this.attachments = new BucketAttachments(bucket);
     this.update = update;
   }
 
   @Override
   public void declare(ReadSet reads) {
     reads.exclusive(bucket);
+ attachments.declare(reads, update);
   }
 
   @Override
-  public Outcome decide(Transaction txn) {
+  public Outcome decide(Transaction txn) throws WriteRefusal {
     if (txn.get(bucket) == null) {
       return Outcome.refused(ErrorCode.NO_SUCH_BUCKET);
     }
-    if (update.getComplete()) {
-      txn.put(completeMark, CompleteMark.value());
-    } else if (update.hasComplete()) {
-      txn.delete(completeMark);
-    }
-    return new Outcome(ErrorCode.OK, 0, txn.timeMs());
+    ErrorCode error = attachments.update(txn, update);
+ return error == ErrorCode.OK ? new Outcome(error, 0, txn.timeMs()) : Outcome.refused(error);
   }
 }

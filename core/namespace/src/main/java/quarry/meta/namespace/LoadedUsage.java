@@ -1,0 +1,46 @@
+package quarry.meta.namespace;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import com.google.protobuf.ByteString;
+import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.codec.RowCodec;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.BucketUsage;
+import quarry.meta.namespace.codec.BucketConfigs;
+import quarry.meta.namespace.store.Row;
+/** Works out each bucket's {@link BucketUsage} from the rows of data that are loaded, in any order. */
+final class LoadedUsage {
+  private final SortedMap<ByteString, BucketUsage> buckets = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
+  void add(byte[] key, byte[] value) {
+    RowKind kind = RowKind.of(key);
+    if (kind.codec() instanceof RowCodec.Counted codec) {
+      usageOf(key).totals().addChange(codec, null, value);
+    } else if (kind == RowKind.BUCKET) {
+      usageOf(key);
+    } else if (kind == RowKind.BUCKET_CONFIG) {
+      buckets.put(Keys.bucketOf(key), usageOf(key).withId(BucketConfigs.decode(value).getId()));
+    }
+  }
+
+  long highestId() {
+    return buckets.values().stream().mapToLong(BucketUsage::id).max().orElse(0);
+  }
+
+  /** Gives out the rows, with new ids above {@code serial} where needed. Returns the last used. */
+  long finish(long serial, Consumer<Row> rows) {
+    for (Map.Entry<ByteString, BucketUsage> bucket : buckets.entrySet()) {
+      BucketUsage usage = bucket.getValue();
+      usage = usage.id() == 0 ? usage.withId(++serial) : usage;
+      rows.accept(new Row(BucketUsage.key(bucket.getKey()).bytes(), usage.encode()));
+    }
+    return serial;
+  }
+
+  private BucketUsage usageOf(byte[] key) {
+    return buckets.computeIfAbsent(Keys.bucketOf(key), _ -> BucketUsage.ofNewBucket(0));
+  }
+}

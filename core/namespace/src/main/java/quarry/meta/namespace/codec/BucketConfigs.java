@@ -1,0 +1,69 @@
+package quarry.meta.namespace.codec;
+
+import java.util.Map;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.OpaqueSettings;
+import quarry.meta.protocol.wire.Change;
+
+/**
+ * Lays out the rows that updates of a bucket write. Their values are the protocol's own messages, and
+ * an absent row reads as the empty message.
+ */
+public final class BucketConfigs {
+  /** Shows a change of the configuration as {@code BUCKET_UPDATED}. */
+  static final class Codec implements RowCodec.Streamed {
+    @Override
+    public boolean needsObjectModel() {
+      return true;
+    }
+
+    @Override
+    public void writeChange(Effect effect, boolean fullEntries, ByteWriter out) {
+      byte[] key = effect.key().bytes();
+      out.varintField(Change.KIND_FIELD_NUMBER, Change.Kind.BUCKET_UPDATED_VALUE);
+      out.bytesField(Change.BUCKET_FIELD_NUMBER, key, 1, key.length - 1);
+      write(Change.CONFIG_BEFORE_FIELD_NUMBER, effect.before(), out);
+      write(Change.CONFIG_AFTER_FIELD_NUMBER, effect.after(), out);
+    }
+
+    private static void write(int field, byte @Nullable [] value, ByteWriter out) {
+      if (value != null) {
+        out.bytesField(field, value, 0, value.length);
+      }
+    }
+  }
+
+  private BucketConfigs() {}
+
+  public static RowKey key(ByteString bucket) {
+    return new RowKey(RowKind.BUCKET_CONFIG.key(bucket));
+  }
+
+  public static RowKey settingsKey(ByteString bucket) {
+    return new RowKey(RowKind.BUCKET_SETTINGS.key(bucket));
+  }
+
+  public static BucketConfig decode(byte @Nullable [] value) {
+    return parse(value, BucketConfig.parser());
+  }
+
+  public static Map<String, ByteString> decodeSettings(byte @Nullable [] value) {
+    return parse(value, OpaqueSettings.parser()).getSettingsMap();
+  }
+
+  public static byte[] encodeSettings(Map<String, ByteString> settings) {
+    return OpaqueSettings.newBuilder().putAllSettings(settings).build().toByteArray();
+  }
+
+  private static <T> T parse(byte @Nullable [] value, Parser<T> parser) {
+    try {
+      return parser.parseFrom(value == null ? new byte[0] : value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedException("a bucket's configuration is unreadable: " + e.getMessage());
+    }
+  }
+}

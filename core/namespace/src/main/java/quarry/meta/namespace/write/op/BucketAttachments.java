@@ -1,0 +1,147 @@
+package quarry.meta.namespace.write.op;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import com.google.protobuf.ByteString;
+import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Feature;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.BucketUsage;
+import quarry.meta.namespace.codec.BucketConfigs;
+import quarry.meta.namespace.codec.CompleteMark;
+import quarry.meta.namespace.write.Transaction;
+import quarry.meta.namespace.write.ReadSet;
+import quarry.meta.namespace.write.WriteRefusal;
+/** The rows that one bucket has besides its own: its mark, usage, configuration and settings. */
+final class BucketAttachments {
+  private final ByteString bucket;
+  private final RowKey completeMark;
+  private final RowKey usage;
+  private final RowKey config;
+  private final RowKey settings;
+
+  BucketAttachments(ByteString bucket) {
+    this.bucket = bucket;
+    this.completeMark = new RowKey(CompleteMark.key(bucket));
+    this.usage = BucketUsage.key(bucket);
+    this.config = BucketConfigs.key(bucket);
+    this.settings = BucketConfigs.settingsKey(bucket);
+  }
+
+  /** Declares what an update reads. */
+  void declare(ReadSet reads, UpdateBucket update) {
+    if (changesConfig(update) || update.getIfId() != 0) {
+      reads.unlocked(usage);
+      reads.unlocked(config);
+    }
+    if (update.getSettingsCount() > 0) {
+      reads.unlocked(settings);
+    }
+  }
+
+  /** Declares what {@link #delete} reads. */
+  void declareAll(ReadSet reads) {
+    all().forEach(reads::unlocked);
+  }
+
+  void create(Transaction txn, UpdateBucket initial) throws WriteRefusal {
+    if (Feature.BUCKET_USAGE.isOnAt(txn.formatLevel())) {
+      long id = txn.newVersion();
+      txn.put(usage, BucketUsage.ofNewBucket(id).encode());
+      write(txn, id, initial);
+    }
+  }
+
+  ErrorCode update(Transaction txn, UpdateBucket update) throws WriteRefusal {
+    if (update.getIfId() != 0 && txn.usage(bucket).id() != update.getIfId()) {
+      return ErrorCode.PRECONDITION_FAILED;
+    }
+    write(txn, changesConfig(update) ? idForUpdate(txn, update) : 0, update);
+    return ErrorCode.OK;
+  }
+
+  /** They were read, so none is deleted that is absent: below format level 3 that may not be logged. */
+  void delete(Transaction txn) {
+    all().forEach(txn::delete);
+  }
+
+  private List<RowKey> all() {
+    return List.of(completeMark, usage, config, settings);
+  }
+
+  /** Gives the bucket an id if it has none yet. */
+  private long idForUpdate(Transaction txn, UpdateBucket update) throws WriteRefusal {
+    BucketUsage now = txn.usage(bucket);
+    boolean setsQuota =
+        (update.hasQuotaBytes() && update.getQuotaBytes() != Limits.NO_QUOTA)
+            || (update.hasQuotaObjects() && update.getQuotaObjects() != Limits.NO_QUOTA);
+    if (setsQuota && !now.isCounted()) {
+      throw new WriteRefusal(
+          ErrorCode.UNAVAILABLE,
+          "the leader is still counting this bucket after the upgrade; set its quota once it has totals");
+    } else if (now.id() != 0) {
+      return now.id();
+    }
+    long id = txn.newVersion();
+    txn.put(usage, now.withId(id).encode());
+    return id;
+  }
+
+  private void write(Transaction txn, long id, UpdateBucket update) throws WriteRefusal {
+    if (update.getComplete()) {
+      txn.put(completeMark, CompleteMark.value());
+    } else if (update.hasComplete()) {
+      txn.delete(completeMark);
+    }
+    if (update.getSettingsCount() > 0) {
+      mergeSettings(txn, update.getSettingsMap());
+    }
+    if (changesConfig(update)) {
+      BucketConfig.Builder next = BucketConfigs.decode(txn.get(config)).toBuilder();
+      next.setId(id).setVersion(next.getVersion() + 1);
+      txn.put(config, updated(next, update).toByteArray());
+    }
+  }
+
+  private static BucketConfig updated(BucketConfig.Builder config, UpdateBucket update) {
+    if (update.hasOwner()) {
+      config.setOwner(update.getOwner());
+    }
+    if (update.getQuotaBytes() == Limits.NO_QUOTA) {
+      config.clearQuotaBytes();
+    } else if (update.hasQuotaBytes()) {
+      config.setQuotaBytes(update.getQuotaBytes());
+    }
+    if (update.getQuotaObjects() == Limits.NO_QUOTA) {
+      config.clearQuotaObjects();
+    } else if (update.hasQuotaObjects()) {
+      config.setQuotaObjects(update.getQuotaObjects());
+    }
+    return config.build();
+  }
+
+  private void mergeSettings(Transaction txn, Map<String, ByteString> changes) throws WriteRefusal {
+    Map<String, ByteString> merged = new TreeMap<>(BucketConfigs.decodeSettings(txn.get(settings)));
+    merged.putAll(changes);
+    merged.values().removeIf(ByteString::isEmpty);
+    int bytes = merged.entrySet().stream().mapToInt(each -> ByteString.copyFromUtf8(each.getKey()).size() + each.getValue().size()).sum();
+    if (merged.size() > Limits.BUCKET_SETTINGS || bytes > Limits.BUCKET_SETTINGS_BYTES) {
+      throw new WriteRefusal(
+          ErrorCode.INVALID_ARGUMENT,
+          "the bucket would have %d settings of %d bytes; the limits are %d and %d"
+              .formatted(merged.size(), bytes, Limits.BUCKET_SETTINGS, Limits.BUCKET_SETTINGS_BYTES));
+    } else if (merged.isEmpty()) {
+      txn.delete(settings);
+    } else {
+      txn.put(settings, BucketConfigs.encodeSettings(merged));
+    }
+  }
+
+  private static boolean changesConfig(UpdateBucket update) {
+    return update.hasOwner() || update.hasQuotaBytes() || update.hasQuotaObjects() || update.getSettingsCount() > 0;
+  }
+}
