@@ -6,6 +6,7 @@ import java.util.List;
 import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.Request;
 
 /** Stands in for a reader of the change stream. */
 public final class LoggedChanges {
@@ -13,7 +14,9 @@ public final class LoggedChanges {
 
   /** Returns one payload's changes, of which there may be none. */
   public static List<Change> of(ByteString payload) {
-    Changes page = new Changes(2 * payload.size(), ChangeFilter.NONE, false);
+    Request.Builder read = Request.newBuilder();
+    read.getReadChangesBuilder().setObjectModel(true);
+    Changes page = new Changes(2 * payload.size(), ChangeFilter.of(read.build()), false);
     page.add(1, 0, payload);
     try {
       return ChangePage.parseFrom(page.finish()).getEntriesList().stream()

@@ -31,8 +31,8 @@ public final class ChangeFilter {
 
   private final boolean objectModel;
 
- private ChangeFilter(List<String> patterns, ByteString wanted, boolean objectModel) {
- this.objectModel = objectModel;
+  private ChangeFilter(List<String> patterns, ByteString wanted, boolean objectModel) {
+    this.objectModel = objectModel;
     this.patterns = patterns;
     this.wanted = wanted.toByteArray();
   }
@@ -45,7 +45,8 @@ public final class ChangeFilter {
     ReadChanges read = request.getReadChanges();
     return new ChangeFilter(
         request.getCallerBucketsList(),
-        read.hasBucket() ? ScanPosition.of(read.getBucket(), read.getPrefix()) : ByteString.EMPTY, read.getObjectModel());
+        read.hasBucket() ? ScanPosition.of(read.getBucket(), read.getPrefix()) : ByteString.EMPTY,
+        read.getObjectModel());
   }
 
   /** Returns the place of a row, or null if the stream leaves out its kind. */
@@ -55,7 +56,7 @@ public final class ChangeFilter {
     }
     byte[] key = row.bytes();
     boolean isOfBucket = row.kind() == RowKind.BUCKET || row.kind() == RowKind.BUCKET_CONFIG;
- return Arrays.copyOfRange(key, 1, isOfBucket ? key.length + 1 : key.length);
+    return Arrays.copyOfRange(key, 1, isOfBucket ? key.length + 1 : key.length);
   }
 
   public boolean passesEverything() {
@@ -78,7 +79,8 @@ public final class ChangeFilter {
 
   /** Whether the stream has the row's changes, and the credential may see them. */
   boolean allows(RowKey row) {
- if (!(row.kind().codec() instanceof RowCodec.Streamed codec) || (codec.needsObjectModel() && !objectModel)) {
+    if (!(row.kind().codec() instanceof RowCodec.Streamed codec)
+        || (codec.needsObjectModel() && !objectModel)) {
       return false;
     } else if (patterns.isEmpty()) {
       return true;

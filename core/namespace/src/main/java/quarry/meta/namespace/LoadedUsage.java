@@ -1,19 +1,23 @@
 package quarry.meta.namespace;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
-import quarry.meta.namespace.codec.RowKind;
-import quarry.meta.namespace.codec.RowCodec;
-import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.BucketUsage;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import quarry.meta.namespace.codec.BucketConfigs;
+import quarry.meta.namespace.codec.BucketUsage;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.RowCodec;
+import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.store.Row;
-/** Works out each bucket's {@link BucketUsage} from the rows of data that are loaded, in any order. */
+
+/**
+ * Works out each bucket's {@link BucketUsage} from the rows of data that are loaded, in any order.
+ */
 final class LoadedUsage {
-  private final SortedMap<ByteString, BucketUsage> buckets = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  private final SortedMap<ByteString, BucketUsage> buckets =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
   void add(byte[] key, byte[] value) {
     RowKind kind = RowKind.of(key);

@@ -1,6 +1,7 @@
 package quarry.meta.namespace;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class Loader {
   private final List<Row> batch = new ArrayList<>();
   private long newestVersion;
   private final Tally tally = new Tally();
- private final LoadedUsage usage = new LoadedUsage();
+  private final LoadedUsage usage = new LoadedUsage();
 
   public Loader(OrderedStore store) {
     this.store = store;
@@ -63,7 +64,7 @@ public final class Loader {
   /** Makes the store stand at an index. The caller must still flush it. */
   public void finish(long index, byte[] stateMetadata) {
     long serial = usage.finish(Math.max(newestVersion, usage.highestId()) + SERIAL_GAP, this::put);
- Totals totals = new Totals(0, 0, serial, tally.objects(), tally.digest());
+    Totals totals = new Totals(0, 0, serial, tally.objects(), tally.digest());
     batch.add(new StorePosition(index, stateMetadata, totals, 0).toRow());
     store.write(batch);
   }

@@ -1,33 +1,5 @@
 package quarry.meta.namespace;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.math.BigInteger;
-import java.util.concurrent.CompletableFuture;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import org.junit.jupiter.api.Test;
-import quarry.meta.protocol.wire.BucketConfig;
-import quarry.meta.protocol.wire.BucketTotals;
-import quarry.meta.protocol.wire.BucketRecord;
-import quarry.meta.protocol.wire.UpdateBucket;
-import quarry.meta.protocol.wire.StatBucket;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Cause;
-import quarry.meta.protocol.wire.Reply;
-import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Write;
-import quarry.meta.protocol.wire.Batch;
-import quarry.meta.protocol.wire.Rename;
-import quarry.meta.protocol.wire.ReadChanges;
-import quarry.meta.protocol.wire.ChangePage;
-import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.FormatLevel;
-import quarry.meta.namespace.codec.BucketConfigs;
-import quarry.meta.namespace.write.WriteLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.BUCKET;
 import static quarry.meta.namespace.Requests.createBucket;
@@ -37,11 +9,39 @@ import static quarry.meta.namespace.Requests.put;
 import static quarry.meta.namespace.Requests.request;
 import static quarry.meta.namespace.Requests.utf8;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.OtherRows;
+import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.BucketTotals;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.SummaryPage;
+import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Write;
 
 /** Buckets' ids, owners, settings, totals and quotas. */
 class BucketUsageTest {
@@ -86,7 +86,8 @@ class BucketUsageTest {
     Batch.Builder swap = Batch.newBuilder();
     swap.addOpsBuilder().setPut(sized("c", 100).getPut());
     swap.addOpsBuilder().setDelete(delete("b").getDelete());
-    for (Write.Builder write : List.of(sized("a", 99), Requests.write().setBatch(swap), rename("c", "d"), delete("d"))) {
+    for (Write.Builder write :
+        List.of(sized("a", 99), Requests.write().setBatch(swap), rename("c", "d"), delete("d"))) {
       assertThat(node.write(write).getError()).isEqualTo(ErrorCode.OK);
     }
     update(UpdateBucket.newBuilder().setQuotaBytes(Limits.NO_QUOTA));
@@ -107,7 +108,8 @@ class BucketUsageTest {
 
   @Test
   void aNamesakeHasAnotherIdAndNothingOfTheOldBucket() {
-    update(UpdateBucket.newBuilder().setOwner("ann").setQuotaObjects(0).putSettings("p", utf8("v")));
+    update(
+        UpdateBucket.newBuilder().setOwner("ann").setQuotaObjects(0).putSettings("p", utf8("v")));
     long id = details().getId();
     node.write(deleteBucket());
     node.write(createBucket());
@@ -136,8 +138,10 @@ class BucketUsageTest {
     update(UpdateBucket.newBuilder().setOwner("ann"));
     update(UpdateBucket.newBuilder().setOwner("bob"));
     assertThat(lastChanges(ReadChanges.newBuilder())).isEmpty();
-    assertThat(lastChanges(ReadChanges.newBuilder().setObjectModel(true).setBucket("other"))).isEmpty();
-    Change change = lastChanges(ReadChanges.newBuilder().setObjectModel(true).setBucket(BUCKET)).getFirst();
+    assertThat(lastChanges(ReadChanges.newBuilder().setObjectModel(true).setBucket("other")))
+        .isEmpty();
+    Change change =
+        lastChanges(ReadChanges.newBuilder().setObjectModel(true).setBucket(BUCKET)).getFirst();
     assertThat(change.getKind()).isEqualTo(Change.Kind.BUCKET_UPDATED);
     assertThat(change.getConfigBefore().getOwner()).isEqualTo("ann");
     assertThat(change.getConfigAfter().getOwner()).isEqualTo("bob");
@@ -149,7 +153,8 @@ class BucketUsageTest {
     node.restore(
         loader -> {
           loader.add(BucketRecord.newBuilder().setName(BUCKET).setCreatedMs(1).build());
-          loader.add(OtherRows.toWire(BucketConfigs.key(utf8(BUCKET)).bytes(), config.toByteArray()));
+          loader.add(
+              OtherRows.toWire(BucketConfigs.key(utf8(BUCKET)).bytes(), config.toByteArray()));
           loader.add(utf8(BUCKET), sized("a", 9).getPut().getRecord());
         });
     assertThat(details().getId()).isEqualTo(77);
@@ -167,12 +172,14 @@ class BucketUsageTest {
     node.write(createBucket());
     for (int from = 0; from < keys; from += Limits.BATCH_KEYS) {
       Batch.Builder batch = Batch.newBuilder();
-      IntStream.range(from, from + Limits.BATCH_KEYS).forEach(i -> batch.addOpsBuilder().setPut(sized("k" + i, i).getPut()));
+      IntStream.range(from, from + Limits.BATCH_KEYS)
+          .forEach(i -> batch.addOpsBuilder().setPut(sized("k" + i, i).getPut()));
       node.write(Requests.write().setBatch(batch));
     }
     node.submit(request(sized("k7", 1)));
     node.formatLevel = FormatLevel.THIRD;
-    assertThat(update(UpdateBucket.newBuilder().setQuotaBytes(1)).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(update(UpdateBucket.newBuilder().setQuotaBytes(1)).getError())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
     Random random = new Random(seed);
     for (int turn = 0; turn < 100_000 && !details().hasTotals(); turn++) {
       String key = "k" + random.nextInt(2 * keys);
@@ -212,9 +219,12 @@ class BucketUsageTest {
   }
 
   private List<Change> lastChanges(ReadChanges.Builder read) throws InvalidProtocolBufferException {
-    Changes page = new Changes(0, ChangeFilter.of(Request.newBuilder().setReadChanges(read).build()), false);
+    Changes page =
+        new Changes(0, ChangeFilter.of(Request.newBuilder().setReadChanges(read).build()), false);
     page.add(node.log.size(), 0, node.log.getLast().bytes());
-    return ChangePage.parseFrom(page.finish()).getEntriesList().stream().flatMap(entry -> entry.getChangesList().stream()).toList();
+    return ChangePage.parseFrom(page.finish()).getEntriesList().stream()
+        .flatMap(entry -> entry.getChangesList().stream())
+        .toList();
   }
 
   private Reply update(UpdateBucket.Builder update) {
@@ -223,13 +233,17 @@ class BucketUsageTest {
 
   private BucketRecord details() {
     StatBucket.Builder stat = StatBucket.newBuilder().setBucket(BUCKET).setDetails(true);
-    return Requests.body(node.read(Request.newBuilder().setStatBucket(stat).build()), BucketRecord.parser());
+    return Requests.body(
+        node.read(Request.newBuilder().setStatBucket(stat).build()), BucketRecord.parser());
   }
 
   private String totals() {
     assertThat(details().hasTotals()).isTrue();
     BucketTotals totals = details().getTotals();
-    return totals.getObjects() + " objects, " + new BigInteger(1, totals.getBytes().toByteArray()) + " bytes";
+    return totals.getObjects()
+        + " objects, "
+        + new BigInteger(1, totals.getBytes().toByteArray())
+        + " bytes";
   }
 
   private static Write.Builder sized(String key, long size) {

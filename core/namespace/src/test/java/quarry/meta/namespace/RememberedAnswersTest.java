@@ -94,7 +94,7 @@ class RememberedAnswersTest {
     assertThat(first.join().getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(node.write(LOCK))
         .returns(ErrorCode.OK, Reply::getError)
-        .returns(index, Reply::getIndex);
+        .returns(survivors == 1 ? index : node.log.size(), Reply::getIndex);
   }
 
   @Test

@@ -33,7 +33,7 @@ class RestoredVersionsTest {
   @Test
   void aClusterThatWasNotRestoredCountsFromOne() {
     node.write(Requests.createBucket());
-    assertThat(put()).isOne();
+    assertThat(put()).as("the bucket's id is the first number").isEqualTo(2);
   }
 
   @Test

@@ -75,7 +75,11 @@ class StorageClassesTest {
 
     assertThat(known()).containsExactly("FIRST", "LAST", "MOVING");
     assertThat(put("d", "GLACEIR")).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    node.scans.clear();
     node.flushAndRestart();
+    node.settle();
+    assertThat(node.scans).as("only the look at the buckets' totals").hasSize(1);
+    node.scans.removeFirst().run();
     node.settle();
     assertThat(node.scans).isEmpty();
   }

@@ -1,11 +1,12 @@
 package quarry.meta.protocol;
 
-import java.util.Map;
-import com.google.protobuf.ByteString;
-import quarry.meta.protocol.wire.UpdateBucket;
-import quarry.meta.protocol.wire.CreateBucket;
 import static quarry.meta.protocol.FieldRules.known;
 import static quarry.meta.protocol.FieldRules.require;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.UpdateBucket;
 
 /** The rules for creating and updating buckets. */
 final class BucketRules {
@@ -25,11 +26,15 @@ final class BucketRules {
   }
 
   /**
-   * Whether a bucket's tenant must not make the update. It must not lift its own quota or pass on its
-   * bill, and cannot know whether its bucket is fully recorded. Clearing that mark is always safe.
+   * Whether a bucket's tenant must not make the update. It must not lift its own quota or pass on
+   * its bill, and cannot know whether its bucket is fully recorded. Clearing that mark is always
+   * safe.
    */
   static boolean isForOperators(UpdateBucket update) {
-    return update.getComplete() || update.hasOwner() || update.hasQuotaBytes() || update.hasQuotaObjects();
+    return update.getComplete()
+        || update.hasOwner()
+        || update.hasQuotaBytes()
+        || update.hasQuotaObjects();
   }
 
   private static void values(UpdateBucket update) throws InvalidRequest {

@@ -1,6 +1,5 @@
 package quarry.meta.protocol;
 
-import quarry.meta.protocol.wire.UpdateBucket;
 import static quarry.meta.protocol.FieldRules.require;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +23,7 @@ import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.StatMany;
 import quarry.meta.protocol.wire.Summarize;
+import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
 
 /**
@@ -35,7 +35,8 @@ public final class Operations {
   private static final int BUCKET_RECORD_BYTES = 80;
 
   private static final int DETAILED_BUCKET_BYTES = BUCKET_RECORD_BYTES + Limits.OWNER_BYTES + 112;
-  private static final int SETTINGS_BYTES = Limits.BUCKET_SETTINGS_BYTES + 12 * Limits.BUCKET_SETTINGS;
+  private static final int SETTINGS_BYTES =
+      Limits.BUCKET_SETTINGS_BYTES + 12 * Limits.BUCKET_SETTINGS;
 
   /** The framing of metadata is rarely large, and is left to the budget's own margin. */
   private static final int STAT_BYTES = Limits.FULL_RECORD_BYTES - Limits.METADATA_FRAMING_BYTES;
@@ -113,7 +114,10 @@ public final class Operations {
               .rules(Operations::checkTombstoneKeys)
               .replyBytes(read -> (1L + read.getKeysCount()) * TOMBSTONE_BYTES);
       case STAT_BUCKET ->
-          read(Request::getStatBucket, Queue.STATS).quick().bucket(StatBucket::getBucket).replyBytes(stat -> stat.getDetails() ? DETAILED_BUCKET_BYTES + SETTINGS_BYTES : 0);
+          read(Request::getStatBucket, Queue.STATS)
+              .quick()
+              .bucket(StatBucket::getBucket)
+              .replyBytes(stat -> stat.getDetails() ? DETAILED_BUCKET_BYTES + SETTINGS_BYTES : 0);
       case LIST_OBJECTS ->
           listing(Queue.LISTS)
               .quick()
@@ -131,7 +135,9 @@ public final class Operations {
               .pin(ListBuckets::getPinId)
               .rules(Operations::checkBucketListing)
               .replyBytes(
-                  list -> (long) Limits.pageBuckets(list) * (list.getDetails() ? DETAILED_BUCKET_BYTES : BUCKET_RECORD_BYTES));
+                  list ->
+                      (long) Limits.pageBuckets(list)
+                          * (list.getDetails() ? DETAILED_BUCKET_BYTES : BUCKET_RECORD_BYTES));
       case SCAN ->
           read(Request::getScan, Queue.SCANS)
               .scope(Scope.CALLERS_BUCKETS)
@@ -199,7 +205,8 @@ public final class Operations {
     if (write.hasOpenSession() || write.hasCloseSession()) {
       return Scope.NO_BUCKET;
     }
-    UpdateBucket update = write.hasCreateBucket() ? write.getCreateBucket().getInitial() : write.getUpdateBucket();
+    UpdateBucket update =
+        write.hasCreateBucket() ? write.getCreateBucket().getInitial() : write.getUpdateBucket();
     return BucketRules.isForOperators(update) ? Scope.ALL_BUCKETS : Scope.ONE_BUCKET;
   }
 

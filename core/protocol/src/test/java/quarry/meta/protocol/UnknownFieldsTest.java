@@ -53,7 +53,8 @@ class UnknownFieldsTest {
     List<Message> variants = new ArrayList<>();
     variants.add(valid.toBuilder().setUnknownFields(UNKNOWN).build());
     for (FieldDescriptor field : valid.getDescriptorForType().getFields()) {
-      if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+      // The parser keeps only the key and the value of a map's entry.
+      if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE && !field.isMapField()) {
         for (Message part : withUnknownField(valid.toBuilder().newBuilderForField(field).build())) {
           Message.Builder variant = valid.toBuilder();
           variants.add(

@@ -1,10 +1,11 @@
 package quarry.meta.namespace.codec;
 
+import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.BucketTotals;
+
 /**
  * A number of objects and of bytes, or a change in them. Each size has 63 bits, so the bytes have
  * 128. It is mutable, since the deciding thread adds to one for every write.

@@ -1,17 +1,17 @@
 package quarry.meta.namespace.codec;
 
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.BucketConfig;
-import quarry.meta.protocol.wire.OpaqueSettings;
 import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.OpaqueSettings;
 
 /**
- * Lays out the rows that updates of a bucket write. Their values are the protocol's own messages, and
- * an absent row reads as the empty message.
+ * Lays out the rows that updates of a bucket write. Their values are the protocol's own messages,
+ * and an absent row reads as the empty message.
  */
 public final class BucketConfigs {
   /** Shows a change of the configuration as {@code BUCKET_UPDATED}. */

@@ -2,6 +2,7 @@ package quarry.meta.namespace.codec;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A bucket's id and totals, stored as four varints and then the key of {@link #countedBelow}. A
  * bucket from before format level 3 has no such row until it is counted or updated.
@@ -24,7 +25,9 @@ public record BucketUsage(long id, Amount totals, @Nullable RowKey countedBelow)
     }
     ByteReader in = new ByteReader(value);
     return new BucketUsage(
-        in.varint(), Amount.read(in), in.remaining() == 0 ? null : new RowKey(in.raw(in.remaining())));
+        in.varint(),
+        Amount.read(in),
+        in.remaining() == 0 ? null : new RowKey(in.raw(in.remaining())));
   }
 
   public byte[] encode() {

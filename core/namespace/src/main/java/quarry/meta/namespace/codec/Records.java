@@ -183,7 +183,7 @@ public final class Records {
 
   /** Returns how long an inline body this object can have had, in a record that has lost it. */
   public static int mostBodyBytes(byte[] stored) {
- long size = size(stored);
+    long size = size(stored);
     return Long.compareUnsigned(size, Limits.INLINE_BODY_BYTES) <= 0 ? (int) size : 0;
   }
 

@@ -60,7 +60,9 @@ final class Scans {
         ByteString name = ByteString.copyFrom(cursor.keyBuffer(), 1, cursor.keyLength() - 1);
         page.addBuckets(
             StatBucketRead.describe(
-                Records.decodeBucket(name, cursor.valueBuffer(), cursor.valueLength()), request.getDetails(), rows));
+                Records.decodeBucket(name, cursor.valueBuffer(), cursor.valueLength()),
+                request.getDetails(),
+                rows));
       }
     }
     return encoded.concat(page.build().toByteString());

@@ -1,9 +1,9 @@
 package quarry.meta.namespace.read;
 
-import quarry.meta.namespace.codec.BucketUsage;
-import quarry.meta.namespace.codec.BucketConfigs;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.BucketConfigs;
+import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.store.Fetch;
@@ -16,11 +16,11 @@ import quarry.meta.protocol.wire.StatBucket;
 /** A stat of one bucket. */
 final class StatBucketRead implements Read {
   private final ByteString name;
- private final boolean details;
+  private final boolean details;
 
   StatBucketRead(StatBucket request) {
     this.name = request.getBucketBytes();
- this.details = request.getDetails();
+    this.details = request.getDetails();
   }
 
   @Override
@@ -34,9 +34,11 @@ final class StatBucketRead implements Read {
     if (row == null) {
       return ReadReplies.noSuchBucket(index);
     }
-    BucketRecord.Builder bucket = describe(Records.decodeBucket(name, row, row.length), details, rows);
+    BucketRecord.Builder bucket =
+        describe(Records.decodeBucket(name, row, row.length), details, rows);
     if (details) {
-      bucket.putAllSettings(BucketConfigs.decodeSettings(rows.get(BucketConfigs.settingsKey(name).bytes())));
+      bucket.putAllSettings(
+          BucketConfigs.decodeSettings(rows.get(BucketConfigs.settingsKey(name).bytes())));
     }
     return Replies.ok(index, bucket.build());
   }
@@ -44,7 +46,8 @@ final class StatBucketRead implements Read {
   /** Adds what the bucket's other rows say of it. */
   static BucketRecord.Builder describe(BucketRecord plain, boolean details, StoreView rows) {
     ByteString name = plain.getNameBytes();
-    BucketRecord.Builder bucket = plain.toBuilder().setComplete(CompleteBucketRead.isComplete(name, rows));
+    BucketRecord.Builder bucket =
+        plain.toBuilder().setComplete(CompleteBucketRead.isComplete(name, rows));
     if (details) {
       BucketUsage usage = BucketUsage.decode(name, rows.get(BucketUsage.key(name).bytes()));
       byte[] config = rows.get(BucketConfigs.key(name).bytes());

@@ -1,25 +1,26 @@
 package quarry.meta.namespace.write;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Arrays;
-import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.wire.BucketConfig;
-import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.Feature;
+import quarry.meta.namespace.codec.Amount;
+import quarry.meta.namespace.codec.BucketConfigs;
+import quarry.meta.namespace.codec.BucketUsage;
+import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
-import quarry.meta.namespace.codec.RowCodec;
-import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.Effect;
-import quarry.meta.namespace.codec.BucketUsage;
-import quarry.meta.namespace.codec.BucketConfigs;
-import static java.util.Objects.requireNonNull;
-import quarry.meta.namespace.codec.Amount;
+import quarry.meta.protocol.Feature;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.BucketConfig;
 
 /**
  * Keeps each bucket's totals in step with the decided writes, and holds those to its quotas. One
@@ -65,14 +66,20 @@ final class BucketAccounts {
       Amount after = new Amount();
       after.add(usage.totals());
       after.add(change);
-      return !(quotaBytes != Limits.NO_QUOTA && change.hasMoreBytesThan(0) && after.hasMoreBytesThan(quotaBytes))
-          && !(quotaObjects != Limits.NO_QUOTA && change.hasMoreObjectsThan(0) && after.hasMoreObjectsThan(quotaObjects));
+      return !(quotaBytes != Limits.NO_QUOTA
+              && change.hasMoreBytesThan(0)
+              && after.hasMoreBytesThan(quotaBytes))
+          && !(quotaObjects != Limits.NO_QUOTA
+              && change.hasMoreObjectsThan(0)
+              && after.hasMoreObjectsThan(quotaObjects));
     }
 
     /** Whether a key that goes on after its bucket's name is of this bucket. */
     boolean owns(byte[] key) {
       byte[] own = row.bytes();
-      return key.length > own.length && key[own.length] == 0 && Arrays.equals(own, 1, own.length, key, 1, own.length);
+      return key.length > own.length
+          && key[own.length] == 0
+          && Arrays.equals(own, 1, own.length, key, 1, own.length);
     }
 
     int weight() {
@@ -107,12 +114,16 @@ final class BucketAccounts {
   /** See {@link Transaction#usage}. */
   BucketUsage usage(ByteString bucket, Transaction txn) {
     Account account = accounts.get(bucket);
-    return BucketUsage.decode(bucket, account == null || !account.isUnlogged ? txn.get(BucketUsage.key(bucket)) : account.usage.encode());
+    return BucketUsage.decode(
+        bucket,
+        account == null || !account.isUnlogged
+            ? txn.get(BucketUsage.key(bucket))
+            : account.usage.encode());
   }
 
   /**
-   * Reads the accounts that a write's changes need, and returns whether their quotas allow them. The
-   * rows that will hold the new totals are added to the footprint.
+   * Reads the accounts that a write's changes need, and returns whether their quotas allow them.
+   * The rows that will hold the new totals are added to the footprint.
    */
   boolean admit(List<Effect> changes, Transaction txn, Footprint footprint) {
     if (!turnOnIfDue()) {
@@ -134,11 +145,14 @@ final class BucketAccounts {
         }
         if (account.hasQuota()) {
           limited = limited == null ? new HashMap<>() : limited;
-          limited.computeIfAbsent(account, _ -> new Amount()).addChange(codec, change.before(), change.after());
+          limited
+              .computeIfAbsent(account, _ -> new Amount())
+              .addChange(codec, change.before(), change.after());
         }
       }
     }
-    return limited == null || limited.entrySet().stream().allMatch(each -> each.getKey().admits(each.getValue()));
+    return limited == null
+        || limited.entrySet().stream().allMatch(each -> each.getKey().admits(each.getValue()));
   }
 
   /** Must see every effect that is decided, after {@link #admit} has seen its write. */
@@ -149,7 +163,9 @@ final class BucketAccounts {
     RowKind kind = effect.key().kind();
     if (kind.codec() instanceof RowCodec.Counted codec) {
       count(codec, effect, draft);
-    } else if (kind == RowKind.BUCKET || kind == RowKind.BUCKET_CONFIG || kind == RowKind.BUCKET_USAGE) {
+    } else if (kind == RowKind.BUCKET
+        || kind == RowKind.BUCKET_CONFIG
+        || kind == RowKind.BUCKET_USAGE) {
       onBucketChanged(Keys.bucketOf(effect.key().bytes()), kind, effect.after());
     }
   }
@@ -219,7 +235,10 @@ final class BucketAccounts {
             .distinct()
             .filter(bucket -> !accounts.containsKey(bucket))
             .toList();
-    txn.load(missing.stream().flatMap(bucket -> Stream.of(BucketUsage.key(bucket), BucketConfigs.key(bucket))).toList());
+    txn.load(
+        missing.stream()
+            .flatMap(bucket -> Stream.of(BucketUsage.key(bucket), BucketConfigs.key(bucket)))
+            .toList());
     for (ByteString bucket : missing) {
       Account account = new Account(bucket, usage(bucket, txn));
       account.configure(txn.get(BucketConfigs.key(bucket)));

@@ -1,7 +1,6 @@
 package quarry.meta.namespace.write;
 
 import com.google.protobuf.ByteString;
-import quarry.meta.namespace.codec.BucketUsage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.RowKey;
@@ -32,7 +32,7 @@ final class BufferedTransaction implements Transaction {
   private final PendingRows pending;
   private final LeaderSettings decidedSettings;
   private final LeaderSessions sessions;
- private final BucketAccounts accounts;
+  private final BucketAccounts accounts;
 
   /** Their old values are whole, unlike those in the log. */
   private final List<Effect> changes = new ArrayList<>(2);
@@ -58,7 +58,7 @@ final class BufferedTransaction implements Transaction {
     this.decidedSettings = decided.settings();
     this.sessions = decided.sessions();
     this.accounts = decided.accounts();
- this.reads = reads;
+    this.reads = reads;
     for (RowRead row : reads.rows()) {
       row.current = pending.current(row.key, row.stored);
     }

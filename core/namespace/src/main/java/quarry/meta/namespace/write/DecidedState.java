@@ -6,4 +6,5 @@ record DecidedState(
     PendingRows rows,
     LeaderSettings settings,
     LeaderSessions sessions,
-    LeaderAnswers answers, BucketAccounts accounts) {}
+    LeaderAnswers answers,
+    BucketAccounts accounts) {}

@@ -43,7 +43,8 @@ final class Drafts {
       WriteLimits limits,
       LeaderSettings settings,
       DeadlineClock deadlines,
-      Consumer<Draft> onBegun, Consumer<Draft> onClosing) {
+      Consumer<Draft> onBegun,
+      Consumer<Draft> onClosing) {
     this.epoch = epoch;
     this.totals = totals;
     this.host = host;
@@ -51,7 +52,7 @@ final class Drafts {
     this.clocks = new ClockWatch(host, settings);
     this.deadlines = deadlines;
     this.onBegun = onBegun;
- this.onClosing = onClosing;
+    this.onClosing = onClosing;
     this.begunNanos = host.nanoTime();
   }
 
@@ -146,8 +147,8 @@ final class Drafts {
       return;
     }
     open = null;
- onClosing.accept(draft);
- Payload payload = draft.toPayload();
+    onClosing.accept(draft);
+    Payload payload = draft.toPayload();
     totals = payload.totals();
     proposed.add(draft);
     uncommitted++;

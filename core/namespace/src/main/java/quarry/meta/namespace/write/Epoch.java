@@ -54,8 +54,8 @@ public final class Epoch {
     this.survey = new ClassSurvey(state, settings, totals.objects(), host, this::submit);
     RemovalHorizon removals = new RemovalHorizon(host, settings, start.totals());
     UncountedChanges uncounted = new UncountedChanges();
- BucketAccounts accounts = new BucketAccounts(host, pending, uncounted);
- this.drafts =
+    BucketAccounts accounts = new BucketAccounts(host, pending, uncounted);
+    this.drafts =
         new Drafts(
             number,
             totals,
@@ -68,8 +68,9 @@ public final class Epoch {
               survey.startEntry(draft);
               answers.startEntry(draft);
               removals.startEntry(draft);
- }, accounts::closeEntry);
- this.usageSurvey = new UsageSurvey(state, host, drafts, accounts, uncounted, this::submit);
+            },
+            accounts::closeEntry);
+    this.usageSurvey = new UsageSurvey(state, host, drafts, accounts, uncounted, this::submit);
     this.decider =
         new Decider(
             host,
@@ -79,7 +80,7 @@ public final class Epoch {
             effect -> {
               buckets.onChanged(effect.key());
               scans.onDecided(effect);
- accounts.onDecided(effect, drafts.open());
+              accounts.onDecided(effect, drafts.open());
               survey.onDecided(effect, drafts.open());
             });
     this.undecided = new UndecidedWrites(state, host, old, pending, buckets, scans, this::decide);
@@ -108,7 +109,7 @@ public final class Epoch {
   /** Decides what it can, and proposes only the entries that are full. */
   public void decideReady() {
     survey.poll();
- usageSurvey.poll();
+    usageSurvey.poll();
     startGathered();
     undecided.decideReady(this::refuseUnread);
     retireApplied();

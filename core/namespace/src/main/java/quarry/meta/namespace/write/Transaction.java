@@ -1,11 +1,11 @@
 package quarry.meta.namespace.write;
 
 import com.google.protobuf.ByteString;
-import quarry.meta.namespace.codec.BucketUsage;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.Settings;
 
@@ -40,8 +40,8 @@ public interface Transaction {
   void move(RowKey from, RowKey to, byte[] value);
 
   /**
-   * Returns a copy of a bucket's usage, which its row may lag behind. The pipeline keeps the totals.
-   * A write that puts that row must change nothing that they count.
+   * Returns a copy of a bucket's usage, which its row may lag behind. The pipeline keeps the
+   * totals. A write that puts that row must change nothing that they count.
    */
   BucketUsage usage(ByteString bucket);
 

@@ -1,16 +1,16 @@
 package quarry.meta.namespace.write;
 
-import java.util.Deque;
 import java.util.ArrayDeque;
-import quarry.meta.namespace.codec.RowKey;
-import quarry.meta.namespace.codec.RowCodec;
-import quarry.meta.namespace.codec.Effect;
+import java.util.Deque;
 import java.util.function.BiConsumer;
 import quarry.meta.namespace.codec.Amount;
+import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.RowCodec;
+import quarry.meta.namespace.codec.RowKey;
 
 /**
- * The decided changes to rows that their buckets' totals do not cover yet. A {@link UsageSurvey} reads
- * applied rows, and adds those of these that its view lacked. For the pipeline's thread.
+ * The decided changes to rows that their buckets' totals do not cover yet. A {@link UsageSurvey}
+ * reads applied rows, and adds those of these that its view lacked. For the pipeline's thread.
  */
 final class UncountedChanges {
   private record Change(long payload, RowKey key, Amount amount) {}

@@ -1,35 +1,36 @@
 package quarry.meta.namespace.write;
 
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.namespace.codec.Amount;
+import quarry.meta.namespace.codec.BucketUsage;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Outcome;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
-import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.Records;
-import quarry.meta.namespace.codec.Outcome;
-import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.StoreCursor;
-import static java.util.Objects.requireNonNull;
-import quarry.meta.namespace.codec.Amount;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /**
- * Counts the buckets from before format level 3, and gives them ids, while they take writes. It logs
- * each step with the bucket's totals, so the next leader goes on from there. Once all are counted, a
- * new leader only reads two rows for each bucket.
+ * Counts the buckets from before format level 3, and gives them ids, while they take writes. It
+ * logs each step with the bucket's totals, so the next leader goes on from there. Once all are
+ * counted, a new leader only reads two rows for each bucket.
  *
- * <p>It needs no snapshot. Writes keep the totals true for the keys that are already counted. A step
- * adds up the next keys in one view, and then the {@link UncountedChanges} since that view.
+ * <p>It needs no snapshot. Writes keep the totals true for the keys that are already counted. A
+ * step adds up the next keys in one view, and then the {@link UncountedChanges} since that view.
  */
 final class UsageSurvey {
   /** Some tens of milliseconds of work, so that no view is held for long. */
@@ -55,15 +56,24 @@ final class UsageSurvey {
   private final Consumer<PendingWrite> pipeline;
   private @Nullable RowKey next = new RowKey(RowKind.BUCKET.first());
 
-  /** A step's view must have this payload, since the earlier ones may have changes of which no account was kept. It is -1 until accounts are kept. */
+  /**
+   * A step's view must have this payload, since the earlier ones may have changes of which no
+   * account was kept. It is -1 until accounts are kept.
+   */
   private long neededPayload = -1;
 
   private boolean busy;
 
- /** Read, and not yet submitted. */
- private @Nullable Step unlogged;
+  /** Read, and not yet submitted. */
+  private @Nullable Step unlogged;
 
-  UsageSurvey(AppliedState state, PipelineHost host, Drafts drafts, BucketAccounts accounts, UncountedChanges uncounted, Consumer<PendingWrite> pipeline) {
+  UsageSurvey(
+      AppliedState state,
+      PipelineHost host,
+      Drafts drafts,
+      BucketAccounts accounts,
+      UncountedChanges uncounted,
+      Consumer<PendingWrite> pipeline) {
     this.state = state;
     this.host = host;
     this.drafts = drafts;
@@ -73,7 +83,7 @@ final class UsageSurvey {
     if (accounts.turnOnIfDue()) {
       neededPayload = drafts.lastNumber();
       // Without any data there is no bucket to count.
- next = state.views().position().totals().digest() == 0 ? null : next;
+      next = state.views().position().totals().digest() == 0 ? null : next;
     }
   }
 
@@ -109,7 +119,8 @@ final class UsageSurvey {
     long payload = view.position().totals().payloads();
     List<Stretch> stretches = new ArrayList<>();
     int rows = 0;
-    try (StoreCursor buckets = view.rows().cursor(Keys.bucket(Keys.bucketOf(from.bytes())), RowKind.BUCKET.end())) {
+    try (StoreCursor buckets =
+        view.rows().cursor(Keys.bucket(Keys.bucketOf(from.bytes())), RowKind.BUCKET.end())) {
       while (buckets.next()) {
         RowKey row = new RowKey(buckets.copyKey());
         if (rows >= ROWS_PER_STEP) {
@@ -117,7 +128,9 @@ final class UsageSurvey {
         }
         rows += ROWS_PER_BUCKET;
         ByteString bucket = Keys.bucketOf(row.bytes());
-        RowKey start = BucketUsage.decode(bucket, view.rows().get(BucketUsage.key(bucket).bytes())).countedBelow();
+        RowKey start =
+            BucketUsage.decode(bucket, view.rows().get(BucketUsage.key(bucket).bytes()))
+                .countedBelow();
         if (start == null) {
           continue;
         }
@@ -128,8 +141,10 @@ final class UsageSurvey {
         try (StoreCursor objects = view.rows().cursor(start.bytes(), end.bytes())) {
           for (int least = rows + 1; objects.next(); rows++) {
             if (rows >= Math.max(least, ROWS_PER_STEP)) {
-              stretches.add(new Stretch(bucket, new KeyRange(start, new RowKey(objects.copyKey())), false, amount));
- return new Step(payload, stretches, stretches.getLast().keys.to());
+              stretches.add(
+                  new Stretch(
+                      bucket, new KeyRange(start, new RowKey(objects.copyKey())), false, amount));
+              return new Step(payload, stretches, stretches.getLast().keys.to());
             }
             amount.add(1, Records.size(objects.valueBuffer()));
           }
@@ -144,13 +159,13 @@ final class UsageSurvey {
     if (step == null || step.stretches.isEmpty()) {
       next = step == null ? next : step.next;
       busy = false;
- } else {
- unlogged = step;
- }
- }
+    } else {
+      unlogged = step;
+    }
+  }
 
- private void submit(Step step) {
- uncounted.forgetThrough(step.payload);
+  private void submit(Step step) {
+    uncounted.forgetThrough(step.payload);
     pipeline.accept(
         new PendingWrite(
             "",
@@ -158,7 +173,6 @@ final class UsageSurvey {
             reply -> {
               if (reply.getError() == ErrorCode.OK) {
                 next = step.next;
-                
               }
               busy = false;
             }));
@@ -167,19 +181,25 @@ final class UsageSurvey {
   private Outcome log(Step step, Transaction txn) {
     txn.load(
         step.stretches.stream()
-            .flatMap(each -> Stream.of(new RowKey(Keys.bucket(each.bucket)), BucketUsage.key(each.bucket)))
+            .flatMap(
+                each ->
+                    Stream.of(new RowKey(Keys.bucket(each.bucket)), BucketUsage.key(each.bucket)))
             .toList());
     NavigableMap<RowKey, Stretch> byStart = new TreeMap<>();
     Map<ByteString, BucketUsage> usages = new LinkedHashMap<>();
     for (Stretch stretch : step.stretches) {
       BucketUsage usage = txn.usage(stretch.bucket);
       // A bucket that was deleted and made again is counted from its start.
-      if (txn.get(new RowKey(Keys.bucket(stretch.bucket))) != null && stretch.keys.from().equals(usage.countedBelow())) {
+      if (txn.get(new RowKey(Keys.bucket(stretch.bucket))) != null
+          && stretch.keys.from().equals(usage.countedBelow())) {
         usage.totals().add(stretch.amount);
         byStart.put(stretch.keys.from(), stretch);
         usages.put(
             stretch.bucket,
-            new BucketUsage(usage.id() == 0 ? txn.newVersion() : usage.id(), usage.totals(), stretch.isLast ? null : stretch.keys.to()));
+            new BucketUsage(
+                usage.id() == 0 ? txn.newVersion() : usage.id(),
+                usage.totals(),
+                stretch.isLast ? null : stretch.keys.to()));
       }
     }
     uncounted.forEach(

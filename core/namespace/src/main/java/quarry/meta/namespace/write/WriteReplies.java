@@ -1,11 +1,11 @@
 package quarry.meta.namespace.write;
 
-import quarry.meta.protocol.wire.Cause;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.WriteResult;
@@ -25,7 +25,9 @@ public final class WriteReplies {
 
   static final Outcome TOO_HEAVY = Outcome.refused(ErrorCode.INVALID_ARGUMENT);
 
-  /** No other refusal with this code is logged. An older client would not know a code of its own. */
+  /**
+   * No other refusal with this code is logged. An older client would not know a code of its own.
+   */
   static final Outcome OVER_QUOTA = Outcome.refused(ErrorCode.ACCESS_DENIED);
 
   /** Room for two tags and their numbers. */
@@ -51,7 +53,7 @@ public final class WriteReplies {
     if (outcome.error() != ErrorCode.OK) {
       String where = outcome.number() == 0 ? "" : "ops[" + (outcome.number() - 1) + "]: ";
       reply.setCause(outcome.equals(OVER_QUOTA) ? Cause.QUOTA_EXCEEDED : Cause.NO_CAUSE);
- return reply.setError(outcome.error()).setMessage(where + explain(outcome.error()));
+      return reply.setError(outcome.error()).setMessage(where + explain(outcome.error()));
     }
     return reply.setBody(
         new ByteWriter(RESULT_BYTES)
@@ -68,7 +70,7 @@ public final class WriteReplies {
       case BUCKET_NOT_EMPTY -> "the bucket still holds objects";
       case PRECONDITION_FAILED -> "the condition does not hold";
       case ACCESS_DENIED -> "the write would take a bucket past its quota";
- case INVALID_ARGUMENT ->
+      case INVALID_ARGUMENT ->
           "the batch's keys and its old and new records come to more than %d MiB; split it up"
               .formatted(Limits.WRITE_WEIGHT >> 20);
       case SESSION_EXPIRED -> "the session has expired; open a new one";

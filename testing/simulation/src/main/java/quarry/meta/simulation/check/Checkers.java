@@ -15,6 +15,7 @@ public final class Checkers {
   private final ExactViews exactViews;
   private final ExactPeriods exactPeriods;
   private final OneHistory oneHistory;
+  private final ExactBuckets exactBuckets;
   private final ExactlyOnce exactlyOnce;
   private final long maxLagNanos;
   private Consumer<Entry> commitWatcher = _ -> {};
@@ -27,6 +28,7 @@ public final class Checkers {
     exactPeriods = new ExactPeriods(history);
     oneHistory = new OneHistory(world, history);
     exactlyOnce = new ExactlyOnce(history);
+    exactBuckets = new ExactBuckets(history);
   }
 
   public History history() {
@@ -90,5 +92,6 @@ public final class Checkers {
     BoundedStaleness.check(read, history);
     LagLimit.check(read, history, maxLagNanos);
     oneHistory.checkAnswer(read);
+    exactBuckets.check(read);
   }
 }

@@ -38,7 +38,12 @@ final class ExactChanges {
         () -> "%s answered %s with %s, and not %s".formatted(read.node(), asked, page, expected));
   }
 
-  private static List<Change> passing(ReadChanges asked, List<Change> all) {
+  private static List<Change> passing(ReadChanges asked, List<Change> logged) {
+    List<Change> all =
+        logged.stream()
+            .filter(
+                change -> asked.getObjectModel() || change.getKind() != Change.Kind.BUCKET_UPDATED)
+            .toList();
     return !asked.hasBucket()
         ? all
         : IntStream.range(0, all.size())

@@ -149,7 +149,9 @@ public final class ExactlyOnce {
         .map(op -> decide(op, bucket, contents))
         .filter(code -> code != ErrorCode.OK)
         .findFirst()
-        .orElse(ErrorCode.OK);
+        .orElseGet(
+            () ->
+                ExactBuckets.isOverQuota(write, contents) ? ErrorCode.ACCESS_DENIED : ErrorCode.OK);
   }
 
   private static ErrorCode decide(BatchOp op, String bucket, History.Contents contents) {

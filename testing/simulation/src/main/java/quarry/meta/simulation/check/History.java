@@ -3,6 +3,7 @@ package quarry.meta.simulation.check;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,6 +14,7 @@ import quarry.meta.consensus.wire.Membership;
 import quarry.meta.namespace.LoggedChanges;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.simulation.world.Violation;
@@ -24,14 +26,23 @@ public final class History {
    * The namespace at one index.
    *
    * @param objects by {@link #path}
+   * @param configs of the buckets that have one
    */
-  public record Contents(Set<String> buckets, NavigableMap<String, ObjectRecord> objects) {
+  public record Contents(
+      Set<String> buckets,
+      NavigableMap<String, ObjectRecord> objects,
+      Map<String, BucketConfig> configs) {
     Contents after(Change change) {
-      Contents next = new Contents(new TreeSet<>(buckets), new TreeMap<>(objects));
+      Contents next =
+          new Contents(new TreeSet<>(buckets), new TreeMap<>(objects), new TreeMap<>(configs));
       String path = path(change.getBucket(), change.getKey());
       switch (change.getKind()) {
         case BUCKET_CREATED -> next.buckets.add(change.getBucket());
         case BUCKET_DELETED -> next.buckets.remove(change.getBucket());
+        case BUCKET_UPDATED ->
+            next.configs.compute(
+                change.getBucket(),
+                (_, _) -> change.hasConfigAfter() ? change.getConfigAfter() : null);
         default ->
             next.objects.compute(path, (_, _) -> change.hasAfter() ? change.getAfter() : null);
       }
@@ -41,6 +52,14 @@ public final class History {
     /** The objects of a bucket, in order. */
     NavigableMap<String, ObjectRecord> in(String bucket) {
       return objects.subMap(bucket + "/", true, bucket + "0", false);
+    }
+
+    BucketConfig config(String bucket) {
+      return configs.getOrDefault(bucket, BucketConfig.getDefaultInstance());
+    }
+
+    long bytesIn(String bucket) {
+      return in(bucket).values().stream().mapToLong(ObjectRecord::getSize).sum();
     }
 
     /** Empty for a missing object. */
@@ -69,7 +88,8 @@ public final class History {
   History(World world, Membership founders) {
     this.world = world;
     this.membership = founders;
-    steps.add(new Step(0, 0, 0, List.of(), List.of(new Contents(Set.of(), new TreeMap<>()))));
+    steps.add(
+        new Step(0, 0, 0, List.of(), List.of(new Contents(Set.of(), new TreeMap<>(), Map.of()))));
   }
 
   static String path(String bucket, ByteString key) {
@@ -96,6 +116,10 @@ public final class History {
 
   public boolean isAtSecondLevel() {
     return membership.getFormatLevel() >= FormatLevel.SECOND;
+  }
+
+  public boolean isAtThirdLevel() {
+    return membership.getFormatLevel() >= FormatLevel.THIRD;
   }
 
   public Contents contentsAt(long index) {

@@ -78,7 +78,12 @@ final class OneHistory {
       boolean follows =
           switch (change.getKind()) {
             case BUCKET_CREATED -> !exists;
-            case BUCKET_DELETED -> exists && before.in(change.getBucket()).isEmpty();
+            case BUCKET_DELETED ->
+                exists
+                    && before.in(change.getBucket()).isEmpty()
+                    && !before.configs().containsKey(change.getBucket());
+            case BUCKET_UPDATED ->
+                exists && before.config(change.getBucket()).equals(change.getConfigBefore());
             default ->
                 exists
                     && before

@@ -24,7 +24,6 @@ import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.Stat;
-import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.StatMany;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.simulation.check.History;
@@ -34,6 +33,9 @@ import quarry.meta.simulation.world.Dice;
 public final class Requests {
   public static final String BUCKET = "main";
   private static final String PASSING_BUCKET = "passing";
+
+  /** It has owners and quotas. */
+  private static final String LIMITED_BUCKET = "limited";
 
   /** Deletes of keys that never exist: enough that other writes may pass the batch. */
   private static final List<BatchOp> BULK_PADDING =
@@ -87,13 +89,12 @@ public final class Requests {
     return request(Write.newBuilder().setBucket(BUCKET).setPut(put(key(), false)));
   }
 
-  /**
-   * @param isSecondLevel whether the write may use what format level 2 adds
-   * @param objects a recent state, from which to take versions
-   */
-  Request anyWrite(boolean isSecondLevel, History.Contents objects) {
-    Write.Builder write = anyFirstLevelWrite();
-    if (isSecondLevel) {
+  /** A write that the history's format level allows, with versions from its newest state. */
+  Request anyWrite(History history) {
+    History.Contents objects = history.contentsAt(history.lastIndex());
+    boolean isLimited = history.isAtThirdLevel() && dice.chance(0.2);
+    Write.Builder write = isLimited ? onLimitedBucket(objects) : anyFirstLevelWrite();
+    if (history.isAtSecondLevel() && !isLimited) {
       addSecondLevel(write, objects);
     }
     return request(write).toBuilder().setCaller(dice.pick(List.of("", "ann", "bob"))).build();
@@ -142,7 +143,10 @@ public final class Requests {
     Request.Builder read = Request.newBuilder();
     switch (dice.between(0, 17)) {
       case 0 -> read.setStatMany(StatMany.newBuilder().setBucket(BUCKET).addKeys(key()));
-      case 1 -> read.setStatBucket(StatBucket.newBuilder().setBucket(PASSING_BUCKET));
+      case 1, 11 ->
+          read.getStatBucketBuilder()
+              .setBucket(dice.pick(List.of(BUCKET, PASSING_BUCKET, LIMITED_BUCKET)))
+              .setDetails(true);
       case 2 -> read.setListBuckets(ListBuckets.getDefaultInstance());
       case 3 -> read.setReadIndex(ReadIndex.getDefaultInstance());
       case 4 -> read.setOpenPin(OpenPin.newBuilder().setLeaseMs(1));
@@ -150,6 +154,7 @@ public final class Requests {
       case 6, 7 ->
           read.setReadChanges(
               ReadChanges.newBuilder()
+                  .setObjectModel(reads % 4 < 2)
                   .setAfterIndex(Math.max(0, sessionIndex - dice.between(0, 3)))
                   .setWaitMs(dice.chance(0.5) ? 0 : 1000));
       case 8, 9, 10 -> read.mergeFrom(list());
@@ -177,6 +182,27 @@ public final class Requests {
               .setPrefix(bytes(reads % 2 == 0 ? "k1" : ""));
       default -> {}
     }
+  }
+
+  private Write.Builder onLimitedBucket(History.Contents objects) {
+    Write.Builder write = Write.newBuilder().setBucket(LIMITED_BUCKET);
+    if (!objects.buckets().contains(LIMITED_BUCKET)) {
+      return write.setCreateBucket(CreateBucket.getDefaultInstance());
+    }
+    ByteString key = bytes("q" + dice.between(1, 3));
+    switch (dice.between(0, 9)) {
+      case 0 -> write.getUpdateBucketBuilder().setQuotaObjects(dice.between(-1, 2));
+      case 1 -> write.getUpdateBucketBuilder().setQuotaBytes(dice.between(0, 3) * puts * puts - 1);
+      case 2 ->
+          write
+              .setBucket(dice.pick(List.of(BUCKET, PASSING_BUCKET, LIMITED_BUCKET)))
+              .getUpdateBucketBuilder()
+              .setOwner(dice.pick(List.of("", "ann", "bob")));
+      case 3 -> write.setDeleteBucket(DeleteBucket.getDefaultInstance());
+      case 4, 5 -> write.getDeleteBuilder().setKey(key);
+      default -> write.setPut(put(key, false));
+    }
+    return write;
   }
 
   private void onPassingBucket(Write.Builder write) {

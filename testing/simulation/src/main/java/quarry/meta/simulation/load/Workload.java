@@ -3,6 +3,7 @@ package quarry.meta.simulation.load;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -91,10 +92,7 @@ public final class Workload {
 
   private void write() {
     History history = cluster.checkers().history();
-    Request request =
-        hasBucket()
-            ? requests.anyWrite(history.isAtSecondLevel(), history.contentsAt(history.lastIndex()))
-            : Requests.createBucket();
+    Request request = hasBucket() ? requests.anyWrite(history) : Requests.createBucket();
     List<Node> leaders = cluster.leaders();
     Node front = http == null ? null : http.anyFront();
     if (http != null && front != null && dice.chance(0.4)) {
@@ -136,6 +134,8 @@ public final class Workload {
         world.hit(Probe.OUTCOME_UNKNOWN, "client");
       } else if (reply.getError() == ErrorCode.PRECONDITION_FAILED) {
         world.hit(Probe.CONDITION_FAILED, "client");
+      } else if (reply.getCause() == Cause.QUOTA_EXCEEDED) {
+        world.hit(Probe.QUOTA_EXCEEDED, "client");
       }
       advanceSession(reply);
       done.accept(reply);

@@ -1,21 +1,22 @@
 package quarry.meta.namespace.write.op;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import com.google.protobuf.ByteString;
-import quarry.meta.protocol.wire.BucketConfig;
-import quarry.meta.protocol.wire.UpdateBucket;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.Feature;
-import quarry.meta.namespace.codec.RowKey;
-import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.BucketConfigs;
+import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.CompleteMark;
-import quarry.meta.namespace.write.Transaction;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
+import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
+import quarry.meta.protocol.Feature;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.UpdateBucket;
+
 /** The rows that one bucket has besides its own: its mark, usage, configuration and settings. */
 final class BucketAttachments {
   private final ByteString bucket;
@@ -64,7 +65,9 @@ final class BucketAttachments {
     return ErrorCode.OK;
   }
 
-  /** They were read, so none is deleted that is absent: below format level 3 that may not be logged. */
+  /**
+   * They were read, so none is deleted that is absent: below format level 3 that may not be logged.
+   */
   void delete(Transaction txn) {
     all().forEach(txn::delete);
   }
@@ -82,7 +85,8 @@ final class BucketAttachments {
     if (setsQuota && !now.isCounted()) {
       throw new WriteRefusal(
           ErrorCode.UNAVAILABLE,
-          "the leader is still counting this bucket after the upgrade; set its quota once it has totals");
+          "the leader is still counting this bucket after the upgrade; set its quota once it has"
+              + " totals");
     } else if (now.id() != 0) {
       return now.id();
     }
@@ -128,12 +132,17 @@ final class BucketAttachments {
     Map<String, ByteString> merged = new TreeMap<>(BucketConfigs.decodeSettings(txn.get(settings)));
     merged.putAll(changes);
     merged.values().removeIf(ByteString::isEmpty);
-    int bytes = merged.entrySet().stream().mapToInt(each -> ByteString.copyFromUtf8(each.getKey()).size() + each.getValue().size()).sum();
+    int bytes =
+        merged.entrySet().stream()
+            .mapToInt(
+                each -> ByteString.copyFromUtf8(each.getKey()).size() + each.getValue().size())
+            .sum();
     if (merged.size() > Limits.BUCKET_SETTINGS || bytes > Limits.BUCKET_SETTINGS_BYTES) {
       throw new WriteRefusal(
           ErrorCode.INVALID_ARGUMENT,
           "the bucket would have %d settings of %d bytes; the limits are %d and %d"
-              .formatted(merged.size(), bytes, Limits.BUCKET_SETTINGS, Limits.BUCKET_SETTINGS_BYTES));
+              .formatted(
+                  merged.size(), bytes, Limits.BUCKET_SETTINGS, Limits.BUCKET_SETTINGS_BYTES));
     } else if (merged.isEmpty()) {
       txn.delete(settings);
     } else {
@@ -142,6 +151,9 @@ final class BucketAttachments {
   }
 
   private static boolean changesConfig(UpdateBucket update) {
-    return update.hasOwner() || update.hasQuotaBytes() || update.hasQuotaObjects() || update.getSettingsCount() > 0;
+    return update.hasOwner()
+        || update.hasQuotaBytes()
+        || update.hasQuotaObjects()
+        || update.getSettingsCount() > 0;
   }
 }

@@ -1,7 +1,6 @@
 package quarry.meta.namespace.write.op;
 
 import com.google.protobuf.ByteString;
-import quarry.meta.namespace.codec.CompleteMark;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RowKey;
@@ -40,9 +39,9 @@ final class DeleteBucketOp implements WriteOp {
       return Outcome.refused(ErrorCode.BUCKET_NOT_EMPTY);
     }
     attachments.delete(txn);
-txn.delete(bucket);
+    txn.delete(bucket);
     deletes.onBucketDeleted(txn);
-    
+
     return new Outcome(ErrorCode.OK, 0, txn.timeMs());
   }
 }

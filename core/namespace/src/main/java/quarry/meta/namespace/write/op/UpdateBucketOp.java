@@ -1,14 +1,13 @@
 package quarry.meta.namespace.write.op;
 
-import quarry.meta.namespace.write.WriteRefusal;
 import com.google.protobuf.ByteString;
-import quarry.meta.namespace.codec.CompleteMark;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteOp;
+import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.UpdateBucket;
 
@@ -27,7 +26,7 @@ final class UpdateBucketOp implements WriteOp {
   @Override
   public void declare(ReadSet reads) {
     reads.exclusive(bucket);
- attachments.declare(reads, update);
+    attachments.declare(reads, update);
   }
 
   @Override
@@ -36,6 +35,6 @@ final class UpdateBucketOp implements WriteOp {
       return Outcome.refused(ErrorCode.NO_SUCH_BUCKET);
     }
     ErrorCode error = attachments.update(txn, update);
- return error == ErrorCode.OK ? new Outcome(error, 0, txn.timeMs()) : Outcome.refused(error);
+    return error == ErrorCode.OK ? new Outcome(error, 0, txn.timeMs()) : Outcome.refused(error);
   }
 }
