@@ -22,6 +22,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [old-releases](old-releases.md) | Old data opens, old programs are refused, and the first election leaves level 1 | Yes |
 | [restructuring](restructuring.md) | How consensus is split into packages, and what the restructuring for 0.4.0 cost and gained | Yes |
 | [bootstrap](bootstrap.md) | An operator's command founds a cluster, so that one command fits every start | Yes |
+| [deploying-by-the-manual](deploying-by-the-manual.md) | What a first deployment from the release archive found, under writes and kills | Yes |
 
 ## Reads and the relay tree
 

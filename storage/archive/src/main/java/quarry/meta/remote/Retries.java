@@ -31,7 +31,7 @@ public final class Retries {
       } catch (BucketException e) {
         if (!e.isTransient() || patience.minusNanos(System.nanoTime() - startNanos).isNegative()) {
           throw e;
-        } else if (pauseMs == FIRST_PAUSE_MS) {
+        } else if (pauseMs == FIRST_PAUSE_MS && !Thread.currentThread().isInterrupted()) {
           LOG.warn("Waiting for the bucket: {}", e.getMessage());
         }
       }

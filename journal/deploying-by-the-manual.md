@@ -1,0 +1,53 @@
+# Deploying by the manual
+
+Nobody had deployed 0.4.0 from its release archive with only the manual. This is one such run, model-labelled, at f710bc31.
+
+## Set-up
+
+One network namespace on four cores held five voters and two listeners with TLS, each on its own address, and each listener in its own zone.
+Beside them ran Prometheus, HAProxy, Ledgerview, and an archiver writing to SeaweedFS 4.18, which also stood in for Quarry.
+
+Six JSON writers sent puts, conditional puts, deletes and renames with idempotency keys. They recorded each acknowledged write with its index,
+and checked a stat after each write. An export passes if its keys, sizes and etags equal the record replayed up to the export's index.
+
+## Results
+
+There were 31,202 acknowledged writes, and no wrong reply.
+
+| Step | Result |
+|---|---|
+| `bootstrap`, twice | It founded the cluster, and then refused with exit code 4. |
+| Prometheus's discovery | It found all seven nodes. |
+| The proxy, with adopted keys | The store answered HEAD and listings before the complete mark, and listeners after it. |
+| The Hadoop connector | It listed the complete bucket. |
+| Under writes: the archiver killed, and the store paused for 8 s and later killed | The archive had no gap, and `--verify` passed. |
+| A second archiver | It was refused. With the first paused in the middle of a base, it took over, and the first exited when resumed. |
+| Under writes: a rolling restart, `voter replace`, a backup to the bucket | They worked as written. |
+| Exports of the cluster, of the archive's end, and of index 13,200, just after the store was killed | Each equalled the record. `ledgerview verify` found no difference. |
+| Every node killed, and three new voters restored from the bucket | The export equalled the record. The complete mark was cleared, and `ledgerview adopt` worked. |
+| Voters restored from different moments | They elected no leader, and `status` said why. |
+
+## What was wrong
+
+| Finding | Change |
+|---|---|
+| The manual's archiver command exits if `--scratch` does not exist. | The manual says that it must exist. Creating it would hide a missing mount. |
+| `restore --archive --config` refuses the default moment, which the manual offered. | The manual says to give `--index` or `--time`. |
+| Voters that were started before their restore refuse it, and the runbook covered only a finished restore. | One paragraph covers both cases. |
+| The steps for billing, systemd and restores knew only an archive in a folder. The restore never stopped the old nodes. | The steps were rewritten. |
+| An archiver that was exiting logged `Waiting for the bucket: Thread was interrupted`, although the bucket was up. | `Retries` logs no outage for an interrupted request. |
+| Where no interface has a hardware address, every command prints Netty's `MacAddressUtil` warning. | None. It is harmless, and needs a host with only loopback. |
+
+## The chart
+
+The first run of `.ci/chart` **failed** in its rolling restart, with 6,796 failed calls and no wrong answer. The cluster above was starting on the same four cores:
+a JVM took up to 17 s to start, and the leader twice stepped down because no quorum answered. Starvation is the likely cause, but it is not proved.
+
+The second run, with that cluster stopped, passed five steps, including the rolling restart and the kill of every pod. It **failed** in the sixth, the archive in a bucket.
+The deployment's SeaweedFS was still running in another network namespace, and the rehearsal's server tried to read from that server's address, 127.0.0.1:8080.
+Two servers with the same ports seem to meet through Unix sockets in `/tmp`, so run only one at a time. The archiver exited with an error, as documented.
+
+## Not tried
+
+The systemd units, `train`, HAProxy's discovery by DNS, zones on voters and clients, an upgrade, and the runbook's other procedures.
+The chart's pods were killed only by its own rehearsal, which checks single keys and no record of writes.
