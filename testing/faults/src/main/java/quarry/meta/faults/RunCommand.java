@@ -96,8 +96,13 @@ final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--operators",
-      description = "Also back up, restore, import, bill, delete buckets and harm copies of files.")
+      description = "Also back up, restore, import, bill and harm copies of files.")
   private boolean operators;
+
+  @Option(
+      names = "--ranges",
+      description = "With --large, let each listener's memory hold only its own key ranges.")
+  private boolean ranges;
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
@@ -110,6 +115,7 @@ final class RunCommand implements Callable<Integer> {
             basePort,
             volumes,
             traffic.large,
+            ranges,
             faketime,
             postgres,
             oldLib);
@@ -130,14 +136,14 @@ final class RunCommand implements Callable<Integer> {
         histories.add(dir.resolve("history.jsonl.gz"));
         record(rig, histories.getLast(), kinds(shape), false);
       }
-      covered = coverage.report(out);
+      covered = coverage.report(out, ranges);
     }
     int code = 0;
     for (Path history : histories) {
       code = Math.max(code, CheckCommand.check(history, out));
     }
     if (traffic.large && listeners > 1 && !covered) {
-      out.println("FAILED: a large run must reach the stores' disk reads, flushes and merges");
+      out.println("FAILED: a large run must reach the stores' disk reads, flushes and merges" + (ranges ? ", and route by key range" : ""));
       return 1;
     }
     return code;
@@ -149,6 +155,9 @@ final class RunCommand implements Callable<Integer> {
     try (Recorder recorder = new Recorder(history);
         Workload workload = new Workload(rig.target(), recorder, traffic.seed, traffic.large)) {
       workload.start(traffic.rate);
+      if (!upgrade) {
+ workload.startBucketRaces();
+}
       if (operators && !upgrade) {
         workload.startOperators(dir.toAbsolutePath().resolve("operators"));
       }
@@ -180,6 +189,7 @@ final class RunCommand implements Callable<Integer> {
   private void validate(Rig.Shape shape) throws IOException {
     traffic.validate(spec.commandLine());
     require(voters >= 3 && listeners >= 1, "faults need at least 3 voters and 1 listener");
+    require(!ranges || (traffic.large && listeners >= 4), "--ranges needs --large and 4 listeners");
     for (FaultKind kind : only) {
       require(kind.missingOption(shape).isEmpty(), kind + " needs " + kind.missingOption(shape));
     }

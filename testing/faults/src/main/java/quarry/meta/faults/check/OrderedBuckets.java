@@ -14,13 +14,12 @@ import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * The calls on each short-lived bucket are linearizable, so none is deleted with a key in it, and
- * no key outlives its bucket. They are so few that every order is tried, without the log.
+ * no key or complete mark outlives its bucket. They are so few that every order is tried, without the log.
  */
 final class OrderedBuckets extends Checker {
-  private enum State {
-    MISSING,
-    EMPTY,
-    FILLED
+  private record State(boolean exists, boolean filled, boolean marked) {
+    static final State MISSING = new State(false, false, false);
+    static final State EMPTY = new State(true, false, false);
   }
 
   /** What a call answers, and what it leaves. */
@@ -83,13 +82,15 @@ final class OrderedBuckets extends Checker {
 
   private static boolean fits(Event.BucketCall call, Effect effect) {
     ErrorCode outcome = call.call().outcome();
-    boolean shows = call.action() == Action.LIST && effect.after == State.FILLED;
+    boolean shows = (call.action() == Action.LIST || call.action() == Action.READ_IF_MARKED) && effect.outcome == ErrorCode.OK && effect.after.filled;
     return outcome == ErrorCode.OUTCOME_UNKNOWN
         || (outcome == effect.outcome && call.listed() == shows);
   }
 
   private static Effect effect(Action action, State state) {
-    if (state == State.MISSING) {
+    if (action == Action.READ_IF_MARKED && !state.marked) {
+      return new Effect(ErrorCode.PRECONDITION_FAILED, state);
+    } else if (!state.exists) {
       return action == Action.CREATE
           ? new Effect(ErrorCode.OK, State.EMPTY)
           : new Effect(ErrorCode.NO_SUCH_BUCKET, state);
@@ -97,12 +98,12 @@ final class OrderedBuckets extends Checker {
     return switch (action) {
       case CREATE -> new Effect(ErrorCode.BUCKET_ALREADY_EXISTS, state);
       case DELETE ->
-          state == State.EMPTY
+          !state.filled
               ? new Effect(ErrorCode.OK, State.MISSING)
               : new Effect(ErrorCode.BUCKET_NOT_EMPTY, state);
-      case PUT -> new Effect(ErrorCode.OK, State.FILLED);
-      case REMOVE -> new Effect(ErrorCode.OK, State.EMPTY);
-      case LIST -> new Effect(ErrorCode.OK, state);
+      case PUT, REMOVE -> new Effect(ErrorCode.OK, new State(true, action == Action.PUT, state.marked));
+      case MARK, UNMARK -> new Effect(ErrorCode.OK, new State(true, state.filled, action == Action.MARK));
+      case LIST, READ_IF_MARKED -> new Effect(ErrorCode.OK, state);
     };
   }
 }

@@ -46,7 +46,8 @@ public final class Report {
                 new RightAnswers(facts),
                 new PrefixReads(facts),
                 new WritesOnce(facts, replay),
-                new Progress(facts))
+                new SameAnswers(facts),
+new Progress(facts))
             .filter(Checker::applies)
             .toList();
     history.forEach(

@@ -1,5 +1,6 @@
 package quarry.meta.faults.history;
 
+import quarry.meta.protocol.wire.ErrorCode;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigInteger;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(Event.Start.class),
   @JsonSubTypes.Type(Event.Write.class),
+  @JsonSubTypes.Type(Event.Retry.class),
   @JsonSubTypes.Type(Event.Stat.class),
   @JsonSubTypes.Type(Event.Page.class),
   @JsonSubTypes.Type(Event.Changes.class),
@@ -70,6 +72,12 @@ public sealed interface Event {
       boolean got504,
       @Nullable String by)
       implements Operation {}
+
+  /** A further answer to an HTTP write with an id. The first answer is also a {@link Write}. */
+  record Retry(String id, long firstUs, long againUs, Answer first, Answer again) implements Event {
+    /** What one attempt was told. */
+    public record Answer(ErrorCode outcome, long index, long version, @Nullable List<Item> displaced) {}
+  }
 
   /** A stat of one or many keys. With none it is a read that gives only an index. */
   record Stat(Call call, Freshness freshness, String bucket, List<String> keys, List<Item> found)
@@ -204,13 +212,17 @@ public sealed interface Event {
    * @param listed whether a listing showed the key
    */
   record BucketCall(Call call, String bucket, Action action, boolean listed) implements Operation {
-    /** The first two are of the bucket, and the next two of the key. */
+    /** {@code PUT} and {@code REMOVE} are of the key, and the marks are the complete mark. */
     public enum Action {
       CREATE,
       DELETE,
       PUT,
       REMOVE,
-      LIST
+      LIST,
+      MARK,
+      UNMARK,
+      /** A stat or listing that requires the mark, as the proxy's and the Hadoop connector's do. */
+      READ_IF_MARKED
     }
   }
 

@@ -25,7 +25,7 @@ public final class Coverage implements AutoCloseable {
   private static final Duration POLL = Duration.ofSeconds(1);
 
   /** A path, and the metric that rises when a listener takes it. */
-  private record Metric(String name, String metric, boolean mayBeMissed) {}
+  private record Metric(String name, String metric, boolean needsRouting) {}
 
   /** Reads are routed by range only if at least half of the listeners have a small pool. */
   private static final List<Metric> METRICS =
@@ -63,27 +63,35 @@ public final class Coverage implements AutoCloseable {
   }
 
   /** Prints the counts, and returns whether every path that no run should miss was taken. */
-  public boolean report(PrintWriter out) throws IOException {
+  public boolean report(PrintWriter out, boolean routed) throws IOException {
     poller.close();
     out.println("The listeners' stores reached:");
     boolean complete = true;
     for (Metric path : METRICS) {
       long count = rises.getOrDefault(path, 0L);
       out.printf("  %-28s %,9d%n", path.name, count);
-      complete &= count > 0 || path.mayBeMissed;
+      complete &= count > 0 || (path.needsRouting && !routed);
     }
+    long maps = countLines(rig.voters, "Revising the key ranges: OK");
+    out.printf("  %-28s %,9d%n", "maps of key ranges logged", maps);
+    complete &= maps > 1 || !routed;
     for (Route path : PATHS) {
-      Pattern logged = Pattern.compile(path.logged);
-      long count = 0;
-      for (String id : rig.listeners) {
-        try (Stream<String> lines = Files.lines(rig.process(id).log(), ISO_8859_1)) {
-          count += lines.filter(line -> logged.matcher(line).find()).count();
-        }
-      }
+      long count = countLines(rig.listeners, path.logged);
       out.printf("  %-28s %,9d%n", path.name, count);
       complete &= count > 0 || path.mayBeMissed;
     }
     return complete;
+  }
+
+  private long countLines(List<String> nodes, String regex) throws IOException {
+    Pattern logged = Pattern.compile(regex);
+    long count = 0;
+    for (String id : nodes) {
+      try (Stream<String> lines = Files.lines(rig.process(id).log(), ISO_8859_1)) {
+        count += lines.filter(line -> logged.matcher(line).find()).count();
+      }
+    }
+    return count;
   }
 
   @Override

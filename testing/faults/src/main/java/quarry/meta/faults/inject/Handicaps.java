@@ -27,19 +27,19 @@ final class Handicaps {
 
   private Handicaps() {}
 
-  static List<String> jvmFlags(String id, boolean large) {
+  static List<String> jvmFlags(String id, boolean slowMerges) {
     if (!id.startsWith("listener-")) {
       return List.of();
     }
-    List<String> flags = new ArrayList<>(slowness(id, large));
+    List<String> flags = new ArrayList<>(slowness(id, slowMerges));
     flags.add("-Dquarry.storeDivisor=" + Memory.inTurn(STORE_DIVISORS, id));
     flags.add(LOG_MERGES);
     return flags;
   }
 
-  private static List<String> slowness(String id, boolean large) {
+  private static List<String> slowness(String id, boolean slowMerges) {
     return switch (id) {
-      case "listener-1" -> large ? SLOW_MERGES : List.of();
+      case "listener-1" -> slowMerges ? SLOW_MERGES : List.of();
       case "listener-4", "listener-6" -> ONE_CORE;
       default -> List.of();
     };

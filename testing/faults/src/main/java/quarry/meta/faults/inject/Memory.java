@@ -14,7 +14,13 @@ enum Memory {
   /** A listener's pool holds every page. */
   AMPLE(128 << 10),
   /** A listener's pool holds 32 pages, so that reads wait for the disk and evict each other. */
-  TINY(128);
+  TINY(128),
+
+  /** A listener's pool holds its share of a large store among four, but not among two. */
+  SHARE(20 << 10),
+
+  /** It also holds its share within a zone of two. */
+  ZONE_SHARE(32 << 10);
 
   private static final List<Memory> VOTERS = List.of(LEAN, USUAL);
   private static final List<Memory> LISTENERS = List.of(AMPLE, TINY, LEAN);
@@ -25,9 +31,10 @@ enum Memory {
     bytes = kibibytes << 10;
   }
 
-  static Memory of(NodeConfig node, boolean large) {
-    List<Memory> voters = large ? VOTERS : List.of(USUAL);
-    List<Memory> sorts = node.role() == NodeConfig.Role.VOTER ? voters : LISTENERS;
+  static Memory of(NodeConfig node, Rig.Shape shape) {
+    List<Memory> voters = shape.large() ? VOTERS : List.of(USUAL);
+    List<Memory> listeners = shape.ranges() ? List.of(SHARE, ZONE_SHARE) : LISTENERS;
+    List<Memory> sorts = node.role() == NodeConfig.Role.VOTER ? voters : listeners;
     return inTurn(sorts, node.id());
   }
 

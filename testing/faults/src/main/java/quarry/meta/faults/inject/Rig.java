@@ -63,6 +63,7 @@ public final class Rig implements AutoCloseable {
    * @param volumes whether each node gets a {@link Volume}
    * @param large whether the voters get every sort of {@link Memory}, and Ledgerview keeps its
    *     inventory
+   * @param ranges whether every listener gets memory for only a share of a large store
    * @param faketime libfaketime, to run the nodes under
    * @param postgres a JDBC URL for Ledgerview, in place of SQLite
    * @param oldLib the jars of release 0.3.0, on which the cluster then begins
@@ -75,6 +76,7 @@ public final class Rig implements AutoCloseable {
       @Nullable Integer basePort,
       boolean volumes,
       boolean large,
+      boolean ranges,
       @Nullable Path faketime,
       @Nullable String postgres,
       @Nullable Path oldLib) {}
@@ -99,7 +101,7 @@ public final class Rig implements AutoCloseable {
                     old == null
                         ? clocks.wrap(id, usual)
                         : old.firstCommand(id, clocks.wrap(id, usual)))
-            .jvmFlags(id -> Handicaps.jvmFlags(id, shape.large))
+            .jvmFlags(id -> Handicaps.jvmFlags(id, shape.large && !shape.ranges))
             .advertise(
                 (id, address) -> advertised.computeIfAbsent(id, _ -> network.proxy(id, address)))
             .configure(
@@ -150,7 +152,7 @@ public final class Rig implements AutoCloseable {
     return new NodeConfig.Tuning(
         shape.retentionBytes,
         LAG_LIMIT_MS,
-        Memory.of(node, shape.large).bytes,
+        Memory.of(node, shape).bytes,
         shape.large ? LARGE_CHECKPOINT_BYTES_PER_SECOND : CHECKPOINT_BYTES_PER_SECOND,
         shape.maxChildren,
         AUDIT_INTERVAL_MS);

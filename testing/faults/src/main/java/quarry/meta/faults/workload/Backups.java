@@ -1,5 +1,9 @@
 package quarry.meta.faults.workload;
 
+import java.util.Optional;
+import quarry.meta.client.Session;
+import quarry.meta.client.BucketInfo;
+import quarry.meta.client.BucketUpdate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +36,11 @@ final class Backups implements Chore {
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
 
   private final Desk desk;
+  private final String markedBucket;
+
+  /** One at which all the buckets exist. */
   private final long bucketsIndex;
+
   private final Interrupter backups;
   private final Interrupter restores;
 
@@ -41,12 +49,12 @@ final class Backups implements Chore {
 
   private int turns;
 
-  /**
-   * @param bucketsIndex one at which the buckets exist
-   */
-  Backups(Desk desk, long bucketsIndex) throws IOException {
+  Backups(Desk desk, Session session) throws IOException {
     this.desk = desk;
-    this.bucketsIndex = bucketsIndex;
+    markedBucket = desk.buckets().getFirst() + "-marked";
+    Session patient = session.withTimeout(READ_TIMEOUT);
+    patient.createBucket(markedBucket);
+    bucketsIndex = patient.updateBucket(markedBucket, BucketUpdate.of().complete(true)).index();
     backups = new Interrupter(desk.random());
     restores = new Interrupter(desk.random());
   }
@@ -114,6 +122,9 @@ final class Backups implements Chore {
         }
         found.put(bucket, contents);
       }
+      Optional<BucketInfo> marked = client.statBucket(markedBucket);
+      String problem = marked.filter(bucket -> !bucket.complete()).isPresent() ? "" : "it is " + marked;
+      desk.recorder().record(new Event.Audit("restoring a bucket without its mark", problem));
       return found;
     } finally {
       cluster.discard();

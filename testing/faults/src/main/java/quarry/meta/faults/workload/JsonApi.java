@@ -1,5 +1,8 @@
 package quarry.meta.faults.workload;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,11 +19,11 @@ import quarry.meta.faults.history.Step;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** The JSON API of one node at a time, which also takes the writes. Nothing is retried. */
-final class JsonApi implements Api {
+final class JsonApi implements HttpApi {
   private final JsonTransport transport;
   private final Duration timeout;
   private String node = "";
-  private long seen;
+  private final LongAccumulator seen = new LongAccumulator(Math::max, 0);
 
   JsonApi(JsonTransport transport, Duration timeout) {
     this.transport = transport;
@@ -34,6 +37,11 @@ final class JsonApi implements Api {
 
   @Override
   public Indexed<Written> write(String bucket, List<Step> steps, boolean returnPrevious) {
+    return prepare(bucket, steps, returnPrevious, null).sendTo(node);
+  }
+
+  @Override
+  public Prepared prepare(String bucket, List<Step> steps, boolean returnPrevious, @Nullable String id) {
     Map<String, Object> fields = new HashMap<>();
     if (steps.size() == 1) {
       fields.putAll(fields(steps.getFirst()));
@@ -44,11 +52,15 @@ final class JsonApi implements Api {
     if (returnPrevious) {
       fields.put("returnPrevious", true);
     }
-    JsonNode reply = post(String.valueOf(fields.remove("op")), bucket, fields, Freshness.DEFAULT);
-    JsonNode previous = reply.path("previous");
-    List<Item> displaced = items(previous.isArray() ? previous.valueStream() : Stream.of(previous));
-    boolean told = returnPrevious && !reply.has("previousGone");
-    return indexed(reply, new Written(reply.path("version").asLong(), told ? displaced : null));
+    fields.put("bucket", bucket);
+    String operation = String.valueOf(fields.remove("op"));
+    return to -> {
+      JsonNode reply = seeing(() -> transport.post(to, operation, fields, timeout, id));
+      JsonNode previous = reply.path("previous");
+      List<Item> displaced = items(previous.isArray() ? previous.valueStream() : Stream.of(previous));
+      boolean told = returnPrevious && !reply.has("previousGone");
+      return indexed(reply, new Written(reply.path("version").asLong(), told ? displaced : null));
+    };
   }
 
   @Override
@@ -134,14 +146,18 @@ final class JsonApi implements Api {
   private JsonNode post(String operation, Map<String, Object> request, Freshness freshness) {
     if (freshness.mode() == Freshness.Mode.STALE) {
       request.put("maxStalenessMs", freshness.value());
-      request.put("minIndex", seen);
+      request.put("minIndex", seen.get());
     }
+    return seeing(() -> transport.post(node, operation, request, timeout));
+  }
+
+  private JsonNode seeing(Supplier<JsonNode> call) {
     try {
-      JsonNode reply = transport.post(node, operation, request, timeout);
-      seen = Math.max(seen, reply.path("index").asLong());
+      JsonNode reply = call.get();
+      seen.accumulate(reply.path("index").asLong());
       return reply;
     } catch (QuarryException e) {
-      seen = Math.max(seen, e.index());
+      seen.accumulate(e.index());
       throw e;
     }
   }

@@ -74,12 +74,19 @@ final class JsonTransport implements AutoCloseable {
 
   /** Throws a {@link QuarryException} for an error, and for silence. */
   JsonNode post(String node, String operation, Map<String, Object> fields, Duration timeout) {
+    return post(node, operation, fields, timeout, null);
+  }
+
+  JsonNode post(String node, String operation, Map<String, Object> fields, Duration timeout, @Nullable String idempotencyKey) {
     try {
       HttpRequest.Builder request =
           HttpRequest.newBuilder(url(node, operation))
               .timeout(timeout)
               .header("Content-Type", "application/json")
               .POST(HttpRequest.BodyPublishers.ofByteArray(History.JSON.writeValueAsBytes(fields)));
+      if (idempotencyKey != null) {
+        request.header("Idempotency-Key", idempotencyKey);
+      }
       if (token != null) {
         request.header("Authorization", "Bearer " + token);
       }
@@ -98,7 +105,7 @@ final class JsonTransport implements AutoCloseable {
     try {
       HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
       if (response.statusCode() == 504) {
-        throw QuarryException.of(Replies.error(ErrorCode.OUTCOME_UNKNOWN, GATEWAY_TIMEOUT));
+        throw gatewayTimeout();
       }
       return response;
     } catch (ConnectException e) {
@@ -132,6 +139,10 @@ final class JsonTransport implements AutoCloseable {
     String name = error.replaceAll("(?<=.)([A-Z])", "_$1").toUpperCase(Locale.ROOT);
     boolean known = ErrorCode.getDescriptor().findValueByName(name) != null;
     return known ? ErrorCode.valueOf(name) : ErrorCode.INTERNAL;
+  }
+
+  static QuarryException gatewayTimeout() {
+    return QuarryException.of(Replies.error(ErrorCode.OUTCOME_UNKNOWN, GATEWAY_TIMEOUT));
   }
 
   static QuarryException failure(ErrorCode code, long index) {

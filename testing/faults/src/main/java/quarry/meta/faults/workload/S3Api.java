@@ -1,6 +1,8 @@
 package quarry.meta.faults.workload;
 
-import java.net.http.HttpResponse;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.faults.workload.S3Transport.Request;
+import quarry.meta.faults.workload.S3Transport.Response;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +19,7 @@ import quarry.meta.launcher.RequestSigner;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** The S3 endpoint of one node at a time. Nothing is retried. */
-final class S3Api implements Api {
+final class S3Api implements HttpApi {
   private static final int MD5_CHARS = 32;
   private static final String CONTENT_TYPE = "text/plain";
 
@@ -69,29 +71,39 @@ final class S3Api implements Api {
 
   @Override
   public Indexed<Written> write(String bucket, List<Step> steps, boolean returnPrevious) {
+    return prepare(bucket, steps, returnPrevious, null).sendTo(node);
+  }
+
+  @Override
+  public Prepared prepare(String bucket, List<Step> steps, boolean returnPrevious, @Nullable String id) {
     Step step = steps.getFirst();
     Item item = step.item();
-    String path = bucket + "/" + step.key();
+    String path = "/" + bucket + "/" + step.key();
     Map<String, String> headers = new HashMap<>();
+    if (id != null) {
+      headers.put("amz-sdk-invocation-id", id);
+    }
     if (step.ifMatch() != null) {
-      headers.put("if-match", '"' + step.ifMatch() + '"');
+      // A node judges a list by a stat and several rounds, which must all count as one write.
+      String others = id != null && id.hashCode() % 2 == 0 ? ", \"never\"" : "";
+      headers.put("if-match", '"' + step.ifMatch() + '"' + others);
     }
     if (step.ifAbsent()) {
       headers.put("if-none-match", "*");
     }
-    HttpResponse<String> response;
+    Request request;
     if (item != null) {
       headers.put("content-type", CONTENT_TYPE);
       headers.put("x-amz-storage-class", item.storageClass());
-      response = send("PUT", path, Map.of(), headers, body);
+      request = new Request("PUT", path, Map.of(), headers, body);
     } else if (steps.size() == 1) {
-      response = send("DELETE", path, Map.of(), headers, "");
+      request = new Request("DELETE", path, Map.of(), headers, "");
     } else {
       StringBuilder xml = new StringBuilder("<Delete>");
       steps.forEach(each -> xml.append("<Object><Key>" + each.key() + "</Key></Object>"));
-      response = send("POST", bucket, Map.of("delete", ""), headers, xml + "</Delete>");
+      request = new Request("POST", "/" + bucket, Map.of("delete", ""), headers, xml + "</Delete>");
     }
-    return new Indexed<>(S3Transport.index(response), new Written(0, null));
+    return to -> new Indexed<>(S3Transport.index(transport.send(to, request, timeout)), new Written(0, null));
   }
 
   /** Makes HeadObject and, for an inline object, GetObject. Then the etag is that of the body. */
@@ -99,14 +111,14 @@ final class S3Api implements Api {
   public Indexed<List<Item>> stat(String bucket, List<String> keys, Freshness freshness) {
     String key = keys.getFirst();
     try {
-      HttpResponse<String> head = send("HEAD", bucket + "/" + key, Map.of(), Map.of(), "");
+      Response head = send("HEAD", bucket + "/" + key, Map.of(), Map.of(), "");
       if (isInline(head)) {
         // The history has no place for types, and every inline object was put with the same one.
         if (!head.headers().allValues("content-type").equals(List.of(CONTENT_TYPE))) {
           throw JsonTransport.failure(ErrorCode.INTERNAL, S3Transport.index(head));
         }
         try {
-          HttpResponse<String> got = send("GET", bucket + "/" + key, Map.of(), Map.of(), "");
+          Response got = send("GET", bucket + "/" + key, Map.of(), Map.of(), "");
           // Another client may have replaced it with an empty object, whose etag is no hash.
           return found(key, isInline(got) ? RequestSigner.hash("MD5", got.body()) : etag(got), got);
         } catch (QuarryException replacedOrRefused) {
@@ -134,7 +146,7 @@ final class S3Api implements Api {
     } else {
       parameters.put("continuation-token", token);
     }
-    HttpResponse<String> response = send("GET", query.bucket(), parameters, Map.of(), "");
+    Response response = send("GET", query.bucket(), parameters, Map.of(), "");
     String xml = response.body();
     List<Item> items = elements(xml, "Contents").stream().map(S3Api::item).toList();
     List<String> prefixes =
@@ -144,25 +156,25 @@ final class S3Api implements Api {
         S3Transport.index(response), new Page(listed, element(xml, "NextContinuationToken")));
   }
 
-  private HttpResponse<String> send(
+  private Response send(
       String method,
       String path,
       Map<String, String> parameters,
       Map<String, String> headers,
       String content) {
     return transport.send(
-        node, new S3Transport.Request(method, "/" + path, parameters, headers, content), timeout);
+        node, new Request(method, "/" + path, parameters, headers, content), timeout);
   }
 
-  private static String etag(HttpResponse<String> response) {
+  private static String etag(Response response) {
     return response.headers().firstValue("etag").orElse("").replace("\"", "");
   }
 
-  private static boolean isInline(HttpResponse<String> response) {
+  private static boolean isInline(Response response) {
     return etag(response).length() == MD5_CHARS;
   }
 
-  private static Indexed<List<Item>> found(String key, String etag, HttpResponse<String> response) {
+  private static Indexed<List<Item>> found(String key, String etag, Response response) {
     long size = response.headers().firstValueAsLong("content-length").orElse(-1);
     String storageClass = response.headers().firstValue("x-amz-storage-class").orElse("STANDARD");
     return new Indexed<>(

@@ -3,6 +3,7 @@ package quarry.meta.faults.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import java.net.http.HttpHeaders;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -21,7 +22,15 @@ import quarry.meta.protocol.wire.ErrorCode;
  * Signs and sends an S3 request once. An SDK would retry by itself, and add its weight to every
  * installation. Thread-safe.
  */
-record S3Transport(JsonTransport http, S3Credentials keys) {
+record S3Transport(Wire wire, S3Credentials keys) {
+  /** One version of HTTP. */
+  interface Wire {
+    /** Throws for silence. */
+    Response exchange(String method, URI uri, Map<String, String> headers, String body, Duration timeout);
+  }
+
+  record Response(int statusCode, HttpHeaders headers, String body) {}
+
   /** The path must need no escaping, and the headers' names are in lower case. */
   record Request(
       String method,
@@ -30,8 +39,18 @@ record S3Transport(JsonTransport http, S3Credentials keys) {
       Map<String, String> headers,
       String body) {}
 
+  static Wire http1(JsonTransport http) {
+    return (method, uri, headers, body, timeout) -> {
+      HttpRequest.Builder out =
+          HttpRequest.newBuilder(uri).timeout(timeout).method(method, HttpRequest.BodyPublishers.ofString(body));
+      headers.forEach(out::header);
+      HttpResponse<String> response = http.send(out.build());
+      return new Response(response.statusCode(), response.headers(), response.body());
+    };
+  }
+
   /** Throws for an error, and for silence. */
-  HttpResponse<String> send(String node, Request request, Duration timeout) {
+  Response send(String node, Request request, Duration timeout) {
     InetSocketAddress address = Addresses.parse(node);
     String host = address.getHostString() + ":" + (address.getPort() + 2);
     String query =
@@ -39,27 +58,25 @@ record S3Transport(JsonTransport http, S3Credentials keys) {
             .entrySet().stream()
                 .map(each -> each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
                 .collect(joining("&"));
-    HttpRequest.Builder out =
-        HttpRequest.newBuilder(
-                URI.create("http://" + host + request.path + (query.isEmpty() ? "" : "?" + query)))
-            .timeout(timeout)
-            .method(request.method, HttpRequest.BodyPublishers.ofString(request.body));
-    signedHeaders(host, query, request).forEach(out::header);
-    HttpResponse<String> response = http.send(out.build());
+    URI uri = URI.create("http://" + host + request.path + (query.isEmpty() ? "" : "?" + query));
+    Response response =
+        wire.exchange(request.method, uri, signedHeaders(host, query, request), request.body, timeout);
     if (response.statusCode() < 300) {
       return response;
+    } else if (response.statusCode() == 504) {
+      throw JsonTransport.gatewayTimeout();
     }
     ErrorCode code =
         switch (response.statusCode()) {
           case 404 -> ErrorCode.NO_SUCH_KEY;
-          case 412 -> ErrorCode.PRECONDITION_FAILED;
+          case 412, 421 -> ErrorCode.PRECONDITION_FAILED;
           case 503 -> ErrorCode.UNAVAILABLE;
           default -> ErrorCode.INTERNAL;
         };
     throw JsonTransport.failure(code, index(response));
   }
 
-  static long index(HttpResponse<?> response) {
+  static long index(Response response) {
     return response.headers().firstValueAsLong("x-quarry-index").orElse(0);
   }
 

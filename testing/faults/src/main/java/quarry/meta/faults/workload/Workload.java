@@ -2,6 +2,7 @@ package quarry.meta.faults.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import quarry.meta.launcher.ClusterFile.S3Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -72,7 +73,11 @@ public final class Workload implements AutoCloseable {
 
   private final String credential;
   private final JsonTransport json;
-  private final @Nullable S3Transport s3;
+  private final Http2Client http2 = new Http2Client();
+
+  /** Over HTTP/1.1 and HTTP/2. Empty if the run leaves S3 out. */
+  private final List<S3Transport> s3;
+
   private final ChangeReader changes;
   private final Witness witness;
   private final @Nullable ViewReader views;
@@ -98,7 +103,8 @@ public final class Workload implements AutoCloseable {
     direct = target.connect();
     credential = target.credentialName();
     json = new JsonTransport(target.credentials());
-    s3 = target.s3Keys() == null ? null : new S3Transport(json, target.s3Keys());
+    S3Credentials keys = target.s3Keys();
+    s3 = keys == null ? List.of() : List.of(new S3Transport(S3Transport.http1(json), keys), new S3Transport(http2, keys));
     changes = new ChangeReader(client.clusterId(), buckets);
     witness = new Witness(changes, client.readIndex());
     recorder.start(witness.cursor(), target.lagLimitMs());
@@ -141,14 +147,17 @@ public final class Workload implements AutoCloseable {
         traffic.start(worker(session(client, timeout), 0, target.nodes()), period);
         traffic.start(worker(new JsonApi(json, timeout), 40, target.nodes()), period);
       }
-      if (s3 != null) {
-        traffic.start(worker(new S3Api(s3, timeout), 40, target.nodes()), period);
+      for (S3Transport each : s3) {
+        traffic.start(worker(new S3Api(each, timeout), 40, target.nodes()), period);
       }
       Api named = new NamedWriter(client.newSession().withTimeout(timeout), "writer-" + callers);
       traffic.start(worker(named, 100, List.of()), period);
     }
     boolean upgraded = target.nodes().stream().anyMatch(this::reportsNewestLevel);
     target.nodes().forEach(node -> startProbers(node, upgraded));
+    if (upgraded) {
+      TIMEOUTS.forEach(this::startRetrying);
+    }
     if (upgraded || PrefixReader.isPossible(client.newSession(), buckets.getFirst())) {
       target.nodes().forEach(this::startPrefixReaders);
     }
@@ -189,7 +198,7 @@ public final class Workload implements AutoCloseable {
   public void startOperators(Path folder) throws IOException {
     PeriodReader closed = requireNonNull(periods);
     Supplier<Desk> desk = () -> new Desk(target, buckets, recorder, folder, random.split());
-    chores.add(new Backups(desk.get(), client.readIndex()));
+    chores.add(new Backups(desk.get(), client.newSession()));
     chores.add(new Imports(desk.get(), client.newSession(), witness));
     chores.add(new ArchiveCopies(desk.get(), requireNonNull(auditor), client.readIndex()));
     if (!requireNonNull(target.ledgerview()).startsWith("jdbc:")) {
@@ -197,7 +206,11 @@ public final class Workload implements AutoCloseable {
     }
     chores.add(new Bills(desk.get(), closed));
     chores.forEach(chore -> traffic.start(chore, Chore.PERIOD));
-    traffic.start(new BucketRaces(desk.get(), client, witness), BucketRaces.PERIOD);
+  }
+
+  /** Adds clients that make, mark and delete buckets. Needs format level 3. */
+  public void startBucketRaces() {
+    traffic.start(new BucketRaces(target, buckets.getFirst(), client, s3, witness, recorder, random.split()), BucketRaces.PERIOD);
   }
 
   /** Adds hundreds of workers that never rest, until the crew is stopped. */
@@ -268,7 +281,11 @@ public final class Workload implements AutoCloseable {
   private boolean readAll(Target.Node node) {
     Caller caller = caller(session(direct, TIMEOUTS.getLast()));
     caller.readFrom(node);
-    return buckets.stream()
+    // Silence passes for a refusal, so each version of HTTP must be seen to work.
+    Query first = new Query(buckets.getFirst(), "", "", "", FULL_PAGE, false);
+    return s3.stream()
+        .map(each -> callerAt(node, new S3Api(each, TIMEOUTS.getLast())))
+        .allMatch(http -> http.list(first, Freshness.DEFAULT, FULL_PAGE)) && buckets.stream()
         .map(bucket -> new Query(bucket, "", "", "", FULL_PAGE, true))
         .allMatch(all -> caller.list(all, Freshness.DEFAULT, FULL_PAGE));
   }
@@ -278,6 +295,7 @@ public final class Workload implements AutoCloseable {
     try (client;
         direct;
         json;
+        http2;
         views;
         periods;
         Revoker _ = revoker;
@@ -328,6 +346,15 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  private void startRetrying(Duration timeout) {
+    List<HttpApi> apis = new ArrayList<>(List.of(new JsonApi(json, timeout)));
+    s3.forEach(each -> apis.add(new S3Api(each, timeout)));
+    for (HttpApi api : apis) {
+      Api retrying = new RetryingApi(api, target.nodes(), recorder, random.split());
+      traffic.start(worker(retrying, 70, target.nodes()), HTTP_PROBE_PERIOD);
+    }
+  }
+
   private void startProbers(Target.Node node, boolean upgraded) {
     traffic.start(worker(session(direct, PROBE_TIMEOUT), 0, List.of(node)), PROBE_PERIOD);
     traffic.start(prober(keyspace, node), PROBE_PERIOD);
@@ -342,8 +369,8 @@ public final class Workload implements AutoCloseable {
     JsonApi pins = new JsonApi(json, PROBE_TIMEOUT);
     traffic.start(
         new JsonPinReader(callerAt(node, pins), pins, keyspace, random.split()), HTTP_PROBE_PERIOD);
-    if (s3 != null) {
-      traffic.start(worker(new S3Api(s3, PROBE_TIMEOUT), 0, List.of(node)), HTTP_PROBE_PERIOD);
+    for (S3Transport each : s3) {
+      traffic.start(worker(new S3Api(each, PROBE_TIMEOUT), 0, List.of(node)), HTTP_PROBE_PERIOD);
     }
   }
 
@@ -399,9 +426,10 @@ public final class Workload implements AutoCloseable {
   }
 
   private Caller caller(Api api) {
-    String way = api instanceof S3Api ? Call.S3 : api instanceof JsonApi ? "json" : Call.JAVA;
+    Api inner = api instanceof RetryingApi retrying ? retrying.api : api;
+    String way = inner instanceof S3Api ? Call.S3 : inner instanceof JsonApi ? "json" : Call.JAVA;
     String name = way + "-" + ++callers;
-    return new Caller(name, author(api), api, recorder);
+    return new Caller(name, author(inner), api, recorder);
   }
 
   private String author(Api api) {

@@ -1,0 +1,41 @@
+package quarry.meta.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.protocol.wire.ErrorCode.OK;
+import static quarry.meta.protocol.wire.ErrorCode.PRECONDITION_FAILED;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Event.Retry.Answer;
+
+class SameAnswersTest {
+  private static final Answer FIRST = new Answer(OK, 5, 2, List.of(Story.item("f/a", "e", 1)));
+
+  private final Story story = new Story();
+
+  static List<Answer> lies() {
+    return List.of(
+        new Answer(PRECONDITION_FAILED, 5, 2, null),
+        new Answer(OK, 6, 2, null),
+        new Answer(OK, 5, 3, null),
+        new Answer(OK, 5, 2, List.of()));
+  }
+
+  @Test
+  void aRetryMayLeaveOutWhatWasDisplaced() throws IOException {
+    story.add(new Event.Retry("id", 1, 2, FIRST, FIRST));
+    story.add(new Event.Retry("id", 1, 3, FIRST, new Answer(OK, 5, 2, null)));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("lies")
+  void anyOtherDifferenceIsFound(Answer again) throws IOException {
+    story.add(new Event.Retry("id", 1, 2, FIRST, again));
+    assertThat(story.broken()).containsExactly("retries");
+  }
+}
