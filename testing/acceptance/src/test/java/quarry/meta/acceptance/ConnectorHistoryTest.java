@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
-import quarry.meta.storage.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +31,7 @@ import quarry.meta.client.RenameOp;
 import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.storage.Disk;
 
 /**
  * The connector's listings while nodes are killed, paused and emptied. A writer renames two files

@@ -21,6 +21,8 @@ class FaultsTest {
     Cli.Run run = new Cli(dir).run(Stream.of(RUN.split(" ")).toArray());
 
     assertThat(run.code()).as(run.out() + run.err()).isZero();
-    assertThat(run.out()).contains("PASSED", "\nretries ", "\nbuckets ").doesNotContainPattern(" 0 checks");
+    assertThat(run.out())
+        .contains("PASSED", "\nretries ", "\nbuckets ")
+        .doesNotContainPattern(" 0 checks");
   }
 }

@@ -143,7 +143,9 @@ final class RunCommand implements Callable<Integer> {
       code = Math.max(code, CheckCommand.check(history, out));
     }
     if (traffic.large && listeners > 1 && !covered) {
-      out.println("FAILED: a large run must reach the stores' disk reads, flushes and merges" + (ranges ? ", and route by key range" : ""));
+      out.println(
+          "FAILED: a large run must reach the stores' disk reads, flushes and merges"
+              + (ranges ? ", and route by key range" : ""));
       return 1;
     }
     return code;
@@ -156,8 +158,8 @@ final class RunCommand implements Callable<Integer> {
         Workload workload = new Workload(rig.target(), recorder, traffic.seed, traffic.large)) {
       workload.start(traffic.rate);
       if (!upgrade) {
- workload.startBucketRaces();
-}
+        workload.startBucketRaces();
+      }
       if (operators && !upgrade) {
         workload.startOperators(dir.toAbsolutePath().resolve("operators"));
       }

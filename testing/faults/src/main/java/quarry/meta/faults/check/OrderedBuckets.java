@@ -14,7 +14,8 @@ import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * The calls on each short-lived bucket are linearizable, so none is deleted with a key in it, and
- * no key or complete mark outlives its bucket. They are so few that every order is tried, without the log.
+ * no key or complete mark outlives its bucket. They are so few that every order is tried, without
+ * the log.
  */
 final class OrderedBuckets extends Checker {
   private record State(boolean exists, boolean filled, boolean marked) {
@@ -82,7 +83,10 @@ final class OrderedBuckets extends Checker {
 
   private static boolean fits(Event.BucketCall call, Effect effect) {
     ErrorCode outcome = call.call().outcome();
-    boolean shows = (call.action() == Action.LIST || call.action() == Action.READ_IF_MARKED) && effect.outcome == ErrorCode.OK && effect.after.filled;
+    boolean shows =
+        (call.action() == Action.LIST || call.action() == Action.READ_IF_MARKED)
+            && effect.outcome == ErrorCode.OK
+            && effect.after.filled;
     return outcome == ErrorCode.OUTCOME_UNKNOWN
         || (outcome == effect.outcome && call.listed() == shows);
   }
@@ -101,8 +105,10 @@ final class OrderedBuckets extends Checker {
           !state.filled
               ? new Effect(ErrorCode.OK, State.MISSING)
               : new Effect(ErrorCode.BUCKET_NOT_EMPTY, state);
-      case PUT, REMOVE -> new Effect(ErrorCode.OK, new State(true, action == Action.PUT, state.marked));
-      case MARK, UNMARK -> new Effect(ErrorCode.OK, new State(true, state.filled, action == Action.MARK));
+      case PUT, REMOVE ->
+          new Effect(ErrorCode.OK, new State(true, action == Action.PUT, state.marked));
+      case MARK, UNMARK ->
+          new Effect(ErrorCode.OK, new State(true, state.filled, action == Action.MARK));
       case LIST, READ_IF_MARKED -> new Effect(ErrorCode.OK, state);
     };
   }

@@ -47,7 +47,7 @@ public final class Report {
                 new PrefixReads(facts),
                 new WritesOnce(facts, replay),
                 new SameAnswers(facts),
-new Progress(facts))
+                new Progress(facts))
             .filter(Checker::applies)
             .toList();
     history.forEach(

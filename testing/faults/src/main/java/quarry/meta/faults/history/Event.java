@@ -1,12 +1,12 @@
 package quarry.meta.faults.history;
 
-import quarry.meta.protocol.wire.ErrorCode;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /** One line of a history. Times are microseconds on the recording process's monotonic clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
@@ -76,7 +76,8 @@ public sealed interface Event {
   /** A further answer to an HTTP write with an id. The first answer is also a {@link Write}. */
   record Retry(String id, long firstUs, long againUs, Answer first, Answer again) implements Event {
     /** What one attempt was told. */
-    public record Answer(ErrorCode outcome, long index, long version, @Nullable List<Item> displaced) {}
+    public record Answer(
+        ErrorCode outcome, long index, long version, @Nullable List<Item> displaced) {}
   }
 
   /** A stat of one or many keys. With none it is a read that gives only an index. */

@@ -1,22 +1,22 @@
 package quarry.meta.faults.workload;
 
-import java.util.Optional;
-import quarry.meta.client.Session;
-import quarry.meta.client.BucketInfo;
-import quarry.meta.client.BucketUpdate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
 import quarry.meta.backup.BackupFile;
+import quarry.meta.client.BucketInfo;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Session;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Contents;
 import quarry.meta.faults.history.Event;
@@ -123,7 +123,8 @@ final class Backups implements Chore {
         found.put(bucket, contents);
       }
       Optional<BucketInfo> marked = client.statBucket(markedBucket);
-      String problem = marked.filter(bucket -> !bucket.complete()).isPresent() ? "" : "it is " + marked;
+      String problem =
+          marked.filter(bucket -> !bucket.complete()).isPresent() ? "" : "it is " + marked;
       desk.recorder().record(new Event.Audit("restoring a bucket without its mark", problem));
       return found;
     } finally {

@@ -1,32 +1,33 @@
 package quarry.meta.faults.workload;
 
-import java.util.SplittableRandom;
-import quarry.meta.faults.history.Recorder;
-import java.util.Map;
-import quarry.meta.client.BucketUpdate;
-import quarry.meta.client.QuarryException;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.faults.workload.S3Transport.Request;
-import quarry.meta.faults.workload.S3Transport.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Event.BucketCall.Action;
+import quarry.meta.faults.history.Recorder;
+import quarry.meta.faults.workload.S3Transport.Request;
+import quarry.meta.faults.workload.S3Transport.Response;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /**
- * Lets a few clients make, mark, fill, empty, list and delete one bucket at once, a new one each time.
+ * Lets a few clients make, mark, fill, empty, list and delete one bucket at once, a new one each
+ * time.
  */
 final class BucketRaces implements Actor {
   static final Duration PERIOD = Duration.ofMillis(100);
@@ -39,10 +40,22 @@ final class BucketRaces implements Actor {
 
   /** Some are drawn twice as often as the others. */
   private static final List<Action> ACTIONS =
-      Stream.concat(Stream.of(Action.values()), Stream.of(Action.CREATE, Action.DELETE, Action.READ_IF_MARKED)).toList();
+      Stream.concat(
+              Stream.of(Action.values()),
+              Stream.of(Action.CREATE, Action.DELETE, Action.READ_IF_MARKED))
+          .toList();
 
   /** A bucket that is made again must not have its old mark. */
-  private static final List<Action> ENDING = List.of(Action.LIST, Action.READ_IF_MARKED, Action.REMOVE, Action.DELETE, Action.LIST, Action.CREATE, Action.READ_IF_MARKED, Action.DELETE);
+  private static final List<Action> ENDING =
+      List.of(
+          Action.LIST,
+          Action.READ_IF_MARKED,
+          Action.REMOVE,
+          Action.DELETE,
+          Action.LIST,
+          Action.CREATE,
+          Action.READ_IF_MARKED,
+          Action.DELETE);
 
   private final Target target;
   private final String prefix;
@@ -53,9 +66,19 @@ final class BucketRaces implements Actor {
   private final Witness witness;
   private int races;
 
-  BucketRaces(Target target, String prefix, QuarryClient client, List<S3Transport> s3, Witness witness, Recorder recorder, SplittableRandom random) {
- this.s3 = s3;
-this.target = target; this.prefix = prefix; this.recorder = recorder; choices = random;
+  BucketRaces(
+      Target target,
+      String prefix,
+      QuarryClient client,
+      List<S3Transport> s3,
+      Witness witness,
+      Recorder recorder,
+      SplittableRandom random) {
+    this.s3 = s3;
+    this.target = target;
+    this.prefix = prefix;
+    this.recorder = recorder;
+    choices = random;
     this.witness = witness;
     sessions = Stream.generate(client::newSession).limit(RACERS).toList();
   }
@@ -66,7 +89,11 @@ this.target = target; this.prefix = prefix; this.recorder = recorder; choices = 
       return;
     }
     String bucket = prefix + "-race-" + races++;
-    play(0, bucket, choices.nextBoolean() ? List.of(Action.CREATE) : List.of(Action.CREATE, Action.MARK), choices);
+    play(
+        0,
+        bucket,
+        choices.nextBoolean() ? List.of(Action.CREATE) : List.of(Action.CREATE, Action.MARK),
+        choices);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       IntStream.range(0, RACERS)
           .mapToObj(racer -> race(racer, bucket, choices.split()))
@@ -128,7 +155,8 @@ this.target = target; this.prefix = prefix; this.recorder = recorder; choices = 
             : new Request("HEAD", "/" + bucket + "/" + KEY, Map.of(), headers, "");
     try {
       Response response = Keyspace.any(s3, random).send(node, request, TIMEOUTS.getLast());
-      return new Indexed<>(S3Transport.index(response), !lists || response.body().contains("<Contents>"));
+      return new Indexed<>(
+          S3Transport.index(response), !lists || response.body().contains("<Contents>"));
     } catch (QuarryException e) {
       if (lists || e.code() != ErrorCode.NO_SUCH_KEY) {
         throw e;

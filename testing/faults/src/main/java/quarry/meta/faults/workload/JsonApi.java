@@ -1,14 +1,14 @@
 package quarry.meta.faults.workload;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.faults.history.Freshness;
@@ -41,7 +41,8 @@ final class JsonApi implements HttpApi {
   }
 
   @Override
-  public Prepared prepare(String bucket, List<Step> steps, boolean returnPrevious, @Nullable String id) {
+  public Prepared prepare(
+      String bucket, List<Step> steps, boolean returnPrevious, @Nullable String id) {
     Map<String, Object> fields = new HashMap<>();
     if (steps.size() == 1) {
       fields.putAll(fields(steps.getFirst()));
@@ -57,7 +58,8 @@ final class JsonApi implements HttpApi {
     return to -> {
       JsonNode reply = seeing(() -> transport.post(to, operation, fields, timeout, id));
       JsonNode previous = reply.path("previous");
-      List<Item> displaced = items(previous.isArray() ? previous.valueStream() : Stream.of(previous));
+      List<Item> displaced =
+          items(previous.isArray() ? previous.valueStream() : Stream.of(previous));
       boolean told = returnPrevious && !reply.has("previousGone");
       return indexed(reply, new Written(reply.path("version").asLong(), told ? displaced : null));
     };

@@ -77,7 +77,12 @@ final class JsonTransport implements AutoCloseable {
     return post(node, operation, fields, timeout, null);
   }
 
-  JsonNode post(String node, String operation, Map<String, Object> fields, Duration timeout, @Nullable String idempotencyKey) {
+  JsonNode post(
+      String node,
+      String operation,
+      Map<String, Object> fields,
+      Duration timeout,
+      @Nullable String idempotencyKey) {
     try {
       HttpRequest.Builder request =
           HttpRequest.newBuilder(url(node, operation))

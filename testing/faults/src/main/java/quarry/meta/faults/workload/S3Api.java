@@ -1,13 +1,11 @@
 package quarry.meta.faults.workload;
 
-import org.jspecify.annotations.Nullable;
-import quarry.meta.faults.workload.S3Transport.Request;
-import quarry.meta.faults.workload.S3Transport.Response;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.faults.history.Freshness;
@@ -15,6 +13,8 @@ import quarry.meta.faults.history.Item;
 import quarry.meta.faults.history.Listed;
 import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Step;
+import quarry.meta.faults.workload.S3Transport.Request;
+import quarry.meta.faults.workload.S3Transport.Response;
 import quarry.meta.launcher.RequestSigner;
 import quarry.meta.protocol.wire.ErrorCode;
 
@@ -75,7 +75,8 @@ final class S3Api implements HttpApi {
   }
 
   @Override
-  public Prepared prepare(String bucket, List<Step> steps, boolean returnPrevious, @Nullable String id) {
+  public Prepared prepare(
+      String bucket, List<Step> steps, boolean returnPrevious, @Nullable String id) {
     Step step = steps.getFirst();
     Item item = step.item();
     String path = "/" + bucket + "/" + step.key();
@@ -103,7 +104,9 @@ final class S3Api implements HttpApi {
       steps.forEach(each -> xml.append("<Object><Key>" + each.key() + "</Key></Object>"));
       request = new Request("POST", "/" + bucket, Map.of("delete", ""), headers, xml + "</Delete>");
     }
-    return to -> new Indexed<>(S3Transport.index(transport.send(to, request, timeout)), new Written(0, null));
+    return to ->
+        new Indexed<>(
+            S3Transport.index(transport.send(to, request, timeout)), new Written(0, null));
   }
 
   /** Makes HeadObject and, for an inline object, GetObject. Then the etag is that of the body. */

@@ -3,10 +3,10 @@ package quarry.meta.faults.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import java.net.http.HttpHeaders;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -26,7 +26,8 @@ record S3Transport(Wire wire, S3Credentials keys) {
   /** One version of HTTP. */
   interface Wire {
     /** Throws for silence. */
-    Response exchange(String method, URI uri, Map<String, String> headers, String body, Duration timeout);
+    Response exchange(
+        String method, URI uri, Map<String, String> headers, String body, Duration timeout);
   }
 
   record Response(int statusCode, HttpHeaders headers, String body) {}
@@ -42,7 +43,9 @@ record S3Transport(Wire wire, S3Credentials keys) {
   static Wire http1(JsonTransport http) {
     return (method, uri, headers, body, timeout) -> {
       HttpRequest.Builder out =
-          HttpRequest.newBuilder(uri).timeout(timeout).method(method, HttpRequest.BodyPublishers.ofString(body));
+          HttpRequest.newBuilder(uri)
+              .timeout(timeout)
+              .method(method, HttpRequest.BodyPublishers.ofString(body));
       headers.forEach(out::header);
       HttpResponse<String> response = http.send(out.build());
       return new Response(response.statusCode(), response.headers(), response.body());
@@ -60,7 +63,8 @@ record S3Transport(Wire wire, S3Credentials keys) {
                 .collect(joining("&"));
     URI uri = URI.create("http://" + host + request.path + (query.isEmpty() ? "" : "?" + query));
     Response response =
-        wire.exchange(request.method, uri, signedHeaders(host, query, request), request.body, timeout);
+        wire.exchange(
+            request.method, uri, signedHeaders(host, query, request), request.body, timeout);
     if (response.statusCode() < 300) {
       return response;
     } else if (response.statusCode() == 504) {

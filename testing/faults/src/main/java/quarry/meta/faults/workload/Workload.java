@@ -2,7 +2,6 @@ package quarry.meta.faults.workload;
 
 import static java.util.Objects.requireNonNull;
 
-import quarry.meta.launcher.ClusterFile.S3Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -21,6 +20,7 @@ import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Freshness;
 import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Recorder;
+import quarry.meta.launcher.ClusterFile.S3Credentials;
 import quarry.meta.protocol.FormatLevel;
 
 /** All the clients of one run. They work from {@link #start} until {@link #finish}. */
@@ -104,7 +104,10 @@ public final class Workload implements AutoCloseable {
     credential = target.credentialName();
     json = new JsonTransport(target.credentials());
     S3Credentials keys = target.s3Keys();
-    s3 = keys == null ? List.of() : List.of(new S3Transport(S3Transport.http1(json), keys), new S3Transport(http2, keys));
+    s3 =
+        keys == null
+            ? List.of()
+            : List.of(new S3Transport(S3Transport.http1(json), keys), new S3Transport(http2, keys));
     changes = new ChangeReader(client.clusterId(), buckets);
     witness = new Witness(changes, client.readIndex());
     recorder.start(witness.cursor(), target.lagLimitMs());
@@ -210,7 +213,9 @@ public final class Workload implements AutoCloseable {
 
   /** Adds clients that make, mark and delete buckets. Needs format level 3. */
   public void startBucketRaces() {
-    traffic.start(new BucketRaces(target, buckets.getFirst(), client, s3, witness, recorder, random.split()), BucketRaces.PERIOD);
+    traffic.start(
+        new BucketRaces(target, buckets.getFirst(), client, s3, witness, recorder, random.split()),
+        BucketRaces.PERIOD);
   }
 
   /** Adds hundreds of workers that never rest, until the crew is stopped. */
@@ -284,10 +289,11 @@ public final class Workload implements AutoCloseable {
     // Silence passes for a refusal, so each version of HTTP must be seen to work.
     Query first = new Query(buckets.getFirst(), "", "", "", FULL_PAGE, false);
     return s3.stream()
-        .map(each -> callerAt(node, new S3Api(each, TIMEOUTS.getLast())))
-        .allMatch(http -> http.list(first, Freshness.DEFAULT, FULL_PAGE)) && buckets.stream()
-        .map(bucket -> new Query(bucket, "", "", "", FULL_PAGE, true))
-        .allMatch(all -> caller.list(all, Freshness.DEFAULT, FULL_PAGE));
+            .map(each -> callerAt(node, new S3Api(each, TIMEOUTS.getLast())))
+            .allMatch(http -> http.list(first, Freshness.DEFAULT, FULL_PAGE))
+        && buckets.stream()
+            .map(bucket -> new Query(bucket, "", "", "", FULL_PAGE, true))
+            .allMatch(all -> caller.list(all, Freshness.DEFAULT, FULL_PAGE));
   }
 
   @Override
