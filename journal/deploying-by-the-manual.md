@@ -47,7 +47,9 @@ The second run, with that cluster stopped, passed five steps, including the roll
 The deployment's SeaweedFS was still running in another network namespace, and the rehearsal's server tried to read from that server's address, 127.0.0.1:8080.
 Two servers with the same ports seem to meet through Unix sockets in `/tmp`, so run only one at a time. The archiver exited with an error, as documented.
 
+With that server stopped, a third run of the first and the last four steps passed. No single run passed all eight.
+
 ## Not tried
 
-The systemd units, `train`, HAProxy's discovery by DNS, zones on voters and clients, an upgrade, and the runbook's other procedures.
+Comparing a restored backup file with the record (it passed `restore --check`), the systemd units, `train`, HAProxy's discovery by DNS, zones on voters and clients, an upgrade, and the runbook's other procedures.
 The chart's pods were killed only by its own rehearsal, which checks single keys and no record of writes.
