@@ -27,7 +27,8 @@ paths:
             schema:
               allOf:
                 - $ref: "#/components/schemas/Write"
-            example: {bucket: example-logs}
+                - $ref: "#/components/schemas/BucketSettings"
+            example: {bucket: example-logs, owner: acme, quotaBytes: 1000000, quotaObjects: 100, settings: {policy: e30=}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -209,7 +210,8 @@ paths:
                 startAfter: {type: string}
                 maxBuckets: {$ref: "#/components/schemas/Count"}
                 pin: {$ref: "#/components/schemas/Id"}
-            example: {prefix: example-}
+                details: {type: boolean}
+            example: {prefix: example-, details: true}
       responses:
         "200": {$ref: "#/components/responses/BucketPage"}
         default: {$ref: "#/components/responses/Error"}
@@ -347,9 +349,11 @@ paths:
             schema:
               allOf:
                 - $ref: "#/components/schemas/Write"
+                - $ref: "#/components/schemas/BucketSettings"
               properties:
                 complete: {type: boolean, description: Whether every object of the bucket has a record}
-            example: {bucket: example-logs, complete: true}
+                ifId: {$ref: "#/components/schemas/Count"}
+            example: {bucket: example-logs, complete: true, quotaObjects: -1}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -393,7 +397,8 @@ paths:
                 sinceMs: {$ref: "#/components/schemas/Count"}
                 bucket: {type: string}
                 prefix: {type: string}
-            example: {afterIndex: 0}
+                objectModel: {type: boolean}
+            example: {afterIndex: 0, objectModel: true}
       responses:
         "200": {$ref: "#/components/responses/ChangePage"}
         default: {$ref: "#/components/responses/Error"}
@@ -643,6 +648,13 @@ components:
               name: {type: string}
               createdMs: {$ref: "#/components/schemas/Count"}
               complete: {type: boolean}
+              id: {$ref: "#/components/schemas/Count"}
+              objects: {$ref: "#/components/schemas/Count"}
+              bytes: {$ref: "#/components/schemas/Total"}
+              owner: {type: string}
+              quotaBytes: {$ref: "#/components/schemas/Count"}
+              quotaObjects: {$ref: "#/components/schemas/Count"}
+              settings: {type: object, additionalProperties: {$ref: "#/components/schemas/Bytes"}}
     BucketPage:
       description: A page. If it is truncated, go on with the last name as startAfter
       content:
@@ -829,6 +841,32 @@ components:
         name: {type: string}
         createdMs: {$ref: "#/components/schemas/Count"}
         complete: {type: boolean}
+        id: {$ref: "#/components/schemas/Count"}
+        objects: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Total"}
+        owner: {type: string}
+        quotaBytes: {$ref: "#/components/schemas/Count"}
+        quotaObjects: {$ref: "#/components/schemas/Count"}
+    BucketSettings:
+      type: object
+      properties:
+        owner: {type: string, description: Empty for none}
+        quotaBytes: {$ref: "#/components/schemas/Quota"}
+        quotaObjects: {$ref: "#/components/schemas/Quota"}
+        settings:
+          type: object
+          description: An empty value removes its name
+          additionalProperties: {$ref: "#/components/schemas/Bytes"}
+    BucketConfig:
+      type: object
+      required: [id]
+      properties:
+        id: {$ref: "#/components/schemas/Count"}
+        owner: {type: string}
+        quotaBytes: {$ref: "#/components/schemas/Count"}
+        quotaObjects: {$ref: "#/components/schemas/Count"}
+    Quota: {type: integer, format: int64, minimum: -1, description: -1 for none}
+    Total: {type: integer, minimum: 0, description: It can pass 64 bits}
     ScannedBucket:
       type: object
       required: [bucket, objects]
@@ -846,10 +884,12 @@ components:
       type: object
       required: [kind, bucket]
       properties:
-        kind: {enum: [put, delete, create-bucket, delete-bucket]}
+        kind: {enum: [put, delete, create-bucket, update-bucket, delete-bucket]}
         bucket: {type: string}
         key: {$ref: "#/components/schemas/Key"}
         movedTo: {$ref: "#/components/schemas/Key"}
         by: {type: string}
         before: {$ref: "#/components/schemas/Record"}
         after: {$ref: "#/components/schemas/Record"}
+        configBefore: {$ref: "#/components/schemas/BucketConfig"}
+        configAfter: {$ref: "#/components/schemas/BucketConfig"}

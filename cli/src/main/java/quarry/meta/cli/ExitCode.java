@@ -9,7 +9,7 @@ final class ExitCode {
   static final int BAD_INPUT = 2;
   static final int NOT_FOUND = 3;
 
-  /** A condition did not hold, or a bucket exists or is not empty. */
+  /** A condition did not hold, or a bucket exists, is not empty or is at its quota. */
   static final int CONFLICT = 4;
 
   /** Nothing happened, and the command may be run again. */

@@ -39,6 +39,10 @@ final class Failures {
     String name = "Failed";
     int code = ExitCode.FAILED;
     switch (failure) {
+      case QuarryException refused when refused.isQuotaExceeded() -> {
+        name = "QuotaExceeded";
+        code = ExitCode.CONFLICT;
+      }
       case QuarryException refused -> {
         name = nameOf(refused.code());
         code = ExitCode.of(refused.code());

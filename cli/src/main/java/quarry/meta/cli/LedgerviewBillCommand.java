@@ -10,6 +10,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ import quarry.meta.ledgerview.sql.DatabaseSnapshot;
       "A gigabyte-month is 10^9 bytes for the whole of that month, in UTC."
     })
 final class LedgerviewBillCommand extends LedgerviewSubcommand {
+  enum Grouping {
+    BUCKET,
+    OWNER
+  }
+
   enum Format {
     TABLE,
     CSV,
@@ -40,6 +46,12 @@ final class LedgerviewBillCommand extends LedgerviewSubcommand {
       converter = MonthConverter.class,
       description = "Such as 2027-01.")
   private YearMonth month;
+
+  @Option(
+      names = "--by",
+      paramLabel = "bucket|owner",
+      description = "With owner, divide each bucket among the owners that it had. Default: bucket.")
+  private Grouping by = Grouping.BUCKET;
 
   @Option(names = "--format", description = "table (the default), csv or json.")
   private @Nullable Format format;
@@ -63,7 +75,10 @@ final class LedgerviewBillCommand extends LedgerviewSubcommand {
     try (DatabaseSnapshot snapshot = readDatabase()) {
       MonthCoverage coverage = MonthCoverage.read(snapshot, month).at(Instant.now());
       refuseUnlessAllowed(coverage);
-      bill = Bill.read(snapshot, coverage);
+      bill =
+          by == Grouping.OWNER
+              ? Bill.readByOwner(snapshot, coverage)
+              : Bill.read(snapshot, coverage);
     }
     PrintWriter out = output.out();
     switch (output.isJson() ? Format.JSON : Objects.requireNonNullElse(format, Format.TABLE)) {
@@ -104,10 +119,12 @@ final class LedgerviewBillCommand extends LedgerviewSubcommand {
   }
 
   private String table(Bill bill) {
-    TextTable table = new TextTable().row("BUCKET", "STORAGE CLASS", "GB-MONTHS", "BYTE-MS");
+    TextTable table = new TextTable();
+    addRow(table, "OWNER", "BUCKET", "STORAGE CLASS", "GB-MONTHS", "BYTE-MS");
     for (Bill.Line line : bill.lines()) {
       String gigabyteMonths = bill.gigabyteMonths(line.byteMs()).toPlainString();
-      table.row(line.bucket(), line.storageClass(), gigabyteMonths, line.byteMs());
+      addRow(
+          table, line.owner(), line.bucket(), line.storageClass(), gigabyteMonths, line.byteMs());
     }
     return "%s\n%s GB-months (%d byte-ms) in %s, from %,d periods"
             .formatted(
@@ -117,6 +134,11 @@ final class LedgerviewBillCommand extends LedgerviewSubcommand {
                 month,
                 bill.coverage().periods().size())
         + caveats(bill.coverage()).stream().map(caveat -> "\nNote: " + caveat).collect(joining());
+  }
+
+  /** The first cell is the owner's. */
+  private void addRow(TextTable table, Object... cells) {
+    table.row(Arrays.copyOfRange(cells, by == Grouping.OWNER ? 0 : 1, cells.length));
   }
 
   private ObjectNode asJson(Bill bill) {
@@ -131,8 +153,11 @@ final class LedgerviewBillCommand extends LedgerviewSubcommand {
     caveats(coverage).forEach(json.putArray("notes")::add);
     ArrayNode lines = withAmount(json, bill, bill.byteMs()).putArray("lines");
     for (Bill.Line line : bill.lines()) {
-      ObjectNode named =
-          lines.addObject().put("bucket", line.bucket()).put("storageClass", line.storageClass());
+      ObjectNode named = lines.addObject();
+      if (bill.byOwner()) {
+        named.put("owner", line.owner().isEmpty() ? null : line.owner());
+      }
+      named.put("bucket", line.bucket()).put("storageClass", line.storageClass());
       withAmount(named, bill, line.byteMs());
     }
     return json;

@@ -1,8 +1,11 @@
 package quarry.meta.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.TreeMap;
+import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.protocol.wire.BucketConfig;
 
 /** An object or a bucket under the JSON API's field names. */
 final class ObjectJson {
@@ -13,6 +16,38 @@ final class ObjectJson {
         .put("name", bucket.name())
         .put("createdMs", bucket.created().toEpochMilli())
         .put("complete", bucket.complete());
+  }
+
+  static ObjectNode of(BucketDetails bucket) {
+    ObjectNode json = of(bucket.info());
+    if (bucket.id() != 0) {
+      json.put("id", bucket.id());
+    }
+    bucket
+        .totals()
+        .ifPresent(totals -> json.put("objects", totals.objects()).put("bytes", totals.bytes()));
+    add(json, bucket.toRecord().getConfig());
+    new TreeMap<>(bucket.settings())
+        .forEach(
+            (name, value) -> json.withObjectProperty("settings").put(name, value.toByteArray()));
+    return json;
+  }
+
+  static ObjectNode of(BucketConfig config) {
+    return add(Output.object().put("id", config.getId()), config);
+  }
+
+  private static ObjectNode add(ObjectNode json, BucketConfig config) {
+    if (!config.getOwner().isEmpty()) {
+      json.put("owner", config.getOwner());
+    }
+    if (config.hasQuotaBytes()) {
+      json.put("quotaBytes", config.getQuotaBytes());
+    }
+    if (config.hasQuotaObjects()) {
+      json.put("quotaObjects", config.getQuotaObjects());
+    }
+    return json;
   }
 
   static ObjectNode of(ObjectInfo object) {

@@ -12,7 +12,6 @@ import quarry.meta.ledgerview.audit.PeriodVerifier;
 import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
-import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.remote.Location;
@@ -63,7 +62,7 @@ final class PeriodVerification {
     try (PeriodVerifier verifier = new PeriodVerifier(Archive.open(location))) {
       List<StoredPeriod> all = choose(snapshot);
       for (StoredPeriod stored : all) {
-        List<ViewRow> own = snapshot.periods().rows(stored.period());
+        PeriodUsage own = snapshot.periods().rows(stored.period());
         PeriodVerifier.Outcome outcome = verifier.verify(snapshot.periods(), stored, own);
         String why = outcome.unchecked();
         if (why == null
@@ -81,10 +80,12 @@ final class PeriodVerification {
           continue;
         }
         periods++;
-        rows += own.size();
+        rows += own.rowCount();
         differences += outcome.differences().size();
         for (Verifier.Difference difference : outcome.differences()) {
-          WrongRow row = WrongRow.of(PeriodUsage.VIEW, difference);
+          boolean isOfOwner = difference.table().equals(PeriodUsage.OWNER_ROWS);
+          WrongRow row =
+              WrongRow.of(isOfOwner ? PeriodUsage.OWNER_VIEW : PeriodUsage.VIEW, difference);
           report(printer, stored, row, row.describe());
         }
         if (outcome.damage() != null) {

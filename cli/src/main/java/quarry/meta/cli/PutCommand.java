@@ -2,8 +2,6 @@ package quarry.meta.cli;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -85,20 +83,14 @@ final class PutCommand extends ClientCommand {
       }
       return PutOp.of(key, size, etag);
     }
-    byte[] body = readSmall(bodyFile);
-    return PutOp.of(key, size == null ? body.length : size, etag == null ? md5(body) : etag)
-        .body(ByteString.copyFrom(body));
-  }
-
-  private static byte[] readSmall(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      byte[] body = in.readNBytes(Limits.INLINE_BODY_BYTES + 1);
-      if (body.length > Limits.INLINE_BODY_BYTES) {
-        throw new IllegalArgumentException(
-            file + " is over 4 KiB; keep it in Quarry, and give --size and --etag instead");
-      }
-      return body;
-    }
+    ByteString body =
+        SmallFiles.read(
+            bodyFile,
+            Limits.INLINE_BODY_BYTES,
+            "keep it in Quarry, and give --size and --etag instead");
+    return PutOp.of(
+            key, size == null ? body.size() : size, etag == null ? md5(body.toByteArray()) : etag)
+        .body(body);
   }
 
   private static String md5(byte[] body) {

@@ -1,15 +1,15 @@
 package quarry.meta.cli;
 
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketInfo;
+import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.QuarryException;
-import quarry.meta.protocol.Replies;
-import quarry.meta.protocol.wire.ErrorCode;
 
-@Command(description = "Show a bucket's settings.")
+@Command(description = "Show a bucket's owner, quotas, settings and totals.")
 final class StatBucketCommand extends ClientCommand {
   @Parameters(paramLabel = "BUCKET", description = "The bucket.")
   private String target;
@@ -18,21 +18,34 @@ final class StatBucketCommand extends ClientCommand {
 
   @Override
   int run(QuarryClient client) {
-    String name = ObjectPath.bucket(target);
-    var found = freshness.apply(client).statBucketWithIndex(name);
-    if (found.value().isEmpty()) {
-      throw QuarryException.of(Replies.error(ErrorCode.NO_SUCH_BUCKET, name + " does not exist"));
-    }
-    BucketInfo bucket = found.value().get();
+    Indexed<BucketDetails> found =
+        freshness.apply(client).describeBucket(ObjectPath.bucket(target));
     output.print(
-        () ->
-            new TextTable()
-                .row("name", bucket.name())
-                .row("created", bucket.created())
-                .row("complete", bucket.complete())
-                .row("read at index", found.index())
-                .toString(),
-        () -> ObjectJson.of(bucket).put("index", found.index()));
+        () -> describe(found.value()).row("read at index", found.index()).toString(),
+        () -> ObjectJson.of(found.value()).put("index", found.index()));
     return ExitCode.OK;
+  }
+
+  private static TextTable describe(BucketDetails bucket) {
+    BucketInfo info = bucket.info();
+    TextTable table =
+        new TextTable()
+            .row("name", info.name())
+            .row("created", info.created())
+            .row("complete", info.complete());
+    if (bucket.id() != 0) {
+      table.row("id", bucket.id());
+    }
+    bucket
+        .totals()
+        .ifPresent(totals -> table.row("objects", totals.objects()).row("bytes", totals.bytes()));
+    if (!bucket.owner().isEmpty()) {
+      table.row("owner", bucket.owner());
+    }
+    bucket.quotaBytes().ifPresent(bytes -> table.row("quota of bytes", bytes));
+    bucket.quotaObjects().ifPresent(objects -> table.row("quota of objects", objects));
+    new TreeMap<>(bucket.settings())
+        .forEach((name, value) -> table.row("setting " + name, value.size() + " bytes"));
+    return table;
   }
 }

@@ -65,6 +65,11 @@ final class WatchCommand extends ClientCommand {
   private boolean sameBuckets;
 
   @Option(
+      names = "--object-model",
+      description = "Also print changes to buckets' owners, quotas and settings.")
+  private boolean objectModel;
+
+  @Option(
       names = "--limit",
       paramLabel = "N",
       description = "Stop at the end of the log entry that holds the Nth change.")
@@ -78,7 +83,7 @@ final class WatchCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) throws IOException {
     ObjectPath filter = ObjectPath.prefix(target);
-    scope = WatchPosition.scopeOf(credentialBuckets());
+    scope = WatchPosition.scopeOf(credentialBuckets(), objectModel);
     position = start(client);
     position.requireScope(scope);
     // In a cluster without credentials, everybody counts the same changes.
@@ -107,6 +112,7 @@ final class WatchCommand extends ClientCommand {
         nodesFilter
             ? client.changesAfter(position.cursor(), filter.bucket(), filter.key())
             : client.changesAfter(position.cursor());
+    stream = objectModel ? stream.withObjectModel() : stream;
     while (remaining > 0 && output.isOpen() && goesOn.getAsBoolean()) {
       for (ChangeEntry entry : next(stream)) {
         if (remaining > 0) {
@@ -229,9 +235,13 @@ final class WatchCommand extends ClientCommand {
         change.getMovedTo().isEmpty()
             ? ""
             : "  moved to " + Texts.escape(change.getMovedTo().toStringUtf8());
+    String config =
+        change.hasConfigAfter()
+            ? "  " + Texts.escape(ObjectJson.of(change.getConfigAfter()).toString())
+            : "";
     String by = change.getBy().isEmpty() ? "" : "  by " + Texts.escape(change.getBy());
     output.print(
-        () -> "%d  %-13s  %s%s%s%s".formatted(index, kind(change), path, size, moved, by),
+        () -> "%d  %-13s  %s%s%s%s%s".formatted(index, kind(change), path, size, moved, config, by),
         () -> json(index, path, change));
   }
 
@@ -255,6 +265,12 @@ final class WatchCommand extends ClientCommand {
     }
     if (change.hasAfter()) {
       json.set("after", ObjectJson.of(new ObjectInfo(path.key(), change.getAfter())));
+    }
+    if (change.hasConfigBefore()) {
+      json.set("configBefore", ObjectJson.of(change.getConfigBefore()));
+    }
+    if (change.hasConfigAfter()) {
+      json.set("configAfter", ObjectJson.of(change.getConfigAfter()));
     }
     return json;
   }

@@ -20,9 +20,13 @@ record WatchPosition(Cursor cursor, int changesSeen, String scope) {
     this(cursor, 0, "");
   }
 
-  /** Returns a fingerprint of a credential's bucket patterns, as it appears in a token. */
-  static String scopeOf(List<String> buckets) {
-    UUID hash = UUID.nameUUIDFromBytes(String.join(" ", new TreeSet<>(buckets)).getBytes(UTF_8));
+  /**
+   * Returns a fingerprint of what decides which changes are counted, as it appears in a token: a
+   * credential's bucket patterns, and whether the object model was asked for.
+   */
+  static String scopeOf(List<String> buckets, boolean objectModel) {
+    String seen = String.join(" ", new TreeSet<>(buckets)) + (objectModel ? "\nobject model" : "");
+    UUID hash = UUID.nameUUIDFromBytes(seen.getBytes(UTF_8));
     return "~" + HexFormat.of().toHexDigits(hash.getLeastSignificantBits());
   }
 
@@ -45,8 +49,8 @@ record WatchPosition(Cursor cursor, int changesSeen, String scope) {
     if (!scope.isEmpty() && !scope.equals(own)) {
       throw new IllegalArgumentException(
           "this cursor stands inside a log entry, and was printed with a credential for other"
-              + " buckets. Use a credential for the same buckets, or get that whole entry again"
-              + " with --after "
+              + " buckets, or with another choice of --object-model. Use the same again, or get"
+              + " that whole entry again with --after "
               + cursor.token());
     }
   }

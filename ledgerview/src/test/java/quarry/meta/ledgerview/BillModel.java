@@ -12,7 +12,7 @@ import java.util.TreeMap;
  */
 final class BillModel {
   /** The writes of one entry, as the clients sent them. */
-  record Written(long index, long timeMs, List<FakeCluster.Op> ops) {}
+  record Written(long index, long timeMs, Map<String, String> owners, List<FakeCluster.Op> ops) {}
 
   private record Version(FakeCluster.Op put, long fromMs) {}
 
@@ -34,6 +34,41 @@ final class BillModel {
     }
     live.values().forEach(version -> charge(sums, version, startMs, endMs));
     return sums;
+  }
+
+  /** By "bucket|class|owner": what the bucket owes for each stretch in which it had that owner. */
+  static Map<String, BigInteger> byteMsByOwner(List<Written> log, long startMs, long endMs) {
+    Map<String, BigInteger> sums = new TreeMap<>();
+    Map<String, String> owners = new HashMap<>();
+    long fromMs = startMs;
+    for (Written entry : log) {
+      if (!entry.owners.isEmpty() && entry.timeMs < endMs) {
+        chargeOwners(sums, owners, log, fromMs, entry.timeMs);
+        fromMs = Math.max(fromMs, entry.timeMs);
+        owners.putAll(entry.owners);
+      }
+    }
+    chargeOwners(sums, owners, log, fromMs, endMs);
+    return sums;
+  }
+
+  private static void chargeOwners(
+      Map<String, BigInteger> sums,
+      Map<String, String> owners,
+      List<Written> log,
+      long fromMs,
+      long toMs) {
+    if (toMs <= fromMs || owners.isEmpty()) {
+      return;
+    }
+    byteMs(log, fromMs, toMs)
+        .forEach(
+            (account, sum) -> {
+              String owner = owners.getOrDefault(account.substring(0, account.indexOf('|')), "");
+              if (!owner.isEmpty() && sum.signum() != 0) {
+                sums.merge(account + "|" + owner, sum, BigInteger::add);
+              }
+            });
   }
 
   private static void charge(Map<String, BigInteger> sums, Version held, long fromMs, long toMs) {

@@ -37,7 +37,8 @@ class BillTest extends OnEachEngine {
             2027-01,"logs","GLACIER",0.000000001,2592000000,1\r
             """);
     assertThat(bill(JANUARY.plusMonths(1)).lines())
-        .containsExactly(new Bill.Line("logs", "GLACIER", BigInteger.valueOf(28 * 86_400_000L)));
+        .containsExactly(
+            new Bill.Line("", "logs", "GLACIER", BigInteger.valueOf(28 * 86_400_000L)));
     assertThat(bill(JANUARY.plusMonths(2)).coverage().isOpen()).isTrue();
     assertThat(bill(JANUARY.minusMonths(1)).coverage().flaws())
         .containsExactly("no period covers 2,678,400 s of the month");

@@ -57,9 +57,9 @@ class BillingFixtureTest {
       assertThat(bill.isComplete()).isTrue();
       assertThat(bill.lines())
           .containsExactly(
-              new Bill.Line("logs", "STANDARD", day.shiftLeft(Long.SIZE)),
-              new Bill.Line("zoo", "GLACIER", BigInteger.valueOf(5 * DAY_MS)),
-              new Bill.Line("zoo", "STANDARD", BigInteger.valueOf(7 * DAY_MS / 2)));
+              new Bill.Line("", "logs", "STANDARD", day.shiftLeft(Long.SIZE)),
+              new Bill.Line("", "zoo", "GLACIER", BigInteger.valueOf(5 * DAY_MS)),
+              new Bill.Line("", "zoo", "STANDARD", BigInteger.valueOf(7 * DAY_MS / 2)));
     }
   }
 

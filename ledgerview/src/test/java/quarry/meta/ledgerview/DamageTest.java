@@ -283,6 +283,7 @@ class DamageTest extends OnEachEngine {
     statements.add("UPDATE ledgerview_meta SET format = 1");
     statements.add("UPDATE ledgerview_generations SET committed_at_ms = 1");
     statements.add("DROP VIEW IF EXISTS summable_usage_periods");
+    statements.add("DROP VIEW owner_usage_periods");
     for (String view : List.of("usage_periods", "repeated_usage_periods", "billing_periods")) {
       statements.add("DROP VIEW " + view);
     }
@@ -293,6 +294,7 @@ class DamageTest extends OnEachEngine {
             "meter_pages",
             "periods",
             "period_rows",
+            "period_owners",
             "time_jumps",
             "time_resets",
             "time_doubts",

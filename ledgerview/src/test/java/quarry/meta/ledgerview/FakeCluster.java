@@ -20,7 +20,9 @@ import quarry.meta.protocol.ScanPosition;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.UsageWriter;
+import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
@@ -74,6 +76,7 @@ final class FakeCluster implements Source {
   private static final int PAGE_ITEMS = 7;
   private static final List<String> BUCKETS = List.of("logs", "logs-2", "logs.3", "zoo");
   private static final List<String> SEGMENTS = List.of("a", "a\0b", "😀", "Ａ", "=x'\"", "");
+  private static final List<String> OWNERS = List.of("", "acme", "a/b", "Ａ", "😀");
   private static final long[] SIZES = {0, 1, 1023, 1024, 4096, 5_000_000, Long.MAX_VALUE};
 
   /** One on a key that is often written, and one between keys. */
@@ -82,6 +85,7 @@ final class FakeCluster implements Source {
 
   private final String clusterId;
   private final Random random;
+  private final Random ownerRandom = new Random(1);
   private final List<ChangeEntry> log = new ArrayList<>(List.of(ChangeEntry.getDefaultInstance()));
   private final List<NavigableMap<ByteString, Item>> states = new CopyOnWriteArrayList<>();
   private final List<Runnable> undelivered = new ArrayList<>();
@@ -120,6 +124,9 @@ final class FakeCluster implements Source {
 
   @Nullable Detached detached;
 
+  /** Whether readers are told as little of buckets' updates as those of release 0.3.0. */
+  boolean hidesUpdates;
+
   /** Whether replies wait for {@link #deliver}. */
   boolean delayed;
 
@@ -152,6 +159,11 @@ final class FakeCluster implements Source {
 
   /** Appends one entry. */
   void write(Op... ops) {
+    write(Map.of(), ops);
+  }
+
+  /** The same, but it first gives some buckets an owner, which may be empty. */
+  void write(Map<String, String> newOwners, Op... ops) {
     NavigableMap<ByteString, Item> objects = new TreeMap<>(objectsAt(head()));
     ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(head() + 1).setTimeMs(clockMs);
     if (clockMs < log.getLast().getTimeMs()) {
@@ -163,7 +175,17 @@ final class FakeCluster implements Source {
       settings.put(ClockDoubt.SETTING, doubts);
       entry.addSettingsBuilder().setName(ClockDoubt.SETTING).setValue(doubts);
     }
-    writes.add(new BillModel.Written(entry.getIndex(), clockMs, List.of(ops)));
+    writes.add(new BillModel.Written(entry.getIndex(), clockMs, newOwners, List.of(ops)));
+    Map<String, String> owners = ownersAt(head());
+    newOwners.forEach(
+        (bucket, owner) ->
+            entry
+                .addChangesBuilder()
+                .setKind(Change.Kind.BUCKET_UPDATED)
+                .setBucket(bucket)
+                .setConfigBefore(
+                    BucketConfig.newBuilder().setOwner(owners.getOrDefault(bucket, "")))
+                .setConfigAfter(BucketConfig.newBuilder().setOwner(owner)));
     clockMs += entryGapMs;
     for (Op op : ops) {
       ByteString key = ByteString.copyFromUtf8(op.key);
@@ -208,8 +230,30 @@ final class FakeCluster implements Source {
         long size = random.nextInt(3) == 0 ? -1 : SIZES[random.nextInt(SIZES.length)];
         ops[j] = new Op(pick(BUCKETS), key, size, pick(List.of("", "", "GLACIER")));
       }
-      write(ops);
+      boolean passesOn = ops.length > 0 && ownerRandom.nextInt(6) == 0;
+      String owner = OWNERS.get(ownerRandom.nextInt(OWNERS.size()));
+      write(passesOn ? Map.of(ops[0].bucket, owner) : Map.of(), ops);
     }
+  }
+
+  NavigableMap<String, String> ownersAt(long index) {
+    NavigableMap<String, String> owners = new TreeMap<>();
+    writes.stream().filter(entry -> entry.index() <= index).forEach(e -> owners.putAll(e.owners()));
+    return owners;
+  }
+
+  /** Two a page, and only those that have had an owner. */
+  private BucketPage bucketsAfter(long index, String name) {
+    BucketPage.Builder page = BucketPage.newBuilder();
+    Map<String, String> rest = ownersAt(index).tailMap(name, false);
+    rest.entrySet().stream()
+        .limit(2)
+        .forEach(
+            each ->
+                page.addBucketsBuilder()
+                    .setName(each.getKey())
+                    .setConfig(BucketConfig.newBuilder().setOwner(each.getValue())));
+    return page.setTruncated(rest.size() > 2).build();
   }
 
   /** Completes about half of the replies that are on their way. */
@@ -280,6 +324,9 @@ final class FakeCluster implements Source {
               .setCursor(cursor(applied))
               .build());
     }
+    if (request.hasListBuckets()) {
+      return Replies.ok(applied, bucketsAfter(applied, request.getListBuckets().getStartAfter()));
+    }
     if (request.hasScan()) {
       scannedRanges.add(request.getScan());
       return Replies.ok(applied, page(applied, request.getScan()));
@@ -314,12 +361,20 @@ final class FakeCluster implements Source {
     ChangePage.Builder page = ChangePage.newBuilder().setLastIndex(last).setCursor(cursor(last));
     for (ChangeEntry entry : log.subList((int) after + 1, (int) last + 1)) {
       if (entry.getChangesCount() > 0) {
-        page.addEntries(entry);
+        page.addEntries(hidesUpdates ? withoutUpdates(entry) : entry);
       } else if (entry.getIndex() > 0) {
         page.addTimeEntries(entry);
       }
     }
     return page.build();
+  }
+
+  private static ChangeEntry withoutUpdates(ChangeEntry entry) {
+    List<Change> rest =
+        entry.getChangesList().stream()
+            .filter(change -> change.getKind() != Change.Kind.BUCKET_UPDATED)
+            .toList();
+    return entry.toBuilder().clearChanges().addAllChanges(rest).build();
   }
 
   private ScanPage page(long index, Scan range) {

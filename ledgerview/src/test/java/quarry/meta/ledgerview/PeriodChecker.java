@@ -19,6 +19,9 @@ final class PeriodChecker {
   private static final String ROWS =
       "SELECT start_ms, bucket, storage_class, byte_ms, complete FROM usage_periods";
 
+  private static final String OWNER_ROWS =
+      "SELECT bucket, storage_class, owner, byte_ms FROM owner_usage_periods WHERE start_ms = ";
+
   private final FakeCluster cluster;
   private Set<String> seenPeriods = Set.of();
   private List<String> seenRows = List.of();
@@ -56,6 +59,7 @@ final class PeriodChecker {
         List<String> own = newRows.stream().filter(r -> r.startsWith(period[0] + "|")).toList();
         own.forEach(newRows::remove);
         checkPeriod(log, period, own);
+        checkOwners(log, period, reader.query(OWNER_ROWS + period[0]));
       }
     }
     assertThat(newRows).as("rows of no new period").isEmpty();
@@ -93,6 +97,22 @@ final class PeriodChecker {
                   .as("an incomplete period counts only what was held")
                   .isBetween(BigInteger.ZERO, owed.getOrDefault(account, BigInteger.ZERO)));
     }
+  }
+
+  private static void checkOwners(List<BillModel.Written> log, long[] period, List<String> rows) {
+    Map<String, BigInteger> owed = BillModel.byteMsByOwner(log, period[0], period[1]);
+    Map<String, BigInteger> billed = new TreeMap<>();
+    for (String row : rows) {
+      billed.put(row.substring(0, row.lastIndexOf('|')), new BigInteger(cell(row, 3)));
+    }
+    if (period[2] == 1) {
+      assertThat(billed).as("the owners' parts of the period from %d", period[0]).isEqualTo(owed);
+    }
+    billed.forEach(
+        (account, sum) ->
+            assertThat(sum)
+                .as("%s is billed only for what it held", account)
+                .isBetween(BigInteger.ONE, owed.getOrDefault(account, BigInteger.ONE.negate())));
   }
 
   private static long firstIndexFrom(List<BillModel.Written> log, long timeMs) {

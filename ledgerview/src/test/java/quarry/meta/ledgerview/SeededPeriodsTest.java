@@ -47,6 +47,7 @@ class SeededPeriodsTest {
         assertThat(!archived || found.equals(List.of("1"))).as("an archive loses nothing").isTrue();
         assertThat(rig.query("SELECT byte_ms FROM usage_periods"))
             .anyMatch(sum -> new BigInteger(sum).bitLength() > Long.SIZE);
+        assertThat(rig.query("SELECT DISTINCT owner FROM owner_usage_periods")).hasSize(4);
         completeness.addAll(found);
       } catch (AssertionError e) {
         throw new AssertionError("seed " + seed, e);

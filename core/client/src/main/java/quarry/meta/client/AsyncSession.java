@@ -144,6 +144,13 @@ public final class AsyncSession {
     return write(to(bucket).setCreateBucket(CreateBucket.newBuilder().setInitial(initial.wire)));
   }
 
+  /** The same with a creation time, for imports. */
+  public CompletableFuture<Receipt> createBucket(
+      String bucket, Instant created, BucketUpdate initial) {
+    CreateBucket.Builder create = CreateBucket.newBuilder().setCreatedMs(created.toEpochMilli());
+    return write(to(bucket).setCreateBucket(create.setInitial(initial.wire)));
+  }
+
   /** See {@link Session#updateBucket}. */
   public CompletableFuture<Receipt> updateBucket(String bucket, BucketUpdate update) {
     return write(to(bucket).setUpdateBucket(update.wire));

@@ -122,4 +122,27 @@ public final class NewFields {
     return field.getNumber() > SECOND_LEVEL.getOrDefault(message, 0)
         && !SECOND_LEVEL_SPARSE.getOrDefault(message, Set.of()).contains(field.getNumber());
   }
+
+  /**
+   * Leaves out the fields that release 0.3.0 would refuse, and that make no difference below level
+   * 3: there no answer is remembered, and no bucket has an id, an owner or totals.
+   */
+  public static Request forOldNode(Request request) {
+    if (request.hasIdempotency()) {
+      return request.toBuilder().clearIdempotency().build();
+    } else if (request.getStatBucket().getDetails()) {
+      return request.toBuilder()
+          .setStatBucket(request.getStatBucket().toBuilder().clearDetails())
+          .build();
+    } else if (request.getListBuckets().getDetails()) {
+      return request.toBuilder()
+          .setListBuckets(request.getListBuckets().toBuilder().clearDetails())
+          .build();
+    } else if (request.getReadChanges().getObjectModel()) {
+      return request.toBuilder()
+          .setReadChanges(request.getReadChanges().toBuilder().clearObjectModel())
+          .build();
+    }
+    return request;
+  }
 }

@@ -7,30 +7,40 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
+import quarry.meta.archive.ArchivedOwners;
 import quarry.meta.archive.ChangeReader;
 import quarry.meta.archive.Gap;
 import quarry.meta.archive.Point;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.client.ChangePages;
+import quarry.meta.follow.History;
+import quarry.meta.ledgerview.billing.OwnerChange;
+import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.BucketObjects;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.ScanPage;
 
-/** Replays an archive's totals by bucket and class. For one thread. */
+/**
+ * Replays an archive's totals by bucket and class. What a bucket with an owner holds is counted a
+ * second time, under a key that ends with the owner. For one thread.
+ */
 public final class ArchivedUsage implements Closeable {
   /** Objects and bytes, or either of them times milliseconds. */
   record Amounts(BigInteger objects, BigInteger bytes) {
@@ -46,6 +56,8 @@ public final class ArchivedUsage implements Closeable {
 
   private final Archive archive;
   private final Map<List<Object>, Amounts> held = new HashMap<>();
+  private final Map<String, String> owners = new HashMap<>();
+  private final Set<Object> classes = new HashSet<>();
   private final Queue<ChangeEntry> entries = new ArrayDeque<>();
   private @Nullable ChangeReader reader;
 
@@ -59,18 +71,27 @@ public final class ArchivedUsage implements Closeable {
     this.archive = archive;
   }
 
-  /** The rows of {@code bucket_usage} at a base. */
-  public static List<ViewRow> at(Archive archive, Point base) throws IOException {
+  /** The rows of {@code bucket_usage} at a base, and the owners. */
+  public static UsageAtIndex at(Archive archive, Point base) throws IOException {
+    Map<String, String> owners = new HashMap<>();
     RowChanges totals = new RowChanges(new BucketUsage());
     archive.readBase(
         base,
         new BackupFile.Visitor() {
           @Override
+          public void bucketDetails(BucketRecord part) {
+            if (!part.getConfig().getOwner().isEmpty()) {
+              owners.put(part.getName(), part.getConfig().getOwner());
+            }
+          }
+
+          @Override
           public void objects(BucketObjects run) {
             totals.add(ScanPage.newBuilder().addBuckets(run).build());
           }
         });
-    return totals.drain();
+    History history = new History(archive.historyId(), base.hash());
+    return new UsageAtIndex(base.index(), history, totals.drain(), owners);
   }
 
   Map<List<Object>, Amounts> held() {
@@ -86,11 +107,12 @@ public final class ArchivedUsage implements Closeable {
     Optional<Point> base = archive.baseFor(target);
     if (base.isPresent()) {
       if (reader == null || index > target || index < base.get().index()) {
-        restart(base.get(), at(archive, base.get()));
+        UsageAtIndex usage = at(archive, base.get());
+        restart(base.get(), usage.rows(), requireNonNull(usage.owners()));
       }
     } else if (reachesFromTheBeginning(target)) {
       if (reader == null || index > target) {
-        restart(new Point(0, 0, 0), List.of());
+        restart(new Point(0, 0, 0), List.of(), Map.of());
       }
     } else {
       return false;
@@ -104,6 +126,7 @@ public final class ArchivedUsage implements Closeable {
   /** The next entry; null at the archive's end, or at a gap. */
   @Nullable ChangeEntry peek() throws IOException {
     for (ChangePage page; entries.isEmpty() && (page = requireNonNull(reader).next()) != null; ) {
+      ArchivedOwners.requireChanges(page);
       entries.addAll(ChangePages.allEntries(page));
     }
     return entries.peek();
@@ -115,6 +138,10 @@ public final class ArchivedUsage implements Closeable {
   void take(BiConsumer<List<Object>, Amounts> onAdded) {
     ChangeEntry entry = entries.remove();
     for (Change change : entry.getChangesList()) {
+      OwnerChange changed = OwnerChange.in(change);
+      if (changed != null) {
+        setOwner(change.getBucket(), changed.after(), onAdded);
+      }
       if (change.hasBefore()) {
         add(change.getBucket(), change.getBefore(), -1, onAdded);
       }
@@ -131,8 +158,39 @@ public final class ArchivedUsage implements Closeable {
     List<Object> key = List.of(bucket, StorageClasses.of(record));
     Amounts added =
         new Amounts(BigInteger.valueOf(sign), BigInteger.valueOf(sign * record.getSize()));
+    classes.add(key.getLast());
+    add(key, added, onAdded);
+    addToOwner(key, added, onAdded);
+  }
+
+  private void add(List<Object> key, Amounts added, BiConsumer<List<Object>, Amounts> onAdded) {
     held.merge(key, added, Amounts::plus);
     onAdded.accept(key, added);
+  }
+
+  private void addToOwner(
+      List<Object> key, Amounts added, BiConsumer<List<Object>, Amounts> onAdded) {
+    String owner = owners.getOrDefault((String) key.getFirst(), "");
+    if (!owner.isEmpty()) {
+      add(List.of(key.getFirst(), key.getLast(), owner), added, onAdded);
+    }
+  }
+
+  private void setOwner(String bucket, String owner, BiConsumer<List<Object>, Amounts> onAdded) {
+    addBucketToOwner(bucket, -1, onAdded);
+    owners.put(bucket, owner);
+    addBucketToOwner(bucket, 1, onAdded);
+  }
+
+  private void addBucketToOwner(
+      String bucket, long sign, BiConsumer<List<Object>, Amounts> onAdded) {
+    for (Object storageClass : classes) {
+      List<Object> key = List.of(bucket, storageClass);
+      Amounts amounts = held.get(key);
+      if (amounts != null) {
+        addToOwner(key, amounts.times(sign), onAdded);
+      }
+    }
   }
 
   /** Before its first entry a cluster is empty, so that needs no base. */
@@ -141,13 +199,17 @@ public final class ArchivedUsage implements Closeable {
         && archive.gapAfter(0).map(Gap::from).orElse(archive.end()).index() >= target;
   }
 
-  private void restart(Point from, List<ViewRow> usage) throws IOException {
+  private void restart(Point from, List<ViewRow> usage, Map<String, String> ownersThen)
+      throws IOException {
     close();
     held.clear();
     for (ViewRow row : usage) {
       List<Object> values = row.values();
       held.put(row.key(), new Amounts(ViewRow.widen(values.get(0)), ViewRow.widen(values.get(1))));
+      classes.add(row.key().getLast());
     }
+    owners.clear();
+    ownersThen.forEach((bucket, owner) -> setOwner(bucket, owner, (_, _) -> {}));
     entries.clear();
     reader = archive.changesAfter(from.index());
     index = from.index();

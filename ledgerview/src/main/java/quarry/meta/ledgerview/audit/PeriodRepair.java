@@ -51,7 +51,8 @@ public final class PeriodRepair {
           PeriodUsage proved =
               completed(archive, candidate, verifier.recompute(stored, candidate.isLeft()));
           if (!database.completePeriod(stored, proved, archive.clusterId())) {
-            problem = "it was changed meanwhile";
+            problem = "it was changed meanwhile, or the database adopted another log in it";
+            hopeless.add(stored);
           }
         } catch (Unproved e) {
           problem = e.getMessage();
@@ -102,7 +103,8 @@ public final class PeriodRepair {
             0,
             true,
             archive.historyId()),
-        truth.rows());
+        truth.usage().rows(),
+        truth.usage().ownerRows());
   }
 
   private static boolean isBeforeFirstTime(Archive archive, long index) throws IOException {

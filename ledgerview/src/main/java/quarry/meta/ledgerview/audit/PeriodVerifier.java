@@ -2,11 +2,13 @@ package quarry.meta.ledgerview.audit;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
 import quarry.meta.ledgerview.audit.ArchivedUsage.Amounts;
@@ -16,6 +18,7 @@ import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
+import quarry.meta.ledgerview.view.Table;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.wire.ChangeEntry;
 
@@ -44,7 +47,7 @@ public final class PeriodVerifier implements Closeable {
    *
    * @param timesFit whether those are exactly the entries of its time
    */
-  record Recomputed(long afterIndex, long lastIndex, List<ViewRow> rows, boolean timesFit) {}
+  record Recomputed(long afterIndex, long lastIndex, PeriodUsage usage, boolean timesFit) {}
 
   /** Says why the archive cannot give a period's sums. */
   static final class Unproved extends Exception {
@@ -74,12 +77,12 @@ public final class PeriodVerifier implements Closeable {
    * A complete period must cover exactly the entries that it names. An incomplete one is compared
    * with all that was held in its time, which shows what it missed.
    */
-  public Outcome verify(StoredPeriod stored, List<ViewRow> rows) throws IOException {
+  public Outcome verify(StoredPeriod stored, PeriodUsage rows) throws IOException {
     return compare(stored, rows, false);
   }
 
   /** The same for a period of a database, whose time may be that of a cluster since replaced. */
-  public Outcome verify(PeriodTables periods, StoredPeriod stored, List<ViewRow> rows)
+  public Outcome verify(PeriodTables periods, StoredPeriod stored, PeriodUsage rows)
       throws IOException {
     return compare(stored, rows, isLeftFromArchivedLog(periods, stored));
   }
@@ -89,7 +92,7 @@ public final class PeriodVerifier implements Closeable {
         && periods.isLeftFrom(stored, archive.clusterId(), archive.historyId());
   }
 
-  private Outcome compare(StoredPeriod stored, List<ViewRow> rows, boolean isLeft)
+  private Outcome compare(StoredPeriod stored, PeriodUsage rows, boolean isLeft)
       throws IOException {
     boolean complete = stored.period().complete();
     try {
@@ -100,7 +103,12 @@ public final class PeriodVerifier implements Closeable {
       } else if (!stored.matches(rows)) {
         damage = "it does not match the checksum that it was closed with";
       }
-      return new Outcome(null, damage, differences(rows, truth.rows(), complete));
+      List<Verifier.Difference> differences =
+          differences(PeriodUsage.ROWS, rows.rows(), truth.usage().rows(), complete);
+      differences.addAll(
+          differences(
+              PeriodUsage.OWNER_ROWS, rows.ownerRows(), truth.usage().ownerRows(), complete));
+      return new Outcome(null, damage, differences);
     } catch (Unproved e) {
       return new Outcome(e.getMessage(), null, List.of());
     }
@@ -178,14 +186,24 @@ public final class PeriodVerifier implements Closeable {
     if (entry == null) {
       throw lacksEntries;
     }
-    List<ViewRow> rows =
-        sums.entrySet().stream()
-            .filter(sum -> sum.getValue().objects().signum() != 0)
-            .map(sum -> new ViewRow(sum.getKey(), List.of(ViewRow.narrow(sum.getValue().bytes()))))
-            .sorted((a, b) -> ViewRow.compareKeys(a.key(), b.key()))
-            .toList();
+    PeriodUsage rows =
+        new PeriodUsage(
+            period,
+            rowsOf(PeriodUsage.ROWS, sums, Amounts::objects),
+            rowsOf(PeriodUsage.OWNER_ROWS, sums, Amounts::bytes));
     return new Recomputed(
         afterIndex, lastIndex, rows, timesFit && entry.getTimeMs() >= period.endMs());
+  }
+
+  /** The sums that have a table's key, unless the given amount is 0. */
+  private static List<ViewRow> rowsOf(
+      Table table, Map<List<Object>, Amounts> sums, Function<Amounts, BigInteger> amount) {
+    return sums.entrySet().stream()
+        .filter(sum -> sum.getKey().size() == table.key().size())
+        .filter(sum -> amount.apply(sum.getValue()).signum() != 0)
+        .map(sum -> new ViewRow(sum.getKey(), List.of(ViewRow.narrow(sum.getValue().bytes()))))
+        .sorted((a, b) -> ViewRow.compareKeys(a.key(), b.key()))
+        .toList();
   }
 
   /** How many periods' entries it has read. The others were refused at little cost. */
@@ -194,7 +212,7 @@ public final class PeriodVerifier implements Closeable {
   }
 
   private static List<Verifier.Difference> differences(
-      List<ViewRow> rows, List<ViewRow> expected, boolean complete) {
+      Table table, List<ViewRow> rows, List<ViewRow> expected, boolean complete) {
     RowPairs pairs = new RowPairs(RowCursor.of(rows.iterator()), RowCursor.of(expected.iterator()));
     List<Verifier.Difference> differences = new ArrayList<>();
     for (RowPairs.Pair pair = pairs.next(); pair != null; pair = pairs.next()) {
@@ -203,7 +221,7 @@ public final class PeriodVerifier implements Closeable {
       boolean isMarker =
           !complete && pair.right() == null && stored != null && stored.values().contains(0L);
       if (!isMarker && !Objects.equals(stored, pair.right())) {
-        differences.add(new Verifier.Difference(PeriodUsage.ROWS, stored, pair.right()));
+        differences.add(new Verifier.Difference(table, stored, pair.right()));
       }
     }
     return differences;

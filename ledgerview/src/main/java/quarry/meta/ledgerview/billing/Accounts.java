@@ -25,25 +25,36 @@ final class Accounts {
   /** With 40,000 buckets, a lone write costs a page of some kilobytes. */
   private static final int PAGE_BITS = 8;
 
-  private static final int PAGES = 1 << PAGE_BITS;
+  static final int PAGES = 1 << PAGE_BITS;
   private static final int CELLS_PER_ROW = 3;
   private static final int GOLDEN_RATIO = 0x9E3779B9;
 
   private final List<AccountPage> pages = Stream.generate(AccountPage::new).limit(PAGES).toList();
   private final BitSet changedPages = new BitSet(PAGES);
 
+  private final int firstPage;
+
+  /** The buckets' own accounts. */
   Accounts(Map<Integer, ByteString> stored) {
-    stored.forEach((number, page) -> pages.get(number).decode(page));
+    this(stored, 0);
   }
 
-  void apply(Change change, long nowMs) {
+  /** Those in the {@link #PAGES} pages from a number on. */
+  Accounts(Map<Integer, ByteString> stored, int firstPage) {
+    this.firstPage = firstPage;
+    for (int number = 0; number < PAGES; number++) {
+      pages.get(number).decode(stored.getOrDefault(firstPage + number, ByteString.EMPTY));
+    }
+  }
+
+  void apply(String bucket, Change change, long nowMs) {
     if (change.hasBefore()) {
       ObjectRecord before = change.getBefore();
-      toChange(change.getBucket(), StorageClasses.of(before)).add(nowMs, -1, -before.getSize());
+      toChange(bucket, StorageClasses.of(before)).add(nowMs, -1, -before.getSize());
     }
     if (change.hasAfter()) {
       ObjectRecord after = change.getAfter();
-      toChange(change.getBucket(), StorageClasses.of(after)).add(nowMs, 1, after.getSize());
+      toChange(bucket, StorageClasses.of(after)).add(nowMs, 1, after.getSize());
     }
   }
 
@@ -56,9 +67,21 @@ final class Accounts {
     }
     changedPages.set(0, PAGES);
     for (ViewRow row : usage) {
-      toChange((String) row.key().get(0), (String) row.key().get(1))
-          .set(nowMs, (Long) row.values().get(0), ViewRow.widen(row.values().get(1)));
+      hold((String) row.key().get(0), (String) row.key().get(1), row.values(), nowMs);
     }
+  }
+
+  /** Makes one account hold this from now on: see {@link Account#holding}. */
+  void hold(String bucket, String storageClass, List<Object> holding, long nowMs) {
+    toChange(bucket, storageClass).set(nowMs, (Long) holding.get(0), ViewRow.widen(holding.get(1)));
+  }
+
+  void empty(String bucket, long nowMs) {
+    of(bucket).forEach(account -> hold(bucket, account.storageClass, List.of(0L, 0L), nowMs));
+  }
+
+  List<Account> of(String bucket) {
+    return pages.get(pageOf(bucket)).accountsOf(bucket);
   }
 
   /** What they hold, as rows of {@code bucket_usage}. */
@@ -121,7 +144,8 @@ final class Accounts {
   /** The pages that have changed since the last call, by number. */
   Map<Integer, ByteString> takeChangedPages() {
     Map<Integer, ByteString> changed = new TreeMap<>();
-    changedPages.stream().forEach(number -> changed.put(number, pages.get(number).encode()));
+    changedPages.stream()
+        .forEach(number -> changed.put(firstPage + number, pages.get(number).encode()));
     changedPages.clear();
     return changed;
   }
@@ -131,16 +155,20 @@ final class Accounts {
     Map<Integer, ByteString> all = new TreeMap<>();
     for (int number = 0; number < PAGES; number++) {
       if (!pages.get(number).buckets().isEmpty()) {
-        all.put(number, pages.get(number).encode());
+        all.put(firstPage + number, pages.get(number).encode());
       }
     }
     return all;
   }
 
   private Account toChange(String bucket, String storageClass) {
-    // By the top bits, so that a page's buckets do not share the low ones that its map goes by.
-    int number = (bucket.hashCode() * GOLDEN_RATIO) >>> (Integer.SIZE - PAGE_BITS);
+    int number = pageOf(bucket);
     changedPages.set(number);
     return pages.get(number).accountOf(bucket, storageClass);
+  }
+
+  /** By the top bits, so that a page's buckets do not share the low ones that its map goes by. */
+  private static int pageOf(String bucket) {
+    return (bucket.hashCode() * GOLDEN_RATIO) >>> (Integer.SIZE - PAGE_BITS);
   }
 }

@@ -203,11 +203,11 @@ final class GapFiller {
 
     private UsageAtIndex totalsAtEnd() {
       Gap.End end = gapsEnd();
-      return new UsageAtIndex(
+      return UsageAtIndex.inPages(
           gap.lastIndex(),
           new History(
               gap.meter().history().id(), end.hashIndex() == gap.lastIndex() ? end.hash() : 0),
-          new Accounts(end.pages()).holdings());
+          end.pages());
     }
 
     private long rewind(Rewind going, long nowMs) {

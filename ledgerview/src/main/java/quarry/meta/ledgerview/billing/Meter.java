@@ -3,6 +3,7 @@ package quarry.meta.ledgerview.billing;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
 import quarry.meta.ledgerview.mirror.ViewRow;
@@ -16,6 +17,7 @@ import quarry.meta.protocol.wire.ChangeEntry;
  */
 final class Meter {
   private final Accounts accounts;
+  private final OwnerAccounts owners;
   private final PeriodLength length;
   private MeterState.Phase phase;
   private @Nullable OpenPeriod open;
@@ -27,6 +29,7 @@ final class Meter {
   /** With another length than before, the open period ends at the next multiple of the new one. */
   Meter(PeriodStore.Stored stored, PeriodLength length) {
     this.accounts = new Accounts(stored.pages());
+    this.owners = new OwnerAccounts(accounts, stored.pages());
     this.length = length;
     this.phase = stored.state().phase();
     this.open = stored.state().open();
@@ -42,17 +45,22 @@ final class Meter {
   /** All that it takes to go on from here. */
   PeriodStore.Stored save(long index, History history) {
     PeriodStore.Version version = new PeriodStore.Version(0, index);
+    Map<Integer, ByteString> pages = accounts.allPages();
+    pages.putAll(owners.allPages());
     return new PeriodStore.Stored(
-        version, history, state(), lastEntryMs, accounts.allPages(), nextNumber - 1, false);
+        version, history, state(), lastEntryMs, pages, nextNumber - 1, false);
   }
 
   Map<Integer, ByteString> takeChangedPages() {
-    return accounts.takeChangedPages();
+    Map<Integer, ByteString> pages = accounts.takeChangedPages();
+    pages.putAll(owners.takeChangedPages());
+    return pages;
   }
 
   /** Goes on from a later index, having missed the entries up to there. */
   void resume(UsageAtIndex usage) {
     accounts.replaceHoldings(usage.rows(), open == null ? 0 : open.measuredMs());
+    setOwners(usage);
     open = state().lost().open();
     phase = MeterState.Phase.RESUMED;
   }
@@ -60,7 +68,14 @@ final class Meter {
   /** Begins the open period again, with what was held at its start. */
   void restart(UsageAtIndex usage) {
     accounts.replaceHoldings(usage.rows(), 0);
+    owners.replaceOwners(Objects.requireNonNull(usage.owners()), 0);
     phase = MeterState.Phase.MEASURING;
+  }
+
+  /** Takes the owners at its own index. */
+  void setOwners(UsageAtIndex usage) {
+    owners.replaceOwners(
+        Objects.requireNonNull(usage.owners()), open == null ? 0 : open.measuredMs());
   }
 
   /** The rows of {@code bucket_usage} at its index. */
@@ -101,10 +116,12 @@ final class Meter {
             ended.complete(),
             historyId);
     List<ViewRow> rows = accounts.rows(ended.measuredMs(), ended.complete());
+    List<ViewRow> ownerRows = owners.rows(ended.measuredMs());
+    owners.restart();
     // What vanished during a gap may have lasted into any period of it.
     accounts.restart(isMeasuring());
     open = new OpenPeriod(period.endMs(), entry.getIndex(), period.endMs(), 0, isMeasuring());
-    return new PeriodUsage(period, rows);
+    return new PeriodUsage(period, rows, ownerRows);
   }
 
   /** {@link Long#MIN_VALUE} before the first entry. */
@@ -121,7 +138,8 @@ final class Meter {
   void apply(ChangeEntry entry) {
     OpenPeriod period = periodAt(entry);
     for (Change change : entry.getChangesList()) {
-      accounts.apply(change, period.measuredMs());
+      accounts.apply(change.getBucket(), change, period.measuredMs());
+      owners.apply(change, period.measuredMs());
     }
     open = period;
     phase = MeterState.Phase.MEASURING;
@@ -138,6 +156,7 @@ final class Meter {
     if (open == null || timeMs < open.startMs()) {
       // Whatever was open lay wholly in the future, and will be measured when it comes.
       accounts.restart(true);
+      owners.restart();
       return new OpenPeriod(startMs, entry.getIndex(), timeMs, timeMs - startMs, false);
     }
     // No millisecond counts twice: after a step back, time stands still until the log catches up.

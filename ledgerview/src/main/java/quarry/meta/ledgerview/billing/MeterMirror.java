@@ -2,6 +2,8 @@ package quarry.meta.ledgerview.billing;
 
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.SourceReader;
@@ -24,6 +26,9 @@ public final class MeterMirror {
 
   private static final int MAX_REWINDS = 2;
 
+  /** A search for owners, and what waits for them. */
+  private record Search(OwnerSearch owners, Consumer<UsageAtIndex> then) {}
+
   private final SourceReader source;
   private final PeriodStore store;
   private final MeterOptions options;
@@ -33,6 +38,7 @@ public final class MeterMirror {
 
   private @Nullable MeterUpdater updater;
   private @Nullable Rewind rewind;
+  private @Nullable Search search;
   private long nextLookMs = Long.MIN_VALUE;
   private long retryAtMs = Long.MIN_VALUE;
   private long storeClockOffsetMs;
@@ -102,7 +108,14 @@ public final class MeterMirror {
       updater = new MeterUpdater(source, store, stored, options, events);
       mayMeasureWholeLog = stored.closedPeriods() == 0 && stored.version().writes() > 0;
       rewind = null;
+      search = null;
       stuckIndex = -1;
+      if (stored.state().phase() != MeterState.Phase.LOST && store.mayLackDoubts()) {
+        // Such a mirror ignored owners too.
+        UsageAtIndex place =
+            new UsageAtIndex(stored.version().index(), stored.history(), List.of());
+        withOwners(place, updater::setOwners);
+      }
     }
   }
 
@@ -119,7 +132,9 @@ public final class MeterMirror {
       return retryAtMs;
     }
     try {
-      if (rewind == null && driven.state().phase() != MeterState.Phase.LOST) {
+      if (search != null) {
+        return findOwners(search, nowMs);
+      } else if (rewind == null && driven.state().phase() != MeterState.Phase.LOST) {
         rewinds = driven.isCaughtUp() ? 0 : rewinds;
         return driven.advance(nowMs, storeClockMs());
       }
@@ -132,7 +147,10 @@ public final class MeterMirror {
       if (!compacted || driven.state().open() != null) {
         events.failed(e);
       }
-      if (compacted) {
+      if (compacted && search != null) {
+        // Those totals lead nowhere, so it waits for later ones.
+        search = null;
+      } else if (compacted) {
         onCompacted(driven, nowMs);
       }
     }
@@ -152,7 +170,10 @@ public final class MeterMirror {
         return retryAtMs;
       }
       long measuredUntilMs = open == null ? Long.MIN_VALUE : open.timeMs();
-      rewind = new Rewind(source, options, known, driven.wantedIndex(), measuredUntilMs);
+      withOwners(
+          known,
+          all -> rewind = new Rewind(source, options, all, driven.wantedIndex(), measuredUntilMs));
+      return nowMs;
     }
     long dueMs = rewind.advance(nowMs);
     UsageAtIndex result = rewind.result();
@@ -191,13 +212,35 @@ public final class MeterMirror {
     }
     // The log's start may be trimmed while it is read back, so a second try leaves half of it.
     long after = rewinds++ == 0 ? stuckIndex : stuckIndex + (usage.index() - stuckIndex) / 2;
-    rewind = new Rewind(source, options, usage, after, open.timeMs()).searching();
+    withOwners(
+        usage, all -> rewind = new Rewind(source, options, all, after, open.timeMs()).searching());
+  }
+
+  private void withOwners(UsageAtIndex usage, Consumer<UsageAtIndex> then) {
+    if (usage.owners() != null) {
+      then.accept(usage);
+    } else {
+      search = new Search(new OwnerSearch(source, options, usage), then);
+    }
+  }
+
+  private long findOwners(Search going, long nowMs) {
+    long dueMs = going.owners.advance(nowMs);
+    UsageAtIndex found = going.owners.result();
+    if (found != null) {
+      search = null;
+      going.then.accept(found);
+    }
+    return dueMs;
   }
 
   private void resume(MeterUpdater driven, @Nullable UsageAtIndex usage) {
-    if (usage == null) {
-      return;
+    if (usage != null) {
+      withOwners(usage, all -> goOnFrom(driven, all));
     }
+  }
+
+  private void goOnFrom(MeterUpdater driven, UsageAtIndex usage) {
     if (usage.index() < driven.feed().index()) {
       driven.restart(usage);
       return;

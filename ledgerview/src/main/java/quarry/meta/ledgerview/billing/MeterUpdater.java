@@ -120,6 +120,11 @@ final class MeterUpdater {
     feed = new MeterFeed(source, pacing, usage.index(), usage.history());
   }
 
+  /** For a meter that a mirror without owners has moved. Only before {@link #advance}. */
+  void setOwners(UsageAtIndex usage) {
+    meter.setOwners(usage);
+  }
+
   /** Skips to a later index. Only after {@link #flush}. */
   void resume(UsageAtIndex usage) {
     if (gap == null) {

@@ -52,7 +52,20 @@ public interface PeriodStore {
   }
 
   /** Some of a period's rows. The part that reaches their end completes the period's staging. */
-  record Part(PeriodUsage usage, int from, int to) {}
+  record Part(PeriodUsage usage, int from, int to) {
+    public boolean isLast() {
+      return to == usage.rowCount();
+    }
+
+    /** The period with only these rows. The owners' rows are counted after the others. */
+    public PeriodUsage rows() {
+      int split = usage.rows().size();
+      return new PeriodUsage(
+          usage.period(),
+          usage.rows().subList(Math.min(from, split), Math.min(to, split)),
+          usage.ownerRows().subList(Math.max(0, from - split), Math.max(0, to - split)));
+    }
+  }
 
   /**
    * A move of the meter.

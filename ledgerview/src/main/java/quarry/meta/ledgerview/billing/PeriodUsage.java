@@ -6,8 +6,8 @@ import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.Column;
 import quarry.meta.ledgerview.view.Table;
 
-/** A closed period with its rows, which are those of {@link #ROWS} in key order. */
-public record PeriodUsage(ClosedPeriod period, List<ViewRow> rows) {
+/** A closed period with its {@link #ROWS} and its {@link #OWNER_ROWS}, each in key order. */
+public record PeriodUsage(ClosedPeriod period, List<ViewRow> rows, List<ViewRow> ownerRows) {
   /** The name under which SQL readers find periods, and their progress. */
   public static final String VIEW = "usage_periods";
 
@@ -17,4 +17,19 @@ public record PeriodUsage(ClosedPeriod period, List<ViewRow> rows) {
           Table.Kind.TOTALS,
           new BucketUsage().table().key(),
           List.of(new Column("byte_ms", Column.Type.SUM)));
+
+  public static final String OWNER_VIEW = "owner_usage_periods";
+
+  /** The part of a row that accrued while its bucket had this owner. No amount is 0. */
+  public static final Table OWNER_ROWS =
+      new Table(
+          "period_owners",
+          Table.Kind.TOTALS,
+          List.of(Column.text("bucket"), Column.text("storage_class"), Column.text("owner")),
+          ROWS.values());
+
+  /** Of both kinds. */
+  public int rowCount() {
+    return rows.size() + ownerRows.size();
+  }
 }

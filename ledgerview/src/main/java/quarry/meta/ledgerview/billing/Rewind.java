@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
@@ -29,6 +30,7 @@ final class Rewind {
   private final UsageAtIndex known;
   private final long measuredUntilMs;
   private final RowChanges undoing = new RowChanges(VIEW);
+  private final EarlierOwners owners = new EarlierOwners();
   private MeterFeed feed;
 
   // Where the undone entries begin.
@@ -127,6 +129,7 @@ final class Rewind {
     for (ChangeEntry entry; (entry = feed.next()) != null && entry.getIndex() <= known.index(); ) {
       if (entry.getTimeMs() < lastEntryMs) {
         undoing.drain();
+        owners.clear();
         hasUndone = false;
         hasMetReset = true;
       } else if (!hasUndone) {
@@ -138,13 +141,21 @@ final class Rewind {
       lastEntryMs = entry.getTimeMs();
       if (hasUndone) {
         entry.getChangesList().forEach(change -> undoing.apply(reversed(change)));
+        owners.note(entry);
       } else {
         index = entry.getIndex();
         history = feed.history();
       }
     }
     if (feed.index() >= known.index()) {
-      result = hasUndone ? new UsageAtIndex(index, history, rewoundRows()) : known;
+      result =
+          hasUndone
+              ? new UsageAtIndex(
+                  index,
+                  history,
+                  rewoundRows(),
+                  owners.given(Objects.requireNonNull(known.owners())))
+              : known;
       return nowMs;
     }
     try {
@@ -198,6 +209,7 @@ final class Rewind {
 
   private void startAfter(long later) {
     undoing.drain();
+    owners.clear();
     hasUndone = false;
     hasMetEarlierTime = false;
     index = later;

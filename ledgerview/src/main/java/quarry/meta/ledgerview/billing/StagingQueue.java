@@ -22,7 +22,7 @@ final class StagingQueue {
 
   void add(PeriodUsage usage) {
     waiting.add(usage);
-    waitingRows += usage.rows().size() + 1;
+    waitingRows += usage.rowCount() + 1;
   }
 
   boolean isEmpty() {
@@ -38,11 +38,11 @@ final class StagingQueue {
     List<PeriodStore.Part> parts = new ArrayList<>();
     for (int room = partRows; room > 0 && !waiting.isEmpty(); ) {
       PeriodUsage usage = waiting.element();
-      int to = Math.min(usage.rows().size(), takenRows + room);
+      int to = Math.min(usage.rowCount(), takenRows + room);
       parts.add(new PeriodStore.Part(usage, takenRows, to));
       int taken = to - takenRows;
       takenRows = to;
-      if (to == usage.rows().size()) {
+      if (to == usage.rowCount()) {
         waiting.remove();
         takenRows = 0;
         taken++;

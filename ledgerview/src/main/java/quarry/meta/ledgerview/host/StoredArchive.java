@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
+import quarry.meta.archive.ArchivedOwners;
 import quarry.meta.archive.ChangeReader;
 import quarry.meta.archive.Point;
 import quarry.meta.client.ChangePages;
@@ -42,6 +43,9 @@ public final class StoredArchive implements LogArchive, Closeable {
       if (page == null) {
         page = firstPage(index, history.hash());
       }
+      if (page != null) {
+        ArchivedOwners.requireChanges(page);
+      }
       readerIndex = page == null ? -1 : page.getLastIndex();
       return page;
     } catch (IOException e) {
@@ -75,11 +79,7 @@ public final class StoredArchive implements LogArchive, Closeable {
     try {
       Archive archive = open();
       Optional<Point> base = archive.bases().stream().filter(b -> b.index() > index).findFirst();
-      if (base.isEmpty()) {
-        return null;
-      }
-      History history = new History(archive.historyId(), base.get().hash());
-      return new UsageAtIndex(base.get().index(), history, ArchivedUsage.at(archive, base.get()));
+      return base.isEmpty() ? null : ArchivedUsage.at(archive, base.get());
     } catch (IOException e) {
       throw unreadable(e);
     }

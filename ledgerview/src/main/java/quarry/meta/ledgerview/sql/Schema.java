@@ -39,6 +39,7 @@ final class Schema {
               "meter_pages",
               "periods",
               "period_rows",
+              "period_owners",
               "time_jumps",
               "time_resets",
               "time_doubts",
@@ -149,6 +150,7 @@ final class Schema {
     boolean hasMeter =
         hadBilling && sql.update("UPDATE ledgerview_meter SET writes = writes + 1") == 1;
     create(BillingSchema.DOUBT_TABLE);
+    create(BillingSchema.OWNER_TABLE);
     for (Map.Entry<String, String> view : BillingSchema.VIEWS.entrySet()) {
       create(
           hadBilling

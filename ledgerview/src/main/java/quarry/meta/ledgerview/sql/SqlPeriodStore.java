@@ -212,7 +212,7 @@ final class SqlPeriodStore implements PeriodStore {
     // Worked out before the transaction, which other views may be waiting for.
     Map<ClosedPeriod, Long> finished = new LinkedHashMap<>();
     parts.stream()
-        .filter(part -> part.to() == part.usage().rows().size())
+        .filter(Part::isLast)
         .forEach(
             part -> finished.put(part.usage().period(), StoredPeriod.checksumOf(part.usage())));
     return own.transact(
@@ -222,9 +222,7 @@ final class SqlPeriodStore implements PeriodStore {
           }
           PeriodTables periods = new PeriodTables(sql);
           for (Part part : parts) {
-            PeriodUsage usage = part.usage();
-            periods.stageRows(
-                usage.period().number(), usage.rows().subList(part.from(), part.to()));
+            periods.stageRows(part.rows());
           }
           for (Map.Entry<ClosedPeriod, Long> period : finished.entrySet()) {
             periods.stagePeriod(period.getKey(), period.getValue());

@@ -8,7 +8,12 @@ import java.util.stream.Stream;
 /** The shape of a view. Make one with {@link #totals} or {@link #perObject}. */
 public record Table(String name, Kind kind, List<Column> key, List<Column> values) {
   private static final Set<String> RESERVED =
-      Set.of("view_progress", "usage_periods", "repeated_usage_periods", "billing_periods");
+      Set.of(
+          "view_progress",
+          "usage_periods",
+          "repeated_usage_periods",
+          "owner_usage_periods",
+          "billing_periods");
 
   /** How emitted rows become stored rows. */
   public enum Kind {

@@ -20,6 +20,7 @@ import quarry.meta.backup.ObjectMerge;
 import quarry.meta.backup.Overlay;
 import quarry.meta.namespace.Tally;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
@@ -180,6 +181,14 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   public void scanOtherRows(RowSink rows) throws IOException {
     if (isWhole()) {
       mergeOtherRows(rows);
+    } else if (overlay.keepsUnchanged()) {
+      mergeOtherRows(
+          row -> {
+            BucketRecord part = OtherRows.asBucket(row);
+            if (part != null && includes(part.getName())) {
+              rows.accept(row);
+            }
+          });
     }
   }
 

@@ -42,7 +42,7 @@ final class ClusterSource implements LogSource {
   @Override
   public Indexed<ChangePage> changesAfter(Cursor cursor, boolean patient) {
     Session from = patient ? session : session.withTimeout(CHANGES_TIMEOUT);
-    ChangeStream stream = from.fullEntriesAfter(cursor);
+    ChangeStream stream = from.fullEntriesAfter(cursor).withObjectModel();
     ChangePage page = stream.nextPage(WAIT);
     return new Indexed<>(page.getLastIndex() + stream.lag(), page);
   }

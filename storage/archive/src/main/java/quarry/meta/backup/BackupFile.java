@@ -32,6 +32,9 @@ public final class BackupFile {
 
     default void otherRow(StoredRow row) {}
 
+    /** Follows each other row that holds part of a bucket: see {@link OtherRows#asBucket}. */
+    default void bucketDetails(BucketRecord part) {}
+
     default void objects(BucketObjects run) {}
   }
 
@@ -123,6 +126,10 @@ public final class BackupFile {
         throw new IOException("it holds a row that is no data");
       }
       visitor.otherRow(row);
+      BucketRecord part = OtherRows.asBucket(row);
+      if (part != null) {
+        visitor.bucketDetails(part);
+      }
     }
     return header;
   }

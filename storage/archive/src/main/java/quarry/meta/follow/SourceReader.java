@@ -5,8 +5,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -88,6 +90,7 @@ public final class SourceReader {
             .setAfterHash(afterHash)
             .setIncludeDetached(includesDetached)
             .setMaxBytes(PAGE_BYTES)
+            .setObjectModel(true)
             .setWaitMs(waitMs);
     // A node catches up to the cursor unasked. With a minIndex beyond the log it would answer
     // UNAVAILABLE, as if that could pass, in place of CURSOR_AHEAD.
@@ -102,6 +105,12 @@ public final class SourceReader {
             .setUsageOnly(detail == Detail.USAGE)
             .setFullRecords(detail == Detail.FULL);
     return call(stale(minIndex).setScan(scan), ScanPage.parser());
+  }
+
+  /** The buckets after a name, with their owners, as they are at this index or later. */
+  public Call<BucketPage> buckets(String startAfter, long minIndex) {
+    ListBuckets.Builder list = ListBuckets.newBuilder().setStartAfter(startAfter).setDetails(true);
+    return call(stale(minIndex).setListBuckets(list), BucketPage.parser());
   }
 
   /** Asks where to divide the namespace. The pin that comes with the answer is left to expire. */

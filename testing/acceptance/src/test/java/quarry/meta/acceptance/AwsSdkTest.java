@@ -13,6 +13,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -76,6 +77,25 @@ class AwsSdkTest {
                 .contents())
         .extracting(S3Object::key)
         .containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  void aPutPastAQuotaIsRefusedAndOneThatShrinksPasses() {
+    s3.putObject(r -> r.bucket(bucket).key("a"), RequestBody.fromString("12345"));
+    client.updateBucket(bucket, BucketUpdate.of().quotaBytes(3));
+
+    assertThatThrownBy(
+            () -> s3.putObject(r -> r.bucket(bucket).key("b"), RequestBody.fromString("1")))
+        .isInstanceOfSatisfying(
+            S3Exception.class,
+            e ->
+                assertThat(e.statusCode() + " " + e.awsErrorDetails().errorCode())
+                    .isEqualTo("403 QuotaExceeded"));
+    s3.putObject(r -> r.bucket(bucket).key("a"), RequestBody.fromString("1234"));
+
+    assertThat(s3.listObjectsV2(r -> r.bucket(bucket)).contents())
+        .extracting(S3Object::size)
+        .containsExactly(4L);
   }
 
   @Test

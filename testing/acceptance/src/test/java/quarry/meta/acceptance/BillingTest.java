@@ -25,8 +25,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.archive.Archive;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
@@ -64,6 +67,10 @@ class BillingTest {
   private final Map<String, Version> live = new TreeMap<>();
   private final List<Version> ended = new ArrayList<>();
   private final Map<Long, Long> timesMs = new HashMap<>();
+
+  /** Of the bucket "photos", by the index from which each had it. */
+  private final NavigableMap<Long, String> owners = new TreeMap<>();
+
   private final List<Process> started = new ArrayList<>();
 
   @AfterEach
@@ -129,11 +136,18 @@ class BillingTest {
       String bucket = BUCKETS.get(random.nextInt(2));
       String key = "k" + random.nextInt(6);
       Version old = live.get(bucket + "/" + key);
+      if (i % 30 == 10) {
+        String owner = "owner-" + owners.size() % 3;
+        owners.put(client.updateBucket("photos", BucketUpdate.of().owner(owner)).index(), owner);
+      }
       if (i == count / 2) {
         for (int k = 0; k < 6; k++) {
           replace(bucket, "k" + k, client.delete(bucket, "k" + k).index(), null, 0);
         }
-        client.deleteBucket(bucket);
+        long deleted = client.deleteBucket(bucket).index();
+        if (bucket.equals("photos")) {
+          owners.put(deleted, "");
+        }
         last = client.createBucket(bucket).index();
       } else if (old != null && random.nextInt(4) == 0) {
         String to = "k" + (key.charAt(1) - '0' + 1) % 6;
@@ -177,6 +191,71 @@ class BillingTest {
     return sums;
   }
 
+  /** By owner, bucket and class, for the stretches in which there was an owner. */
+  private Map<String, BigInteger> owedByOwner(long startMs, long endMs) {
+    Map<String, BigInteger> sums = new TreeMap<>();
+    owners.forEach(
+        (index, owner) -> {
+          Long next = owners.higherKey(index);
+          long fromMs = Math.max(startMs, requireNonNull(timesMs.get(index)));
+          long toMs = next == null ? endMs : Math.min(endMs, requireNonNull(timesMs.get(next)));
+          owed(fromMs, toMs)
+              .forEach(
+                  (account, sum) -> {
+                    if (!owner.isEmpty() && account.startsWith("photos") && sum.signum() > 0) {
+                      sums.merge(owner + " " + account, sum, BigInteger::add);
+                    }
+                  });
+        });
+    return sums;
+  }
+
+  private void checkOwners(Period period) throws SQLException {
+    Map<String, BigInteger> billed = new TreeMap<>();
+    query(
+            "SELECT owner || ' ' || bucket || ' ' || storage_class, byte_ms"
+                + " FROM owner_usage_periods WHERE start_ms = "
+                + period.startMs)
+        .forEach(line -> billed.put(line.get(0), new BigInteger(line.get(1))));
+    assertThat(billed).as("%s", period).isEqualTo(owedByOwner(period.startMs, period.endMs));
+  }
+
+  private void checkBillByOwner(Path copy, YearMonth month, long endMs) {
+    JsonNode bill =
+        ledgerview(copy, "bill", "--month", month, "--allow-open", "--by", "owner", "--json")
+            .json();
+    Map<String, BigInteger> billed = new TreeMap<>();
+    for (JsonNode line : bill.get("lines")) {
+      if (line.hasNonNull("owner")) {
+        billed.put(
+            Stream.of("owner", "bucket", "storageClass")
+                .map(name -> line.get(name).asText())
+                .collect(Collectors.joining(" ")),
+            new BigInteger(line.get("byteMs").asText()));
+      }
+    }
+    assertThat(billed).isNotEmpty().isEqualTo(owedByOwner(MonthCoverage.startMs(month), endMs));
+    assertThat(bill.get("byteMs"))
+        .isEqualTo(
+            ledgerview(copy, "bill", "--month", month, "--allow-open", "--json")
+                .json()
+                .get("byteMs"));
+    assertThat(
+            ledgerview(
+                    copy,
+                    "bill",
+                    "--month",
+                    month,
+                    "--allow-open",
+                    "--by",
+                    "owner",
+                    "--format",
+                    "csv")
+                .out())
+        .startsWith("month,owner,bucket,")
+        .contains(month + ",\"\",\"'007\",", month + ",\"owner-1\",\"photos\",");
+  }
+
   /** Compares each complete period with the model, and returns them all. */
   private List<Period> check() throws SQLException {
     List<Period> periods = new ArrayList<>();
@@ -193,6 +272,7 @@ class BillingTest {
                   + period.startMs)
           .forEach(line -> billed.put(line.get(0), new BigInteger(line.get(1))));
       if (period.complete) {
+        checkOwners(period);
         assertThat(billed).as("%s", period).isEqualTo(owed(period.startMs, period.endMs));
       }
     }
@@ -222,6 +302,8 @@ class BillingTest {
     assertThat(ledgerview(copy, "bill", "--month", month, "--allow-open", "--format", "csv").out())
         .contains(",\"'007\",\"GLACIER\",");
 
+    checkBillByOwner(copy, month, endMs);
+
     Instant last = Instant.ofEpochMilli(endMs - 1);
     await().atMost(PATIENCE).until(() -> Archive.open(archive()).end().timeMs() > endMs);
     assertThat(ledgerview(copy, "verify", "--archive", archive(), "--period", last).code())
@@ -229,6 +311,9 @@ class BillingTest {
     Cli.Run all = ledgerview(copy, "verify", "--archive", archive(), "--json");
     assertThat(all.code()).as(all.out()).isZero();
     assertThat(all.json().get("periods").asLong()).isGreaterThan(2);
+    update(copy, "UPDATE ledgerview_period_owners SET owner = 'other ' || owner");
+    assertThat(ledgerview(copy, "verify", "--archive", archive()).out())
+        .contains("owner_usage_periods", "does not match the checksum");
     update(copy, "UPDATE ledgerview_period_rows SET byte_ms = 7 WHERE bucket = 'photos'");
     Cli.Run edited = ledgerview(copy, "verify", "--archive", archive(), "--period", last);
     assertThat(edited.code()).isOne();

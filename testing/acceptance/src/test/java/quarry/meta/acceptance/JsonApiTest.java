@@ -11,17 +11,12 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import quarry.meta.acceptance.JsonCaller.Answer;
 import quarry.meta.launcher.ClusterFile.Node;
 
 @ExtendWith(SharedCluster.Extension.class)
 class JsonApiTest {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
-
-  private record Answer(int status, JsonNode body) {
-    String outcome() {
-      return (status + " " + body.path("error").asText()).strip();
-    }
-  }
 
   private final List<Node> nodes;
   private final Node listener;
@@ -99,15 +94,7 @@ class JsonApiTest {
 
   /** Sends fields, written with single quotes, together with this test's bucket. */
   private Answer post(Node node, String operation, String fields) throws Exception {
-    String body = ("{'bucket':'" + bucket + "'," + fields + "}").replace('\'', '"');
-    HttpResponse<String> response =
-        HTTP.send(
-            HttpRequest.newBuilder(URI.create(node.http() + "/v1/" + operation))
-                .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(body))
-                .build(),
-            HttpResponse.BodyHandlers.ofString());
-    return new Answer(response.statusCode(), new ObjectMapper().readTree(response.body()));
+    return new JsonCaller(node, bucket).post(operation, fields);
   }
 
   private static String get(Node node, String path) throws Exception {

@@ -1,6 +1,5 @@
 package quarry.meta.transfer;
 
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.UpdateBucket;
 
 /**
  * Stores chunks, one at a time, as many batches in parallel. Storing a chunk again changes nothing,
@@ -41,6 +41,7 @@ final class ChunkWriter {
   private final ImportChanges changes;
   private final DeletedKeys deletes;
   private final ImportWriter batches;
+  private final BucketConfigWriter configs;
   private final Semaphore window = new Semaphore(ROWS_IN_FLIGHT);
   private final Map<String, InputBucket> buckets;
   private final Set<String> knownBuckets = ConcurrentHashMap.newKeySet();
@@ -62,6 +63,7 @@ final class ChunkWriter {
     this.changes = changes;
     this.onNotice = onNotice;
     this.cluster = client.async();
+    this.configs = new BucketConfigWriter(cluster);
     this.buckets = input.buckets;
     this.deletes = deletes;
     this.batches = new ImportWriter(cluster, options.overwrite(), deletes, this::count);
@@ -77,11 +79,36 @@ final class ChunkWriter {
           if (bucket.row != null && objection != null) {
             leftOut.unsettled(bucket.row, objection);
           } else if (bucket.row != null) {
-            makeBucket(name, bucket.createdMs);
+            makeBucket(name, bucket.createdMs, bucket.config);
           }
         });
     awaitAll();
     return leftOut;
+  }
+
+  /** Follows the last chunk. Returns the rows of buckets that keep another owner or settings. */
+  ImportCounts finishBuckets() {
+    buckets.forEach(
+        (name, bucket) -> {
+          Place row = bucket.row;
+          if (row != null
+              && !BucketConfigs.isEmpty(bucket.config)
+              && !deletedBuckets.containsKey(name)) {
+            start(
+                BUCKET_READ_COST,
+                () ->
+                    configs.finish(name, bucket.config).thenAccept(same -> countConfig(row, same)));
+          }
+        });
+    awaitAll();
+    return takeTally();
+  }
+
+  private synchronized void countConfig(Place row, boolean isSame) {
+    if (!isSame) {
+      tally.unsettled(
+          row, "the bucket has been given another owner, quota or setting; see 'update-bucket'");
+    }
   }
 
   /** As with keys, one that is deleted meanwhile is either found or known to be deleted. */
@@ -106,7 +133,10 @@ final class ChunkWriter {
   /** Returns once every row is durable, or has been left out. */
   ImportCounts write(Chunk chunk) {
     deletedBuckets.forEach(chunk::leaveOut);
-    chunk.objects.keySet().forEach(bucket -> makeBucket(bucket, 0));
+    chunk
+        .objects
+        .keySet()
+        .forEach(bucket -> makeBucket(bucket, 0, UpdateBucket.getDefaultInstance()));
     awaitAll();
     count(chunk.leftOut);
     if (deletes.followsStream()) {
@@ -146,9 +176,9 @@ final class ChunkWriter {
             });
   }
 
-  private void makeBucket(String bucket, long createdMs) {
+  private void makeBucket(String bucket, long createdMs, UpdateBucket config) {
     if (knownBuckets.add(bucket)) {
-      start(1, () -> create(bucket, createdMs));
+      start(1, () -> create(bucket, createdMs, config));
     }
   }
 
@@ -216,12 +246,9 @@ final class ChunkWriter {
     }
   }
 
-  private CompletableFuture<?> create(String bucket, long createdMs) {
-    CompletableFuture<?> created =
-        createdMs == 0
-            ? cluster.createBucket(bucket)
-            : cluster.createBucket(bucket, Instant.ofEpochMilli(createdMs));
-    return created
+  private CompletableFuture<?> create(String bucket, long createdMs, UpdateBucket config) {
+    return configs
+        .create(bucket, createdMs, config)
         .thenRun(changes::addBucket)
         .exceptionallyCompose(
             thrown ->

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.UpdateBucket;
 
 /**
  * An export, version 1: JSON Lines with a first line that names the format, a line for each bucket,
@@ -96,6 +97,10 @@ final class ExportFormat {
     out.writeStartObject();
     out.writeStringField("bucket", bucket.getName());
     out.writeNumberField("createdMs", bucket.getCreatedMs());
+    UpdateBucket config = BucketConfigs.of(bucket);
+    if (!BucketConfigs.isEmpty(config)) {
+      out.writeObjectField("bucketConfig", BucketConfigs.toJson(config));
+    }
     endLine(out);
   }
 

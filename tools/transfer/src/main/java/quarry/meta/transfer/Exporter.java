@@ -8,14 +8,20 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Gatherers;
 import java.util.zip.GZIPOutputStream;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.backup.LiveCopies;
 import quarry.meta.client.Session;
 import quarry.meta.files.WholeFile;
 import quarry.meta.namespace.Tally;
+import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -38,6 +44,9 @@ public final class Exporter {
 
   /** A bucket may have a single object, which would compress badly alone. */
   private static final int PAGE_BYTES = 1 << 20;
+
+  /** Each may have 32 KiB of settings. */
+  private static final int PAGE_BUCKETS = 250;
 
   private final ArrayDeque<CompletableFuture<byte[]>> encoding = new ArrayDeque<>();
   private final OutputStream file;
@@ -71,20 +80,21 @@ public final class Exporter {
 
   private Result write(BackupSource source, Observer observer) throws IOException {
     List<BucketRecord> buckets = source.buckets();
-    append(
-        out -> {
-          ExportFormat.writeStart(
-              out, new ExportFormat.Origin(source.clusterId(), source.historyId(), source.index()));
-          for (BucketRecord bucket : buckets) {
-            ExportFormat.writeBucket(out, bucket);
-          }
-        });
     Tally tally = new Tally();
     buckets.forEach(tally::add);
-    // An export has no form for other rows, but the log's digest covers them.
-    source.scanOtherRows(tally::add);
-    if (source.otherRowsLevel() > 0) {
-      observer.onNotice("An export holds only buckets and objects. A backup also holds the rest.");
+    ExportFormat.Origin origin =
+        new ExportFormat.Origin(source.clusterId(), source.historyId(), source.index());
+    append(out -> ExportFormat.writeStart(out, origin));
+    for (List<BucketRecord> some :
+        withDetails(buckets, source, tally, observer).stream()
+            .gather(Gatherers.windowFixed(PAGE_BUCKETS))
+            .toList()) {
+      append(
+          out -> {
+            for (BucketRecord bucket : some) {
+              ExportFormat.writeBucket(out, bucket);
+            }
+          });
     }
     for (int range = 0; range < source.ranges(); range++) {
       source.scan(
@@ -107,6 +117,30 @@ public final class Exporter {
             ExportFormat.writeEnd(out, buckets.size() + objects, objects, source.loggedDigest()));
     drainTo(0);
     return new Result(source.index(), buckets.size(), objects);
+  }
+
+  /** Reads all other rows, which the log's digest covers even where an export has no form. */
+  private static Collection<BucketRecord> withDetails(
+      List<BucketRecord> buckets, BackupSource source, Tally tally, Observer observer)
+      throws IOException {
+    Map<String, BucketRecord> detailed = new LinkedHashMap<>();
+    buckets.forEach(bucket -> detailed.put(bucket.getName(), bucket));
+    AtomicBoolean leavesOut = new AtomicBoolean();
+    source.scanOtherRows(
+        row -> {
+          tally.add(row);
+          BucketRecord part = OtherRows.asBucket(row);
+          if (part == null) {
+            leavesOut.set(true);
+          } else {
+            detailed.computeIfPresent(
+                part.getName(), (_, bucket) -> bucket.toBuilder().mergeFrom(part).build());
+          }
+        });
+    if (leavesOut.get()) {
+      observer.onNotice("An export holds only buckets and objects. A backup also holds the rest.");
+    }
+    return detailed.values();
   }
 
   private void add(BucketObjects run) throws IOException {

@@ -17,6 +17,7 @@ enum ImportColumn {
   MODIFIED_UTC("modifiedutc", "lastmodifiedutc", "lastmodifieddateutc", "lastmodifiedtimeutc"),
   MODIFIED_MS("modifiedms"),
   CREATED_MS("createdms"),
+  BUCKET_CONFIG("bucketconfig"),
   LOCATION("location"),
   CONTENT_TYPE("contenttype"),
   USER_METADATA("usermetadata"),

@@ -128,7 +128,10 @@ public final class Importer {
                 () -> record(writer.write(chunk), before, rows, input, stateFile), writing);
       }
     }
-    return stored.join().report().plus(buckets.report());
+    ImportReport objects = stored.join().report();
+    ImportCounts configs = writer.finishBuckets();
+    configs.notices().forEach(observer::onNotice);
+    return objects.plus(buckets.report()).plus(configs.report());
   }
 
   private ResumePoint record(

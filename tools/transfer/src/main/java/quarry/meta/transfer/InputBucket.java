@@ -3,6 +3,8 @@ package quarry.meta.transfer;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.UpdateBucket;
 
 /** What an import's files say of one bucket. Filled by one thread, then handed on. */
 final class InputBucket {
@@ -20,10 +22,13 @@ final class InputBucket {
   /** From its own row, or else 0. */
   long createdMs;
 
+  /** Its owner, quotas and settings, from the same row. */
+  UpdateBucket config = UpdateBucket.getDefaultInstance();
+
   private ExportFormat.@Nullable Origin rowsExport;
 
   /** Keeps the last row, unless an earlier one is from a later export of the same log. */
-  void addRow(Place place, long createdMs, ExportFormat.@Nullable Origin export) {
+  void addRow(Place place, CreateBucket made, ExportFormat.@Nullable Origin export) {
     nameIn(export);
     if (export != null
         && rowsExport != null
@@ -32,7 +37,8 @@ final class InputBucket {
       return;
     }
     this.row = place;
-    this.createdMs = createdMs;
+    this.createdMs = made.getCreatedMs();
+    this.config = made.getInitial();
     this.rowsExport = export;
   }
 

@@ -24,6 +24,7 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
 
 /**
@@ -42,8 +43,15 @@ final class RowDecoder {
     String bucket = bucket(row);
     if (row.exact(ImportColumn.CREATED_MS) != null && row.exact(ImportColumn.KEY) == null) {
       long createdMs = number(row, ImportColumn.CREATED_MS, "createdMs");
-      check(Validation.check(newBucket(bucket, createdMs)));
-      return input -> input.addBucket(bucket, createdMs, place, row.export);
+      CreateBucket.Builder create = CreateBucket.newBuilder().setCreatedMs(createdMs);
+      String text = row.text(ImportColumn.BUCKET_CONFIG);
+      UpdateBucket config =
+          text.isEmpty() ? UpdateBucket.getDefaultInstance() : BucketConfigs.parse(text);
+      check(
+          Validation.check(
+              newBucket(
+                  bucket, BucketConfigs.isEmpty(config) ? create : create.setInitial(config))));
+      return input -> input.addBucket(bucket, create.build(), place, row.export);
     } else if (!flag(row, ImportColumn.IS_LATEST, true)) {
       return SortedInput::countOldVersion;
     }
@@ -59,8 +67,7 @@ final class RowDecoder {
     return input -> input.add(bucket, good);
   }
 
-  private static Request newBucket(String bucket, long createdMs) {
-    CreateBucket.Builder create = CreateBucket.newBuilder().setCreatedMs(createdMs);
+  private static Request newBucket(String bucket, CreateBucket.Builder create) {
     return Request.newBuilder()
         .setWrite(Write.newBuilder().setBucket(bucket).setCreateBucket(create))
         .build();

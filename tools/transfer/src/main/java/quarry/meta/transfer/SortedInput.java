@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.StableSort;
+import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
@@ -64,8 +65,9 @@ final class SortedInput implements Closeable {
     }
   }
 
-  void addBucket(String name, long createdMs, Place place, ExportFormat.@Nullable Origin export) {
-    buckets.computeIfAbsent(name, _ -> new InputBucket()).addRow(place, createdMs, export);
+  void addBucket(
+      String name, CreateBucket made, Place place, ExportFormat.@Nullable Origin export) {
+    buckets.computeIfAbsent(name, _ -> new InputBucket()).addRow(place, made, export);
   }
 
   void countOldVersion() {

@@ -225,11 +225,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     if (pending == null) {
       pending = Objects.requireNonNull(channel).alloc().ioBuffer(GATHERED_BYTES);
     }
-    // Release 0.3.0 would refuse the field. While it leads, no answer can have been remembered.
-    boolean dropsKey =
-        request.hasIdempotency() && !Feature.REMEMBERED_ANSWERS.isOnAt(nodesNewestLevel);
-    Frames.writeWithId(
-        pending, dropsKey ? request.toBuilder().clearIdempotency().build() : request, id);
+    boolean isOldNode = !Feature.REMEMBERED_ANSWERS.isOnAt(nodesNewestLevel);
+    Frames.writeWithId(pending, isOldNode ? NewFields.forOldNode(request) : request, id);
     if (nanos > 0 && pending.readableBytes() < GATHERED_BYTES) {
       if (first) {
         timer = bootstrap.config().group().schedule(this::flush, nanos, TimeUnit.NANOSECONDS);

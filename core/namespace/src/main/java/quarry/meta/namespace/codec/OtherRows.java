@@ -1,9 +1,13 @@
 package quarry.meta.namespace.codec;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.OpaqueSettings;
 import quarry.meta.protocol.wire.StoredRow;
 
 /**
@@ -22,6 +26,24 @@ public final class OtherRows {
 
   public static boolean include(byte[] key) {
     return key[0] != Keys.OBJECT && key[0] != Keys.BUCKET && RowScope.DATA.includes(key);
+  }
+
+  /**
+   * Returns a bucket with only its name and what this row says of it, which is its config or its
+   * settings. Null for a row of any other kind.
+   */
+  public static @Nullable BucketRecord asBucket(StoredRow row)
+      throws InvalidProtocolBufferException {
+    byte[] key = row.getKey().toByteArray();
+    BucketRecord.Builder bucket = BucketRecord.newBuilder();
+    if (RowKind.of(key) == RowKind.BUCKET_CONFIG) {
+      bucket.setConfig(BucketConfig.parseFrom(row.getValue()));
+    } else if (RowKind.of(key) == RowKind.BUCKET_SETTINGS) {
+      bucket.putAllSettings(OpaqueSettings.parseFrom(row.getValue()).getSettingsMap());
+    } else {
+      return null;
+    }
+    return bucket.setNameBytes(Keys.bucketOf(key)).build();
   }
 
   /** Returns a row, or with no value its delete. It shares both arrays. */

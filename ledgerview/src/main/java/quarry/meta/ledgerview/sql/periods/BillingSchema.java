@@ -120,6 +120,26 @@ public final class BillingSchema {
           """,
           "DELETE FROM ledgerview_time_doubts");
 
+  /** Format 4 adds this too, and such a dump leaves it behind likewise. */
+  public static final List<String> OWNER_TABLE =
+      List.of(
+          "DROP VIEW IF EXISTS " + PeriodUsage.OWNER_VIEW,
+          "DROP TABLE IF EXISTS ledgerview_period_owners",
+          """
+          CREATE TABLE ledgerview_period_owners (
+            period {number} NOT NULL, bucket {text} NOT NULL, storage_class {text} NOT NULL,
+            owner {text} NOT NULL, byte_ms {sum} NOT NULL,
+            PRIMARY KEY (period, bucket, storage_class, owner)) {appended}
+          """,
+          """
+          CREATE VIEW %s AS
+          SELECT start_ms, end_ms, owner, bucket, storage_class, byte_ms, %s AS complete, repeated,
+            p.period
+          FROM ledgerview_periods p JOIN ledgerview_period_owners o ON o.period = p.period
+          WHERE closed = 1
+          """
+              .formatted(PeriodUsage.OWNER_VIEW, COMPLETE));
+
   /**
    * For SQLite: each amount as two integers, whose sums are exact or fail. An amount that is too
    * large even for that fails too, by an overflow in {@code abs}.

@@ -12,6 +12,7 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.RowBatch;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.view.Column;
+import quarry.meta.ledgerview.view.Table;
 
 /**
  * The periods and their rows. No statement here changes a complete period's amounts, or deletes
@@ -33,13 +34,16 @@ public final class PeriodTables {
   /** False in a database that no mirror of this version has opened. */
   private final boolean checksumsMarks;
 
+  private final boolean hasOwners;
   private final String selectClosed;
 
   public PeriodTables(Sql sql) {
     this(sql, true, true);
   }
 
+  /** Doubts and owners are both of format 4. */
   public PeriodTables(Sql sql, boolean checksumsMarks, boolean hasDoubts) {
+    this.hasOwners = hasDoubts;
     this.sql = sql;
     this.selectClosed =
         "SELECT *, %s AS provisional FROM ledgerview_periods WHERE closed = 1"
@@ -94,13 +98,21 @@ public final class PeriodTables {
         .isEmpty();
   }
 
-  /** A period's rows in key order, unchecked. */
-  public List<ViewRow> rows(ClosedPeriod period) {
+  /** A period's rows, unchecked. */
+  public PeriodUsage rows(ClosedPeriod period) {
+    return new PeriodUsage(
+        period,
+        rows(period, PeriodUsage.ROWS),
+        hasOwners ? rows(period, PeriodUsage.OWNER_ROWS) : List.of());
+  }
+
+  private List<ViewRow> rows(ClosedPeriod period, Table table) {
     Cells cells = new Cells(sql.dialect());
+    String key = String.join(", ", table.key().stream().map(Column::name).toList());
     return read(
-        "SELECT bucket, storage_class, byte_ms FROM ledgerview_period_rows"
-            + " WHERE period = ? ORDER BY bucket, storage_class",
-        row -> cells.read(row, PeriodUsage.ROWS),
+        "SELECT %1$s, byte_ms FROM ledgerview_%2$s WHERE period = ? ORDER BY %1$s"
+            .formatted(key, table.name()),
+        row -> cells.read(row, table),
         period.number());
   }
 
@@ -147,6 +159,7 @@ public final class PeriodTables {
     long last = closedCount();
     sql.update("DELETE FROM ledgerview_periods WHERE period > ?", last);
     sql.update("DELETE FROM ledgerview_period_rows WHERE period > ?", last);
+    sql.update("DELETE FROM ledgerview_period_owners WHERE period > ?", last);
   }
 
   public @Nullable StoredPeriod closed(long number) throws SQLException {
@@ -183,16 +196,23 @@ public final class PeriodTables {
             period.number());
     if (updated == 1) {
       sql.update("DELETE FROM ledgerview_period_rows WHERE period = ?", period.number());
-      stageRows(period.number(), usage.rows());
+      sql.update("DELETE FROM ledgerview_period_owners WHERE period = ?", period.number());
+      stageRows(usage);
     }
   }
 
-  public void stageRows(long number, List<ViewRow> rows) throws SQLException {
+  public void stageRows(PeriodUsage usage) throws SQLException {
+    insert(usage.period().number(), PeriodUsage.ROWS, usage.rows());
+    insert(usage.period().number(), PeriodUsage.OWNER_ROWS, usage.ownerRows());
+  }
+
+  private void insert(long number, Table table, List<ViewRow> rows) throws SQLException {
     if (rows.isEmpty()) {
       return;
     }
-    List<Column> columns = PeriodUsage.ROWS.columns();
-    String insert = "INSERT INTO ledgerview_period_rows " + sql.dialect().batchRows(columns);
+    List<Column> columns = table.columns();
+    String insert =
+        "INSERT INTO ledgerview_" + table.name() + " " + sql.dialect().batchRows(columns);
     try (PreparedStatement statement = sql.connection().prepareStatement(insert)) {
       RowBatch batch = sql.dialect().batch(statement, number, columns);
       for (ViewRow row : rows) {

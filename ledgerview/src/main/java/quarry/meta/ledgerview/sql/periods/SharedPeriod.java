@@ -30,8 +30,11 @@ public final class SharedPeriod {
     }
     // The adopted log may have been measured in it. Release 0.2.0 noted no adoption at all.
     boolean mayBeShared = !isOfClosingLog || period.number() == 1;
-    List<ViewRow> measured = mayBeShared ? periods.rows(period) : List.of();
-    return mayBeShared && stored.matches(measured) && exceeds(measured, proved.rows());
+    if (!mayBeShared) {
+      return false;
+    }
+    PeriodUsage measured = periods.rows(period);
+    return stored.matches(measured) && exceeds(measured.rows(), proved.rows());
   }
 
   private static boolean followsOtherLog(Sql sql, PeriodTables periods, StoredPeriod stored)

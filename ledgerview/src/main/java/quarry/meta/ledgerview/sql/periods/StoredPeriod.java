@@ -31,8 +31,8 @@ public record StoredPeriod(
   }
 
   /** Whether these are the rows that it was closed with. */
-  public boolean matches(List<ViewRow> rows) {
-    return marksFit && checksum == checksumOf(new PeriodUsage(period, rows));
+  public boolean matches(PeriodUsage usage) {
+    return marksFit && checksum == checksumOf(usage);
   }
 
   public static long checksumOf(PeriodUsage usage) {
@@ -46,6 +46,7 @@ public record StoredPeriod(
       // With a count, so that a row of no bytes matters too.
       sum.add(new ViewRow(row.key(), List.of(1L, row.values().getFirst())));
     }
+    usage.ownerRows().forEach(sum::add);
     return sum.value();
   }
 

@@ -73,8 +73,18 @@ final class Fields {
   }
 
   ByteString base64OrEmpty(String name) {
+    return decode(textOrEmpty(name), name);
+  }
+
+  Map<String, ByteString> base64MapOrEmpty(String name) {
+    Map<String, ByteString> map = new LinkedHashMap<>();
+    textMapOrEmpty(name).forEach((key, text) -> map.put(key, decode(text, name + '.' + key)));
+    return map;
+  }
+
+  private ByteString decode(String base64, String name) {
     try {
-      return ByteString.copyFrom(Base64.getDecoder().decode(textOrEmpty(name)));
+      return ByteString.copyFrom(Base64.getDecoder().decode(base64));
     } catch (IllegalArgumentException e) {
       throw wrong(name(name), "base64");
     }
@@ -92,9 +102,13 @@ final class Fields {
   }
 
   long number(String name) {
+    return numberFrom(0, name);
+  }
+
+  long numberFrom(long least, String name) {
     JsonNode value = required(name);
-    if (!value.isIntegralNumber() || !value.canConvertToLong() || value.longValue() < 0) {
-      throw wrong(name(name), "a whole number from 0 to " + Long.MAX_VALUE);
+    if (!value.isIntegralNumber() || !value.canConvertToLong() || value.longValue() < least) {
+      throw wrong(name(name), "a whole number from " + least + " to " + Long.MAX_VALUE);
     }
     return value.longValue();
   }

@@ -60,8 +60,8 @@ final class JsonReplyWriter {
               request.getStatMany().getKeysList(),
               SplitMessage.of(body, StatResults.RESULTS_FIELD_NUMBER).parts());
       case LIST_OBJECTS -> page(ListedPage.of(body));
-      case LIST_BUCKETS -> Json.writeFields(out, BucketPage.parseFrom(body));
-      case STAT_BUCKET -> Json.writeFields(out, BucketRecord.parseFrom(body));
+      case LIST_BUCKETS -> buckets(BucketPage.parseFrom(body));
+      case STAT_BUCKET -> BucketFields.write(out, BucketRecord.parseFrom(body));
       case SUMMARIZE -> summary(SummaryPage.parseFrom(body));
       case OPEN_PIN -> pin(Pin.parseFrom(body));
       case SCAN -> scan(ScanPage.parseFrom(body));
@@ -143,6 +143,18 @@ final class JsonReplyWriter {
     out.writeFieldName(VERSION);
     out.writeNumber(page.version());
     out.writeEndObject();
+  }
+
+  private void buckets(BucketPage page) throws IOException {
+    array(
+        "buckets",
+        page.getBucketsList(),
+        bucket -> {
+          out.writeStartObject();
+          BucketFields.write(out, bucket);
+          out.writeEndObject();
+        });
+    out.writeBooleanField("truncated", page.getTruncated());
   }
 
   private void summary(SummaryPage page) throws IOException {
@@ -230,6 +242,12 @@ final class JsonReplyWriter {
     }
     if (change.hasAfter()) {
       record("after", change.getKey(), change.getAfter());
+    }
+    if (change.hasConfigBefore()) {
+      BucketFields.write(out, "configBefore", change.getConfigBefore());
+    }
+    if (change.hasConfigAfter()) {
+      BucketFields.write(out, "configAfter", change.getConfigAfter());
     }
     out.writeEndObject();
   }

@@ -7,14 +7,12 @@ import java.util.function.Function;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.ClosePin;
-import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.DeleteBucket;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.protocol.wire.PageForm;
 import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.ResetTime;
-import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.Write;
 
 /** The operations under {@code /v1/}, and how each one's fields become a native request. */
@@ -22,7 +20,7 @@ final class Operations {
   private static final Map<String, BiConsumer<Fields, Request.Builder>> BY_NAME = new TreeMap<>();
 
   static {
-    write("create-bucket", (in, out) -> out.setCreateBucket(CreateBucket.getDefaultInstance()));
+    write("create-bucket", (in, out) -> out.setCreateBucket(WriteRequests.createBucket(in)));
     write("delete-bucket", (in, out) -> out.setDeleteBucket(DeleteBucket.getDefaultInstance()));
     write("update-bucket", (in, out) -> out.setUpdateBucket(WriteRequests.updateBucket(in)));
     objectWrite("put", (in, out) -> out.setPut(WriteRequests.put(in)));
@@ -37,9 +35,7 @@ final class Operations {
         (in, out) -> out.setListObjects(ReadRequests.list(in)).setPageForm(PageForm.GROUPED_PAGE));
     read("summarize", (in, out) -> out.setSummarize(ReadRequests.summarize(in)));
     read("list-buckets", (in, out) -> out.setListBuckets(ReadRequests.listBuckets(in)));
-    read(
-        "stat-bucket",
-        (in, out) -> out.setStatBucket(StatBucket.newBuilder().setBucket(in.text("bucket"))));
+    read("stat-bucket", (in, out) -> out.setStatBucket(ReadRequests.statBucket(in)));
     read("read-index", (in, out) -> out.setReadIndex(ReadIndex.getDefaultInstance()));
     read("open-pin", (in, out) -> out.setOpenPin(ReadRequests.openPin(in)));
     read("close-pin", (in, out) -> out.setClosePin(ClosePin.newBuilder().setPinId(in.id("pin"))));

@@ -12,6 +12,7 @@ import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.StatMany;
 import quarry.meta.protocol.wire.Summarize;
 
@@ -63,11 +64,16 @@ final class ReadRequests {
         .build();
   }
 
+  static StatBucket statBucket(Fields in) {
+    return StatBucket.newBuilder().setBucket(in.text("bucket")).setDetails(true).build();
+  }
+
   static ListBuckets listBuckets(Fields in) {
     return ListBuckets.newBuilder()
         .setPrefix(in.textOrEmpty("prefix"))
         .setStartAfter(in.textOrEmpty("startAfter"))
         .setMaxBuckets(Math.min(in.boundOrZero("maxBuckets"), Limits.PAGE_BUCKETS))
+        .setDetails(in.flag("details"))
         .setPinId(pinOrZero(in))
         .build();
   }
@@ -88,6 +94,8 @@ final class ReadRequests {
         .setTo(in.base64OrEmpty("to"))
         .setMaxBytes(in.boundOrZero("maxBytes"))
         .setFullRecords(in.flag("fullRecords"))
+        // The refusal is for old backup programs, and none of those speaks JSON.
+        .setKnowsOtherRows(true)
         .build();
   }
 
@@ -98,6 +106,7 @@ final class ReadRequests {
             .getReadChangesBuilder()
             .setMaxBytes(in.boundOrZero("maxBytes"))
             .setWaitMs(in.boundOrZero("waitMs"))
+            .setObjectModel(in.flag("objectModel"))
             .setPrefix(in.utf8OrEmpty("prefix"));
     if (in.has("bucket")) {
       changes.setBucket(in.text("bucket"));

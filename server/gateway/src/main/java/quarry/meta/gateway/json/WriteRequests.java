@@ -1,7 +1,9 @@
 package quarry.meta.gateway.json;
 
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -13,12 +15,37 @@ import quarry.meta.protocol.wire.UpdateBucket;
 final class WriteRequests {
   private WriteRequests() {}
 
+  static CreateBucket createBucket(Fields in) {
+    UpdateBucket initial = bucketSettings(in).build();
+    return initial.equals(UpdateBucket.getDefaultInstance())
+        ? CreateBucket.getDefaultInstance()
+        : CreateBucket.newBuilder().setInitial(initial).build();
+  }
+
   static UpdateBucket updateBucket(Fields in) {
-    UpdateBucket.Builder update = UpdateBucket.newBuilder();
+    UpdateBucket.Builder update = bucketSettings(in);
     if (in.has("complete")) {
       update.setComplete(in.flag("complete"));
     }
+    // On the wire 0 means no condition.
+    if (in.has("ifId") && update.setIfId(in.number("ifId")).getIfId() == 0) {
+      throw Fields.wrong("ifId", "the id that stat-bucket gave");
+    }
     return update.build();
+  }
+
+  private static UpdateBucket.Builder bucketSettings(Fields in) {
+    UpdateBucket.Builder update = UpdateBucket.newBuilder();
+    if (in.has("owner")) {
+      update.setOwner(in.text("owner"));
+    }
+    if (in.has("quotaBytes")) {
+      update.setQuotaBytes(in.numberFrom(Limits.NO_QUOTA, "quotaBytes"));
+    }
+    if (in.has("quotaObjects")) {
+      update.setQuotaObjects(in.numberFrom(Limits.NO_QUOTA, "quotaObjects"));
+    }
+    return update.putAllSettings(in.base64MapOrEmpty("settings"));
   }
 
   static Put put(Fields in) {

@@ -72,9 +72,16 @@ final class SimPeriodStore implements PeriodStore {
         expected.index(),
         () -> {
           for (Part part : parts) {
-            stagedRows.addAll(part.usage().rows().subList(part.from(), part.to()));
-            if (part.to() == part.usage().rows().size()) {
-              staged.add(new PeriodUsage(part.usage().period(), List.copyOf(stagedRows)));
+            stagedRows.addAll(part.rows().rows());
+            stagedRows.addAll(part.rows().ownerRows());
+            if (part.isLast()) {
+              List<ViewRow> all = List.copyOf(stagedRows);
+              int split = part.usage().rows().size();
+              staged.add(
+                  new PeriodUsage(
+                      part.usage().period(),
+                      all.subList(0, split),
+                      all.subList(split, all.size())));
               stagedRows.clear();
             }
           }

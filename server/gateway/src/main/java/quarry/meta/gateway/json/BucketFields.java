@@ -1,0 +1,57 @@
+package quarry.meta.gateway.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.Map;
+import java.util.TreeMap;
+import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.BucketRecord;
+
+/** Writes a bucket's fields into an open JSON object. What was never set is left out. */
+final class BucketFields {
+  private BucketFields() {}
+
+  static void write(JsonGenerator out, BucketRecord bucket) throws IOException {
+    out.writeStringField("name", bucket.getName());
+    out.writeNumberField("createdMs", bucket.getCreatedMs());
+    out.writeBooleanField("complete", bucket.getComplete());
+    if (bucket.getId() != 0) {
+      out.writeNumberField("id", bucket.getId());
+    }
+    if (bucket.hasTotals()) {
+      out.writeNumberField("objects", bucket.getTotals().getObjects());
+      out.writeNumberField("bytes", new BigInteger(1, bucket.getTotals().getBytes().toByteArray()));
+    }
+    write(out, bucket.getConfig());
+    if (bucket.getSettingsCount() > 0) {
+      out.writeObjectFieldStart("settings");
+      for (Map.Entry<String, ByteString> setting :
+          new TreeMap<>(bucket.getSettingsMap()).entrySet()) {
+        out.writeBinaryField(setting.getKey(), setting.getValue().toByteArray());
+      }
+      out.writeEndObject();
+    }
+  }
+
+  /** As a change has it, in a field of its own. */
+  static void write(JsonGenerator out, String name, BucketConfig config) throws IOException {
+    out.writeObjectFieldStart(name);
+    out.writeNumberField("id", config.getId());
+    write(out, config);
+    out.writeEndObject();
+  }
+
+  private static void write(JsonGenerator out, BucketConfig config) throws IOException {
+    if (!config.getOwner().isEmpty()) {
+      out.writeStringField("owner", config.getOwner());
+    }
+    if (config.hasQuotaBytes()) {
+      out.writeNumberField("quotaBytes", config.getQuotaBytes());
+    }
+    if (config.hasQuotaObjects()) {
+      out.writeNumberField("quotaObjects", config.getQuotaObjects());
+    }
+  }
+}

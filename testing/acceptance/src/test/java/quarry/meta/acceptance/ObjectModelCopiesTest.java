@@ -1,0 +1,153 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.archive.Archive;
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.Commands;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.launcher.LoopbackPorts;
+import quarry.meta.protocol.wire.BucketRecord;
+
+/** What the object model adds survives every kind of copy of a running cluster. */
+@Timeout(200)
+@Tag("slow")
+class ObjectModelCopiesTest {
+  private static final ByteString POLICY = ByteString.copyFromUtf8("\0é".repeat(7000));
+
+  private interface Check {
+    void on(QuarryClient client, Cli cli) throws Exception;
+  }
+
+  @TempDir Path dir;
+
+  @Test
+  void backupsArchivesAndExportsKeepIt() throws Exception {
+    Path archive = dir.resolve("archive");
+    List<BucketRecord> source = new ArrayList<>();
+    run(
+        "source",
+        (client, cli) -> {
+          client.createBucket("before-base", BucketUpdate.of().owner("early").quotaObjects(7));
+          Process archiver =
+              new ProcessBuilder(
+                      Commands.small(
+                          "archive", archive.toString(), "--dir", dir.resolve("source").toString()))
+                  .redirectErrorStream(true)
+                  .redirectOutput(dir.resolve("archiver.log").toFile())
+                  .start();
+          try {
+            await()
+                .atMost(MixedCluster.PATIENCE)
+                .ignoreExceptions()
+                .until(() -> !Archive.open(archive).bases().isEmpty());
+            fill(client);
+            long index = client.readIndex();
+            await()
+                .atMost(MixedCluster.PATIENCE)
+                .until(() -> Archive.open(archive).end().index() >= index);
+          } finally {
+            archiver.destroyForcibly().onExit().join();
+          }
+          source.addAll(describeAll(client));
+          cli.ok("backup", dir.resolve("all.qmb"));
+          assertThat(cli.ok("export", dir.resolve("live.jsonl")).err())
+              .doesNotContain("holds only");
+        });
+    Cli.PLAIN.ok("export", dir.resolve("past.jsonl"), "--archive", archive);
+    Cli.PLAIN.ok(
+        "export", dir.resolve("one.jsonl"), "--archive", archive, "--bucket", "over-quota");
+
+    List<String> rows = rowsOf("live.jsonl");
+    assertThat(rowsOf("past.jsonl")).isEqualTo(rows);
+    assertThat(rowsOf("one.jsonl"))
+        .isEqualTo(rows.stream().filter(row -> row.contains("over-quota")).toList());
+    assertThat(rows).anyMatch(row -> row.matches("\\{\"bucket\":\"plain\",\"createdMs\":\\d+}"));
+
+    checkRestore("from-backup", source, dir.resolve("all.qmb"));
+    checkRestore("from-archive", source, "--archive", archive);
+    run("imported", this::checkImport);
+  }
+
+  private static void fill(QuarryClient client) {
+    client.createBucket("plain");
+    client.createBucket("over-quota", BucketUpdate.of().owner("first").setting("policy", POLICY));
+    client.put("over-quota", PutOp.of("a", 100, "e"));
+    client.put("over-quota", PutOp.of("b", 100, "e"));
+    client.updateBucket(
+        "over-quota", BucketUpdate.of().owner("=sécond").quotaBytes(50).quotaObjects(0));
+    client.createBucket("reused", BucketUpdate.of().owner("gone").setting("policy", POLICY));
+    client.deleteBucket("reused");
+    client.createBucket("reused", BucketUpdate.of().quotaBytes(1));
+  }
+
+  private void checkRestore(String name, List<BucketRecord> source, Object... from)
+      throws Exception {
+    Stream<Object> place =
+        Stream.of(
+            "--dir", dir.resolve(name), "--voters", 1, "--base-port", LoopbackPorts.findFree(9));
+    Cli.PLAIN.ok(Stream.of(Stream.of("restore"), Stream.of(from), place).flatMap(s -> s).toArray());
+    run(
+        name,
+        (client, cli) -> {
+          assertThat(describeAll(client)).isEqualTo(source);
+          assertThat(cli.run("put", "over-quota/c", "--size", 1, "--etag", "e").code())
+              .isEqualTo(4);
+        });
+  }
+
+  private void checkImport(QuarryClient client, Cli cli) throws IOException {
+    Path file = dir.resolve("live.jsonl");
+    cli.ok("import", file);
+    cli.ok("import", file);
+    cli.ok("export", dir.resolve("again.jsonl"));
+    assertThat(rowsOf("again.jsonl")).isEqualTo(rowsOf("live.jsonl"));
+
+    client.updateBucket("over-quota", BucketUpdate.of().noQuotaBytes().noQuotaObjects());
+    Cli.Run older = cli.run("import", file);
+
+    assertThat(older.code()).isEqualTo(4);
+    assertThat(older.err()).contains("another owner, quota or setting");
+    assertThat(client.describeBucket("over-quota").value().quotaBytes()).isEmpty();
+  }
+
+  /** A bucket that was never updated may get a new id from a restore. */
+  private static List<BucketRecord> describeAll(QuarryClient client) {
+    return client.listBuckets("").stream()
+        .map(bucket -> client.describeBucket(bucket.name()).value().toRecord())
+        .map(bucket -> bucket.hasConfig() ? bucket : bucket.toBuilder().clearId().build())
+        .toList();
+  }
+
+  private List<String> rowsOf(String export) throws IOException {
+    List<String> lines = Files.readAllLines(dir.resolve(export));
+    return lines.subList(1, lines.size() - 1);
+  }
+
+  private void run(String name, Check check) throws Exception {
+    Path home = dir.resolve(name);
+    LocalCluster cluster =
+        LocalCluster.start(
+            new ClusterSpec(home).voters(1).listeners(1).small().withoutLedgerview());
+    try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      check.on(client, new Cli(home));
+    } finally {
+      cluster.discard();
+    }
+  }
+}
