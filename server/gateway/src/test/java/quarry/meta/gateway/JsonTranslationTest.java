@@ -38,7 +38,7 @@ batch | {'bucket':'b','ops':[{'op':'put','key':'k','size':1,'etag':'e'},{'op':'d
 stat | {'bucket':'b','key':'\\ud83d\\ude00'} | stat {bucket:'b' key:'😀'}
 stat | {'bucket':'b','key':'k','maxStalenessMs':0,'minIndex':9} | stat {bucket:'b' key:'k'} max_staleness_ms:0 min_index:9
 stat-many | {'bucket':'b','keys':['x','y']} | stat_many {bucket:'b' keys:['x','y']}
-stat-bucket | {'bucket':'b'} | stat_bucket {bucket:'b'}
+stat-bucket | {'bucket':'b'} | stat_bucket {bucket:'b' details:true}
 list | {'bucket':'b','continuationToken':null} | list_objects {bucket:'b'}
 list | {'bucket':'b','maxKeys':0} | list_objects {bucket:'b' max_keys:0}
 list | {'bucket':'b','maxKeys':4294967296} | list_objects {bucket:'b' max_keys:2147483647}
@@ -47,7 +47,7 @@ list-buckets | {'prefix':'p','startAfter':'s','maxBuckets':2} | list_buckets {pr
 read-index | {} | read_index {}
 open-pin | {'leaseMs':1,'ranges':2} | open_pin {lease_ms:1 ranges:2}
 close-pin | {'pin':'0000000000000007'} | close_pin {pin_id:7}
-scan | {'pin':'0000000000000007','from':'YQ==','to':'Yg==','maxBytes':9,'fullRecords':true} | scan {pin_id:7 from:'a' to:'b' max_bytes:9 full_records:true}
+scan | {'pin':'0000000000000007','from':'YQ==','to':'Yg==','maxBytes':9,'fullRecords':true} | scan {pin_id:7 from:'a' to:'b' max_bytes:9 full_records:true knows_other_rows:true}
 changes | {'afterIndex':3,'trustIndex':true,'waitMs':4,'clusterId':'c'} | read_changes {after_index:3 wait_ms:4} cluster_id:'c'
 add-voter | {'id':'v','address':'h:1'} | admin {add_voter {id:'v' address:'h:1'}}
 add-voter | {'id':'v','address':'h:1','noOldImages':true} | admin {add_voter {id:'v' address:'h:1'} no_old_images:true}
