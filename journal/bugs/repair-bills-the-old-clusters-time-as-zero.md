@@ -26,10 +26,23 @@ The cost is that a database's very first period can no longer be repaired after 
 A second review found that the new cluster may have been running before the adoption. The period that was open then does not precede its log, so repair replaced what had been measured of the old
 cluster, and marked it complete: 500,000,500 byte-milliseconds became 1,000. The old cluster's archive could drop the new one's part in the same way.
 
-`SharedPeriod` now refuses the new log's archive for the first period that this log closed. It refuses a former log's archive, and any for a database's first period, if an amount would fall.
-That comparison is all there is for the former log's archive, so an old cluster that ran on with more in every bucket is billed for that whole period.
-The test is `PeriodRepairTest.neitherArchiveCompletesAPeriodThatTwoRunningClustersShare`.
+The first fix refused a former log's archive only if an amount would fall. That was a guess: an old cluster that ran on with more in every bucket was still billed for the whole period,
+1,000,000,000 byte-milliseconds where it had 500,000,000.
 
-## A lead
+`adopt` now writes a row to `ledgerview_adoptions`: the former log, the open period, how much of it had been measured, and the time. No amounts are compared. `AdoptionTable.isWhollyOf` decides:
 
-`PeriodTables.isLeftFrom` assumes that the periods left by `adopt` have the lowest `last_index`. If repair first completes later periods of the same gap, the old cluster's archive may be refused as another history. This comes from reading alone.
+- The adopted log's archive never completes the period that was open.
+- The former log's archive completes a period only if it ended before the adoption, and no time of a later log has been measured in it or before it.
+- An adoption by an earlier format has no row, so the former log's archive completes nothing that it left.
+- The first period of an upgraded database is never repaired. Format 2 noted no adoption, and format 3 does not say whether it was once format 2.
+
+Refusing the former log's archive altogether was simpler, but completing the periods before a disaster is what the runbook keeps that archive for.
+If both clusters ran before the adoption, a later period that the mirror measured from neither goes whole to the log that proves it first.
+
+The tests in `PeriodRepairTest` are `neitherArchiveCompletesAPeriodThatTwoRunningClustersShare`, `theOldArchiveCompletesNothingThatIsNotKnownToPrecedeTheAdoption` and `theFirstPeriodOfAnEarlierFormatMayHideAnAdoption`.
+
+## A refusal that was wrong
+
+`PeriodTables.isLeftFrom` assumed that the periods left by `adopt` have the lowest `last_index` of their log. Once the new log's archive had completed later periods of the same gap, those had lower ones,
+and the old cluster's archive was refused as another history. It now compares with earlier periods only.
+`theOldArchiveStillCompletesItsPeriodsAfterTheNewOneHasCompletedLaterOnes` failed before that.

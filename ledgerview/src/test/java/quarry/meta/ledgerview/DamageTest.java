@@ -299,7 +299,8 @@ class DamageTest extends OnEachEngine {
             "time_resets",
             "time_doubts",
             "gaps",
-            "former_logs")) {
+            "former_logs",
+            "adoptions")) {
       statements.add("DROP TABLE ledgerview_" + table);
     }
     for (String column :

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchiveOfPage;
 import quarry.meta.ledgerview.audit.PeriodRepair;
@@ -20,6 +21,7 @@ import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.protocol.wire.ChangePage;
 
 /** The rig checks the sums and indexes of each period that becomes complete against the writes. */
 class PeriodRepairTest extends OnEachEngine {
@@ -101,7 +103,7 @@ class PeriodRepairTest extends OnEachEngine {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2000000, false", "2000000, true"})
+  @CsvSource({"1, false", "2000000, false", "2000000, true", "0, true"})
   void neitherArchiveCompletesAPeriodThatTwoRunningClustersShare(long newSize, boolean usesOld)
       throws Exception {
     rig.stopCheckingPeriods();
@@ -137,6 +139,56 @@ class PeriodRepairTest extends OnEachEngine {
 
     assertThat(rig.query(amount)).isEqualTo(measured);
     assertThat(incomplete()).contains("3");
+  }
+
+  @Test
+  void theOldArchiveStillCompletesItsPeriodsAfterTheNewOneHasCompletedLaterOnes() throws Exception {
+    rig.stopCheckingPeriods();
+    missEntries(0);
+    cluster.writeRandom(30);
+    Archive old = archiveUpTo(cluster.head());
+    cluster = new FakeCluster("cluster-b", rig.random);
+    cluster.clockMs = FakeCluster.START_MS + 8500;
+    cluster.writeRandom(40);
+    ChangePage newLog = cluster.changePage(0, cluster.head());
+    cluster.compact();
+    try (Database database = new Database(rig.dialect())) {
+      database.adopt("cluster-b", 0);
+    }
+    run();
+    cluster.writeRandom(20);
+    run();
+
+    repair(ArchiveOfPage.write(archives.resolve("b"), "cluster-b", newLog));
+    assertThat(incomplete()).contains("3", "4", "5", "6").doesNotContain("10");
+    repair(old);
+
+    assertThat(incomplete()).doesNotContain("3", "4", "5", "6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DELETE FROM ledgerview_adoptions", "UPDATE ledgerview_adoptions SET at_ms = 1"})
+  void theOldArchiveCompletesNothingThatIsNotKnownToPrecedeTheAdoption(String change)
+      throws Exception {
+    Archive old = adoptAnEmptyCluster();
+    Engine.execute(rig.url, change);
+
+    repair(old);
+
+    assertThat(incomplete()).containsExactly("3", "4", "5", "6", "7", "8", "9");
+  }
+
+  @Test
+  void theFirstPeriodOfAnEarlierFormatMayHideAnAdoption() throws Exception {
+    // An earlier format has no owners, which the rig would miss.
+    rig.stopCheckingPeriods();
+    missEntries(3);
+    Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = 3");
+
+    repair(archiveUpTo(cluster.head()));
+
+    assertThat(incomplete()).containsExactly("1");
   }
 
   /** Returns the old cluster's archive, which has entries that the mirror has not read. */

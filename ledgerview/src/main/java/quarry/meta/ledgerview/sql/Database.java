@@ -11,7 +11,8 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
-import quarry.meta.ledgerview.sql.periods.SharedPeriod;
+import quarry.meta.ledgerview.sql.periods.AdoptionTable;
+import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.views.Catalog;
 import quarry.meta.ledgerview.sql.views.RowTable;
@@ -74,12 +75,17 @@ public final class Database implements AutoCloseable {
           }
           schema.migrate();
           SqlPeriodStore.replaceLostRow(sql);
+          MeterRow meter = MeterRow.read(sql);
+          String formerCluster = schema.clusterId();
           schema.setCluster(clusterId);
           String views = "SELECT DISTINCT view_name FROM ledgerview_generations";
           for (String view : sql.query(views, row -> row.getString(1))) {
             new Catalog(sql, view).adopt(historyId);
           }
           SqlPeriodStore.adopt(sql, historyId);
+          if (meter != null) {
+            new AdoptionTable(sql).add(new AdoptionTable.Log(formerCluster, meter.history().id()));
+          }
         };
     // The main file comes last, since it is the one that tells whether the work is done.
     Dialect apart = dialect.inventory();
@@ -104,14 +110,16 @@ public final class Database implements AutoCloseable {
 
   /**
    * Gives an incomplete period the sums that a cluster's archive proves, unless it has changed
-   * since it was read or is a {@link SharedPeriod}. Returns whether it is complete now. Any thread
-   * may call it.
+   * since it was read or may be partly another log's. Returns whether it is complete now. Any
+   * thread may call it.
    */
   public boolean completePeriod(StoredPeriod before, PeriodUsage proved, String clusterId) {
     main.update(sql -> new Schema(sql).migrate());
     return main.transact(
         sql ->
-            !SharedPeriod.lacksOtherLog(sql, before, proved, clusterId)
+            new AdoptionTable(sql)
+                    .isWhollyOf(
+                        new AdoptionTable.Log(clusterId, proved.period().historyId()), before)
                 && SqlPeriodStore.complete(sql, before, proved, clusterId));
   }
 

@@ -9,6 +9,7 @@ import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
@@ -44,7 +45,8 @@ final class Schema {
               "time_resets",
               "time_doubts",
               "gaps",
-              "former_logs")
+              "former_logs",
+              "adoptions")
           .map(name -> "ledgerview_" + name)
           .toList();
 
@@ -150,6 +152,7 @@ final class Schema {
     boolean hasMeter =
         hadBilling && sql.update("UPDATE ledgerview_meter SET writes = writes + 1") == 1;
     create(BillingSchema.DOUBT_TABLE);
+    create(AdoptionTable.STATEMENTS);
     create(BillingSchema.OWNER_TABLE);
     for (Map.Entry<String, String> view : BillingSchema.VIEWS.entrySet()) {
       create(
@@ -163,6 +166,7 @@ final class Schema {
     if (hasMeter) {
       new DoubtTable(sql).setUnknown();
       UnrecordedResets.mark(sql);
+      new AdoptionTable(sql).distrustFirstPeriod();
     }
     sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);
   }

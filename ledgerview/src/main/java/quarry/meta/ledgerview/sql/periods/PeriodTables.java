@@ -85,7 +85,7 @@ public final class PeriodTables {
             """
             SELECT 1 FROM (%s) logs WHERE cluster_id = ? AND history_id IN (0, ?) AND NOT EXISTS
               (SELECT 1 FROM ledgerview_periods
-               WHERE cluster_id = ? AND history_id = ? AND last_index < ?)
+               WHERE cluster_id = ? AND history_id = ? AND last_index < ? AND period < ?)
             """
                 .formatted(logs),
             _ -> true,
@@ -94,7 +94,8 @@ public final class PeriodTables {
             historyId,
             stored.clusterId(),
             period.historyId(),
-            period.lastIndex())
+            period.lastIndex(),
+            period.number())
         .isEmpty();
   }
 

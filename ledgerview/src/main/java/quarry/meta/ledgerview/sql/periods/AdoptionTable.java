@@ -1,0 +1,131 @@
+package quarry.meta.ledgerview.sql.periods;
+
+import java.sql.SQLException;
+import java.util.List;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.OpenPeriod;
+import quarry.meta.ledgerview.sql.jdbc.Sql;
+
+/**
+ * {@code ledgerview_adoptions}: where the database turned from one log to another. If both clusters
+ * were running, either's archive holds all of a period's time, but only a part of its usage.
+ */
+public final class AdoptionTable {
+  /** Of format 4. A dump of an earlier format that is put back leaves the table behind. */
+  public static final List<String> STATEMENTS =
+      List.of(
+          "DROP TABLE IF EXISTS ledgerview_adoptions",
+          """
+          CREATE TABLE ledgerview_adoptions (
+            adoption {number} PRIMARY KEY, cluster_id {text} NOT NULL, history_id {number} NOT NULL,
+            period {number} NOT NULL, measured_ms {number} NOT NULL, at_ms {number} NOT NULL)
+          """);
+
+  /** A log, of which a history id of 0 is unknown. */
+  public record Log(String clusterId, long historyId) {
+    boolean mayBe(Log known) {
+      return clusterId.equals(known.clusterId) && (historyId == 0 || historyId == known.historyId);
+    }
+  }
+
+  /** The former log had been measured for so long in the period that was open. */
+  private record Adoption(Log former, long period, long measuredMs, long atMs) {}
+
+  private record Measured(Log log, long period, long measuredMs) {}
+
+  private final Sql sql;
+
+  public AdoptionTable(Sql sql) {
+    this.sql = sql;
+  }
+
+  /** Format 2 noted no adoption, and one in the first period shows in no period before it. */
+  public void distrustFirstPeriod() throws SQLException {
+    sql.update("INSERT INTO ledgerview_adoptions VALUES (0, '', 0, 1, 0, 0)");
+  }
+
+  /** Notes that the meter has just left a log. */
+  public void add(Log former) throws SQLException {
+    OpenPeriod open = MeterRow.lock(sql).state().open();
+    sql.update(
+        """
+        INSERT INTO ledgerview_adoptions
+        SELECT coalesce(max(adoption), 0) + 1, ?, ?, ?, ?, ? FROM ledgerview_adoptions
+        """,
+        former.clusterId(),
+        former.historyId(),
+        new PeriodTables(sql).closedCount() + 1,
+        open == null ? 0 : open.timeMs() - open.startMs() - open.missingMs(),
+        sql.nowMs());
+  }
+
+  /** Whether no part of a period is another log's. False if the database cannot tell. */
+  public boolean isWhollyOf(Log log, StoredPeriod stored) throws SQLException {
+    MeterRow.lock(sql);
+    ClosedPeriod period = stored.period();
+    List<Adoption> adoptions =
+        sql.query(
+            """
+            SELECT cluster_id, history_id, period, measured_ms, at_ms FROM ledgerview_adoptions
+            WHERE period <= ? ORDER BY adoption
+            """,
+            row ->
+                new Adoption(
+                    new Log(row.getString(1), row.getLong(2)),
+                    row.getLong(3),
+                    row.getLong(4),
+                    row.getLong(5)),
+            period.number());
+    if (new Log(stored.clusterId(), period.historyId()).mayBe(log)) {
+      return adoptions.stream().noneMatch(adoption -> adoption.period() == period.number())
+          && followsNoOther(log, period);
+    }
+    Adoption previous = null;
+    for (Adoption adoption : adoptions) {
+      boolean beginsInLog =
+          previous == null
+              || (period.number() > previous.period() && period.startMs() >= previous.atMs());
+      if (beginsInLog && adoption.former().mayBe(log) && isLeftBy(adoption, log, period)) {
+        return true;
+      }
+      previous = adoption;
+    }
+    return false;
+  }
+
+  /**
+   * Whether a period ended before the adoption, and before any time of a later log was measured.
+   */
+  private boolean isLeftBy(Adoption adoption, Log former, ClosedPeriod period) throws SQLException {
+    if (period.endMs() > adoption.atMs()
+        || (period.number() == adoption.period() && !followsNoOther(former, period))) {
+      return false;
+    }
+    return measured(adoption.period(), period.number()).stream()
+        .filter(each -> !each.log().mayBe(former))
+        .allMatch(
+            each ->
+                each.measuredMs()
+                    == (each.period() == adoption.period() ? adoption.measuredMs() : 0));
+  }
+
+  /** An adoption by a mirror of an earlier format shows only in the period before. */
+  private boolean followsNoOther(Log log, ClosedPeriod period) throws SQLException {
+    List<Measured> previous = measured(period.number() - 1, period.number() - 1);
+    return previous.isEmpty()
+        ? period.number() == 1 || !new PeriodTables(sql).hasFormerLog()
+        : previous.getFirst().log().mayBe(log);
+  }
+
+  private List<Measured> measured(long firstNumber, long lastNumber) throws SQLException {
+    return sql.query(
+        """
+        SELECT cluster_id, history_id, period, end_ms - start_ms - missing_ms
+        FROM ledgerview_periods WHERE period BETWEEN ? AND ?
+        """,
+        row ->
+            new Measured(new Log(row.getString(1), row.getLong(2)), row.getLong(3), row.getLong(4)),
+        firstNumber,
+        lastNumber);
+  }
+}
