@@ -191,6 +191,11 @@ public final class AsyncSession {
     return rename(bucket, RenameOp.of(key, to).ifAbsent());
   }
 
+  /** See {@link Session#patch}. */
+  public CompletableFuture<Receipt> patch(String bucket, PatchOp patch) {
+    return write(to(bucket).setPatch(patch.wire));
+  }
+
   /** See {@link Session#batch}. */
   public CompletableFuture<Receipt> batch(String bucket, List<? extends Op> ops) {
     return write(WriteCalls.batch(bucket, ops));

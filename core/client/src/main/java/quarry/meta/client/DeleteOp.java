@@ -30,6 +30,11 @@ public final class DeleteOp implements Op {
     return new DeleteOp(wire.toBuilder().setIfVersion(version));
   }
 
+  /** Fails with NO_SUCH_KEY if the key is missing, whatever its record. Needs format level 3. */
+  public DeleteOp ifExists() {
+    return new DeleteOp(wire.toBuilder().setIfExists(true));
+  }
+
   /**
    * For imports: a delete that happened elsewhere, whose tombstone keeps this time. The start of
    * 1970 stands for an unknown time.

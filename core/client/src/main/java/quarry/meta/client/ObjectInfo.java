@@ -83,6 +83,11 @@ public record ObjectInfo(String key, ObjectRecord record) {
     return Collections.unmodifiableMap(entries);
   }
 
+  /** See {@link PutOp#attributes}. A plain listing leaves them out. */
+  public ByteString attributes() {
+    return whole().getAttributes();
+  }
+
   /** The object's data, if it is stored inline. */
   public Optional<ByteString> body() {
     return whole().hasBody() ? Optional.of(record.getBody()) : Optional.empty();

@@ -67,6 +67,11 @@ public final class PutOp implements Op {
     return with(record -> record.addUserMetadata(entry));
   }
 
+  /** Up to 4 KiB that only Quarry reads, such as tags, an ACL or checksums. Needs format level 3. */
+  public PutOp attributes(ByteString attributes) {
+    return with(record -> record.setAttributes(attributes));
+  }
+
   /** Stores the object's data inline: up to 4 KiB, and as long as its size says. */
   public PutOp body(ByteString body) {
     return with(record -> record.setBody(body));
@@ -81,6 +86,11 @@ public final class PutOp implements Op {
     Put.Builder put = wire.toBuilder().setKeepModified(true);
     put.getRecordBuilder().setModifiedMs(time.toEpochMilli());
     return new PutOp(put);
+  }
+
+  /** Fails with NO_SUCH_KEY if the key is missing, whatever its record. Needs format level 3. */
+  public PutOp ifExists() {
+    return new PutOp(wire.toBuilder().setIfExists(true));
   }
 
   /** Fails with PRECONDITION_FAILED if the key exists. */

@@ -24,4 +24,24 @@ public final class RenameOp implements Op {
   public RenameOp ifVersion(long version) {
     return new RenameOp(wire.toBuilder().setIfVersion(version));
   }
+
+  /** Fails with PRECONDITION_FAILED if the source has another etag. Needs format level 3. */
+  public RenameOp ifMatch(String etag) {
+    return new RenameOp(wire.toBuilder().setIfMatch(Utf8.checked(etag)));
+  }
+
+  /** Fails with PRECONDITION_FAILED unless the target has this etag. Needs format level 3. */
+  public RenameOp ifTargetMatch(String etag) {
+    return new RenameOp(wire.toBuilder().setIfTargetMatch(Utf8.checked(etag)));
+  }
+
+  /** As {@link #ifTargetMatch}, for the {@link ObjectInfo#version}. */
+  public RenameOp ifTargetVersion(long version) {
+    return new RenameOp(wire.toBuilder().setIfTargetVersion(version));
+  }
+
+  /** Keeps the object's time, which would otherwise become the present. Needs format level 3. */
+  public RenameOp keepModified() {
+    return new RenameOp(wire.toBuilder().setKeepModified(true));
+  }
 }

@@ -258,7 +258,12 @@ public sealed class Session permits QuarryClient {
     return scope.await(() -> async.renameIfAbsent(bucket, key, to));
   }
 
-  /** Applies up to 1,000 operations on distinct keys: all of them, or none. */
+  /** Replaces an object's attributes, and keeps its time. Fails with NO_SUCH_KEY. */
+  public Receipt patch(String bucket, PatchOp patch) {
+    return scope.await(() -> async.patch(bucket, patch));
+  }
+
+  /** Applies up to 1,000 operations on distinct keys, {@linkplain Op#in of any buckets}: all or none. */
   public Receipt batch(String bucket, List<? extends Op> ops) {
     return scope.await(() -> async.batch(bucket, ops));
   }

@@ -18,29 +18,33 @@ final class WriteCalls {
     return Write.newBuilder().setBucket(bucket);
   }
 
+  /** What only a batch can say goes as a batch of one. */
   static Write.Builder single(String bucket, Op op) {
     if (op instanceof PutOp put) {
       return to(bucket).setPut(put.wire);
+    } else if (op instanceof DeleteOp delete) {
+      return to(bucket).setDelete(delete.wire);
     }
-    return op instanceof DeleteOp delete
-        ? to(bucket).setDelete(delete.wire)
-        : to(bucket).setRename(((RenameOp) op).wire);
+    return op instanceof RenameOp rename ? to(bucket).setRename(rename.wire) : batch(bucket, List.of(op));
   }
 
   static Write.Builder batch(String bucket, List<? extends Op> ops) {
     Batch.Builder batch = Batch.newBuilder();
-    for (Op op : ops) {
-      BatchOp.Builder each = BatchOp.newBuilder();
-      if (op instanceof PutOp put) {
-        each.setPut(put.wire);
-      } else if (op instanceof DeleteOp delete) {
-        each.setDelete(delete.wire);
-      } else {
-        each.setRename(((RenameOp) op).wire);
-      }
-      batch.addOps(each);
-    }
+    ops.forEach(op -> batch.addOps(wire(op)));
     return to(bucket).setBatch(batch);
+  }
+
+  static BatchOp.Builder wire(Op op) {
+    if (op instanceof PutOp put) {
+      return BatchOp.newBuilder().setPut(put.wire);
+    } else if (op instanceof DeleteOp delete) {
+      return BatchOp.newBuilder().setDelete(delete.wire);
+    } else if (op instanceof RenameOp rename) {
+      return BatchOp.newBuilder().setRename(rename.wire);
+    } else if (op instanceof PatchOp patch) {
+      return BatchOp.newBuilder().setPatch(patch.wire);
+    }
+    return op instanceof CheckOp check ? BatchOp.newBuilder().setCheck(check.wire) : ((OpInBucket) op).wire().toBuilder();
   }
 
   static Receipt receipt(Reply reply) throws InvalidProtocolBufferException {

@@ -121,7 +121,9 @@ final class FieldRules {
     if (record.getUserMetadataCount() > 0) {
       userMetadata(record);
     }
-    if (record.hasBody()) {
+    length("attributes", record.getAttributes().size(), Limits.ATTRIBUTES_BYTES);
+ require(Attributes.fit(record), Attributes.NO_ROOM);
+ if (record.hasBody()) {
       int bytes = record.getBody().size();
       length("The inline body", bytes, Limits.INLINE_BODY_BYTES);
       if (bytes != record.getSize()) {

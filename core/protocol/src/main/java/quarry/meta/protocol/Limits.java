@@ -49,6 +49,12 @@ public final class Limits {
   /** The tags and lengths of its entries, which are most when the names are shortest. */
   public static final int METADATA_FRAMING_BYTES = 2 * USER_METADATA_BYTES + 256;
 
+  /**
+   * Room for S3's ten tags at full length. They take the room that the framing of metadata rarely
+   * needs, so no record is larger for them.
+   */
+  public static final int ATTRIBUTES_BYTES = 4096;
+
   /** Enough for markers and commit files. Larger data belongs in Quarry. */
   public static final int INLINE_BODY_BYTES = 4096;
 

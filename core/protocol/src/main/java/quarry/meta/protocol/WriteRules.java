@@ -1,5 +1,9 @@
 package quarry.meta.protocol;
 
+import java.util.Map;
+import java.util.HashMap;
+import quarry.meta.protocol.wire.Check;
+import quarry.meta.protocol.wire.Patch;
 import static quarry.meta.protocol.FieldRules.known;
 import static quarry.meta.protocol.FieldRules.require;
 
@@ -41,12 +45,13 @@ final class WriteRules {
     }
     require(
         !write.getReturnPrevious() || !Writes.operations(write).isEmpty(),
-        "Only a put, delete, rename or batch can return the previous record");
+        "Only a put, delete, rename, patch or batch can return the previous record");
     switch (write.getKindCase()) {
       case PUT -> put(write.getPut());
       case DELETE -> delete(write.getDelete());
       case RENAME -> rename(write.getRename());
-      case BATCH -> batch(known(write.getBatch()));
+      case PATCH -> patch(write.getPatch());
+ case BATCH -> batch(write);
       case CREATE_BUCKET -> BucketRules.create(write.getCreateBucket());
       case DELETE_BUCKET -> known(write.getDeleteBucket());
       case UPDATE_BUCKET -> BucketRules.update(write.getUpdateBucket());
@@ -61,9 +66,9 @@ final class WriteRules {
   static void put(Put put) throws InvalidRequest {
     known(put.getIfDeletes());
     FieldRules.record(known(put).getRecord());
-    require(!(put.getIfAbsent() && put.hasIfMatch()), "ifAbsent and ifMatch exclude each other");
-    require(
-        !(put.getIfAbsent() && put.hasIfVersion()), "ifAbsent and ifVersion exclude each other");
+    if (put.getIfAbsent()) {
+ onlyAbsent(put.getIfExists(), put.hasIfMatch(), put.hasIfVersion());
+ }
     FieldRules.label("ifMatch", put.getIfMatch(), Limits.ETAG_BYTES);
     version(put.getIfVersion());
     if (put.getKeepModified()) {
@@ -76,26 +81,63 @@ final class WriteRules {
     FieldRules.label("ifMatch", delete.getIfMatch(), Limits.ETAG_BYTES);
     version(delete.getIfVersion());
     require(!delete.getIfAbsent() || delete.hasMarkerMs(), "Only a delete marker takes ifAbsent");
-    FieldRules.time("The delete marker's time", delete.getMarkerMs());
+    require(!(delete.getIfAbsent() && delete.getIfExists()), "ifAbsent and ifExists exclude each other");
+ FieldRules.time("The delete marker's time", delete.getMarkerMs());
   }
 
   private static void rename(Rename rename) throws InvalidRequest {
     FieldRules.key("key", known(rename).getKey());
     FieldRules.key("to", rename.getTo());
     version(rename.getIfVersion());
+    version(rename.getIfTargetVersion());
+    FieldRules.label("ifMatch", rename.getIfMatch(), Limits.ETAG_BYTES);
+    FieldRules.label("ifTargetMatch", rename.getIfTargetMatch(), Limits.ETAG_BYTES);
+    require(
+        !rename.getIfAbsent() || !(rename.hasIfTargetMatch() || rename.hasIfTargetVersion()),
+        "ifAbsent excludes the other conditions on the target");
+  }
+
+  private static void patch(Patch patch) throws InvalidRequest {
+    FieldRules.key("key", known(patch).getKey());
+    FieldRules.length("attributes", patch.getAttributes().size(), Limits.ATTRIBUTES_BYTES);
+    FieldRules.label("ifMatch", patch.getIfMatch(), Limits.ETAG_BYTES);
+    version(patch.getIfVersion());
+  }
+
+  private static void check(Check check) throws InvalidRequest {
+    FieldRules.key("key", known(check).getKey());
+    FieldRules.label("ifMatch", check.getIfMatch(), Limits.ETAG_BYTES);
+    version(check.getIfVersion());
+    if (check.getIfAbsent()) {
+      onlyAbsent(check.getIfExists(), check.hasIfMatch(), check.hasIfVersion());
+    } else {
+      require(check.getIfExists() || check.hasIfMatch() || check.hasIfVersion(), "A check needs a condition");
+    }
+  }
+
+  private static void onlyAbsent(boolean ifExists, boolean ifMatch, boolean ifVersion) throws InvalidRequest {
+    require(!ifExists, "ifAbsent and ifExists exclude each other");
+    require(!ifMatch, "ifAbsent and ifMatch exclude each other");
+    require(!ifVersion, "ifAbsent and ifVersion exclude each other");
   }
 
   private static void version(long ifVersion) throws InvalidRequest {
     require(ifVersion >= 0, "ifVersion must be from 0 to 2^63 - 1");
   }
 
-  private static void batch(Batch batch) throws InvalidRequest {
+  private static void batch(Write write) throws InvalidRequest {
+ Batch batch = known(write.getBatch());
     count("operations", batch.getOpsCount());
-    Set<ByteString> keys = new HashSet<>(2 * batch.getOpsCount());
+    Map<String, Set<ByteString>> keysByBucket = new HashMap<>();
+ keysByBucket.put(write.getBucket(), new HashSet<>(2 * batch.getOpsCount()));
     for (int i = 0; i < batch.getOpsCount(); i++) {
       try {
         BatchOp op = batch.getOps(i);
         operation(op);
+ if (op.hasBucket()) {
+ FieldRules.bucket(op.getBucket());
+ }
+ Set<ByteString> keys = keysByBucket.computeIfAbsent(Writes.bucket(write, op), any -> new HashSet<>());
         if (op.hasRename()) {
           addDistinct(op.getRename().getKey(), keys);
         }
@@ -125,7 +167,9 @@ final class WriteRules {
       case PUT -> put(op.getPut());
       case DELETE -> delete(op.getDelete());
       case RENAME -> rename(op.getRename());
-      case OP_NOT_SET -> throw new InvalidRequest("not a put, a delete or a rename");
+      case PATCH -> patch(op.getPatch());
+ case CHECK -> check(op.getCheck());
+ case OP_NOT_SET -> throw new InvalidRequest("not a put, a delete, a rename, a patch or a check");
     }
   }
 }

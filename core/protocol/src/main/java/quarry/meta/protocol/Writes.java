@@ -1,5 +1,6 @@
 package quarry.meta.protocol;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.protocol.wire.BatchOp;
@@ -15,16 +16,29 @@ public final class Writes {
       case PUT -> List.of(BatchOp.newBuilder().setPut(write.getPut()).build());
       case DELETE -> List.of(BatchOp.newBuilder().setDelete(write.getDelete()).build());
       case RENAME -> List.of(BatchOp.newBuilder().setRename(write.getRename()).build());
-      default -> write.getBatch().getOpsList();
+      case PATCH -> List.of(BatchOp.newBuilder().setPatch(write.getPatch()).build());
+ default -> write.getBatch().getOpsList();
     };
   }
 
-  /** The key whose record the operation replaces or deletes: for a rename, the new one. */
+  /** The bucket of one of the write's operations. */
+  public static String bucket(Write write, BatchOp op) {
+    return op.hasBucket() ? op.getBucket() : write.getBucket();
+  }
+
+  /** The buckets that a batch's operations name for themselves, perhaps with repeats. */
+  public static Stream<String> otherBuckets(Write write) {
+    return write.getBatch().getOpsList().stream().filter(BatchOp::hasBucket).map(BatchOp::getBucket);
+  }
+
+  /** The key whose record the operation changes or tests: for a rename, the new one. */
   public static ByteString target(BatchOp op) {
     return switch (op.getOpCase()) {
       case PUT -> op.getPut().getRecord().getKey();
       case RENAME -> op.getRename().getTo();
-      case DELETE, OP_NOT_SET -> op.getDelete().getKey();
+      case PATCH -> op.getPatch().getKey();
+ case CHECK -> op.getCheck().getKey();
+ case DELETE, OP_NOT_SET -> op.getDelete().getKey();
     };
   }
 }

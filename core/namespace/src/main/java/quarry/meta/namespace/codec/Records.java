@@ -29,7 +29,8 @@ import quarry.meta.protocol.wire.PackedEntry;
  * flags, version, modified, size      one byte and three varints
  * etag                                16 bytes for an MD5; else a length, then hex or text
  * storage class                       a length and text, unless the flags name it
- * location, metadata, content type    if flagged: a length, then their protobuf fields
+ * location, metadata, content type,   if flagged: a length, then their protobuf fields
+ * attributes
  * body                                if flagged: the rest
  * </pre>
  *
@@ -45,7 +46,7 @@ public final class Records {
     byte[] hex = Hex.pack(record.getEtag());
     int etagFlag = hex == null ? 0 : hex.length == MD5_BYTES ? ETAG_MD5 : ETAG_HEX;
     int classNumber = classNumber(record.getStorageClass());
-    boolean isDescribed = record.getUserMetadataCount() > 0 || !record.getContentType().isEmpty();
+    boolean isDescribed = record.getUserMetadataCount() > 0 || !record.getContentType().isEmpty() || !record.getAttributes().isEmpty();
     boolean hasAttributes = isDescribed || !record.getLocation().isEmpty();
     int flags = etagFlag | (hasAttributes ? HAS_ATTRIBUTES : 0) | (record.hasBody() ? HAS_BODY : 0);
 
@@ -173,6 +174,13 @@ public final class Records {
     return in.varint();
   }
 
+  public static long modifiedMs(byte[] stored) {
+    ByteReader in = new ByteReader(stored);
+    in.u8();
+    in.varint();
+    return in.varint();
+  }
+
   public static long size(byte[] stored) {
     ByteReader in = new ByteReader(stored);
     in.u8();
@@ -265,7 +273,7 @@ public final class Records {
     return ObjectRecord.newBuilder()
         .setLocation(record.getLocation())
         .addAllUserMetadata(record.getUserMetadataList())
-        .setContentType(record.getContentType())
+        .setContentType(record.getContentType()).setAttributes(record.getAttributes())
         .build()
         .toByteArray();
   }

@@ -36,7 +36,7 @@ final class ExactBuckets {
     History.Contents after =
         new History.Contents(before.buckets(), new TreeMap<>(before.objects()), before.configs());
     for (BatchOp op : Writes.operations(write)) {
-      String bucket = write.getBucket();
+      String bucket = Writes.bucket(write, op);
       String target = History.path(bucket, Writes.target(op));
       switch (op.getOpCase()) {
         case PUT -> after.objects().put(target, op.getPut().getRecord());

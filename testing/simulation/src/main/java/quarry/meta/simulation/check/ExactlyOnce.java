@@ -70,7 +70,8 @@ public final class ExactlyOnce {
         if (write.getReturnPrevious()) {
           Displacements.check(write, reply, history.step(reply.getIndex()));
         }
-        for (Put put : puts(write)) {
+        OpRules.requireEffects(write, history.step(reply.getIndex()));
+ for (Put put : puts(write)) {
           Long index = indexByEtag.get(put.getRecord().getEtag());
           Violation.unless(
               Objects.equals(index, reply.getIndex()),
@@ -91,14 +92,14 @@ public final class ExactlyOnce {
       String etag = change.getAfter().getEtag();
       Put put = putsByEtag.get(etag);
       authorsLogged |= !change.getBy().isEmpty();
-      // A rename carries the etag to another key.
-      if (put != null && put.getRecord().getKey().equals(change.getKey())) {
+      // A rename carries the etag to another key, and a patch keeps it.
+ if (put != null && !isPatch(change) && put.getRecord().getKey().equals(change.getKey())) {
         Violation.unless(
             indexByEtag.put(etag, index) == null, NAME, () -> "put " + etag + " took effect twice");
         Violation.unless(
             !refusedEtags.contains(etag), NAME, () -> "put " + etag + " was refused, yet happened");
         Violation.unless(
-            decide(put, change.getBefore()) == ErrorCode.OK,
+            OpRules.decide(put, change.getBefore()) == ErrorCode.OK,
             NAME,
             () -> "put " + etag + " took effect against its condition");
         Violation.unless(
@@ -113,6 +114,11 @@ public final class ExactlyOnce {
         highestCommitted = Math.max(highestCommitted, numberByEtag.getOrDefault(etag, -1));
       }
     }
+  }
+
+  /** No put has attributes, and a second effect of one would leave them empty. */
+  private static boolean isPatch(Change change) {
+    return !change.getAfter().getAttributes().isEmpty();
   }
 
   private void requireNoEffect(Write write) {
@@ -139,46 +145,19 @@ public final class ExactlyOnce {
     if (write.hasCreateBucket()) {
       return exists ? ErrorCode.BUCKET_ALREADY_EXISTS : ErrorCode.OK;
     }
-    if (!exists) {
+    if (!exists || !Writes.otherBuckets(write).allMatch(contents.buckets()::contains)) {
       return ErrorCode.NO_SUCH_BUCKET;
     }
     if (write.hasDeleteBucket() && !contents.in(bucket).isEmpty()) {
       return ErrorCode.BUCKET_NOT_EMPTY;
     }
     return Writes.operations(write).stream()
-        .map(op -> decide(op, bucket, contents))
+        .map(op -> OpRules.decide(op, Writes.bucket(write, op), contents))
         .filter(code -> code != ErrorCode.OK)
         .findFirst()
         .orElseGet(
             () ->
                 ExactBuckets.isOverQuota(write, contents) ? ErrorCode.ACCESS_DENIED : ErrorCode.OK);
-  }
-
-  private static ErrorCode decide(BatchOp op, String bucket, History.Contents contents) {
-    if (op.hasRename()) {
-      Rename rename = op.getRename();
-      long version = contents.get(bucket, rename.getKey()).getVersion();
-      if (version == 0) {
-        return ErrorCode.NO_SUCH_KEY;
-      }
-      return !rename.hasIfVersion() || rename.getIfVersion() == version
-          ? ErrorCode.OK
-          : ErrorCode.PRECONDITION_FAILED;
-    }
-    return op.hasPut()
-        ? decide(op.getPut(), contents.get(bucket, Writes.target(op)))
-        : ErrorCode.OK;
-  }
-
-  private static ErrorCode decide(Put put, ObjectRecord current) {
-    if (current.getVersion() == 0) {
-      return put.hasIfMatch() || put.hasIfVersion() ? ErrorCode.NO_SUCH_KEY : ErrorCode.OK;
-    }
-    boolean holds =
-        !put.getIfAbsent()
-            && (!put.hasIfMatch() || put.getIfMatch().equals(current.getEtag()))
-            && (!put.hasIfVersion() || put.getIfVersion() == current.getVersion());
-    return holds ? ErrorCode.OK : ErrorCode.PRECONDITION_FAILED;
   }
 
   private static List<Put> puts(Write write) {

@@ -1,5 +1,7 @@
 package quarry.meta.simulation.load;
 
+import quarry.meta.protocol.wire.Check;
+import quarry.meta.protocol.wire.Patch;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.HashMap;
@@ -92,7 +94,7 @@ public final class Requests {
   /** A write that the history's format level allows, with versions from its newest state. */
   Request anyWrite(History history) {
     History.Contents objects = history.contentsAt(history.lastIndex());
-    boolean isLimited = history.isAtThirdLevel() && dice.chance(0.2);
+    boolean isLimited = history.isAtThirdLevel() && dice.chance(0.3);
     Write.Builder write = isLimited ? onLimitedBucket(objects) : anyFirstLevelWrite();
     if (history.isAtSecondLevel() && !isLimited) {
       addSecondLevel(write, objects);
@@ -190,7 +192,7 @@ public final class Requests {
       return write.setCreateBucket(CreateBucket.getDefaultInstance());
     }
     ByteString key = bytes("q" + dice.between(1, 3));
-    switch (dice.between(0, 9)) {
+    switch (dice.between(0, 14)) {
       case 0 -> write.getUpdateBucketBuilder().setQuotaObjects(dice.between(-1, 2));
       case 1 -> write.getUpdateBucketBuilder().setQuotaBytes(dice.between(0, 3) * puts * puts - 1);
       case 2 ->
@@ -199,10 +201,40 @@ public final class Requests {
               .getUpdateBucketBuilder()
               .setOwner(dice.pick(List.of("", "ann", "bob")));
       case 3 -> write.setDeleteBucket(DeleteBucket.getDefaultInstance());
-      case 4, 5 -> write.getDeleteBuilder().setKey(key);
-      default -> write.setPut(put(key, false));
+      case 4, 5 -> write.getDeleteBuilder().setKey(key).setIfExists(dice.chance(0.5));
+      case 6 -> write.setPatch(patch(key, objects.get(LIMITED_BUCKET, key)));
+      case 7 -> {
+        Rename.Builder rename = write.getRenameBuilder().setKey(key).setTo(bytes("kept")).setKeepModified(true);
+        String etag = objects.get(LIMITED_BUCKET, rename.getTo()).getEtag();
+        if (!etag.isEmpty()) {
+          rename.setIfTargetMatch(etag);
+        }
+      }
+      case 8, 9 -> write.setBatch(acrossBuckets(key, objects));
+      case 10 -> write.getDeleteBuilder().setKey(bytes("kept"));
+      default -> write.setPut(put(key, false).toBuilder().setIfExists(dice.chance(0.2)));
     }
-    return write;
+    return write.setReturnPrevious(!Writes.operations(write.build()).isEmpty() && dice.chance(0.5));
+  }
+
+  private Patch.Builder patch(ByteString key, ObjectRecord seen) {
+    Patch.Builder patch = Patch.newBuilder().setKey(key).setAttributes(bytes("a" + ++puts));
+    return seen.getVersion() != 0 && dice.chance(0.5) ? patch.setIfMatch(seen.getEtag()) : patch;
+  }
+
+  private Batch.Builder acrossBuckets(ByteString key, History.Contents objects) {
+    Batch.Builder batch = Batch.newBuilder();
+    batch.addOpsBuilder().setPut(put(key, false));
+    batch.addOpsBuilder().setBucket(dice.chance(0.7) ? BUCKET : PASSING_BUCKET).setPut(put(bytes("only"), false));
+    ByteString tested = key();
+    long version = objects.get(BUCKET, tested).getVersion();
+    Check.Builder check = batch.addOpsBuilder().setBucket(BUCKET).getCheckBuilder().setKey(tested);
+    if (version == 0) {
+      check.setIfAbsent(true);
+    } else {
+      check.setIfVersion(version);
+    }
+    return batch;
   }
 
   private void onPassingBucket(Write.Builder write) {

@@ -1,5 +1,9 @@
 package quarry.meta.namespace.write.op;
 
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import quarry.meta.protocol.Writes;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.namespace.codec.Keys;
@@ -13,33 +17,40 @@ import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.ErrorCode;
 
-/** Changes distinct objects of one bucket, all or none. They all get one version. */
+/** Changes distinct objects of one or more buckets, all or none. They all get one version. */
 final class BatchWriteOp implements WriteOp {
   private final RowKey bucket;
   private final Batch batch;
   private final List<ObjectChange> changes;
-  private final DeleteTracker deletes;
+  
+/** The buckets that operations name for themselves, each with the first position that does. */
+ private final Map<RowKey, Integer> otherBuckets = new LinkedHashMap<>();
+
   private final boolean hasMarker;
 
-  /** The keys of the puts that are conditional on deletes. */
-  private final List<ByteString> importedKeys;
+  /** The keys of the puts that are conditional on deletes, by bucket. */
+ private final Map<ByteString, List<ByteString>> importedKeys = new LinkedHashMap<>();
 
   BatchWriteOp(ByteString bucket, Batch batch) {
     this.bucket = new RowKey(Keys.bucket(bucket));
     this.batch = batch;
-    this.changes = batch.getOpsList().stream().map(op -> changeOf(bucket, op)).toList();
-    this.deletes = new DeleteTracker(bucket);
+    this.changes = batch.getOpsList().stream().map(op -> changeOf(bucketOf(op, bucket), op)).toList();
     this.hasMarker = batch.getOpsList().stream().anyMatch(op -> op.getDelete().hasMarkerMs());
-    this.importedKeys =
-        batch.getOpsList().stream()
-            .filter(op -> op.getPut().hasIfDeletes())
-            .map(op -> op.getPut().getRecord().getKey())
-            .toList();
+    for (int i = 0; i < batch.getOpsCount(); i++) {
+      BatchOp op = batch.getOps(i);
+      if (op.hasBucket()) {
+        otherBuckets.putIfAbsent(new RowKey(Keys.bucket(op.getBucketBytes())), i);
+      }
+      if (op.getPut().hasIfDeletes()) {
+        importedKeys.computeIfAbsent(bucketOf(op, bucket), _ -> new ArrayList<>()).add(Writes.target(op));
+      }
+    }
   }
 
   @Override
   public void declare(ReadSet reads) {
     reads.shared(bucket);
+ otherBuckets.keySet().forEach(reads::shared);
     changes.forEach(change -> change.declare(reads));
   }
 
@@ -48,9 +59,12 @@ final class BatchWriteOp implements WriteOp {
     if (txn.get(bucket) == null) {
       return Outcome.refused(ErrorCode.NO_SUCH_BUCKET);
     }
-    if (!importedKeys.isEmpty()) {
-      deletes.loadTombstones(txn, importedKeys, hasMarker);
+    for (Map.Entry<RowKey, Integer> other : otherBuckets.entrySet()) {
+      if (txn.get(other.getKey()) == null) {
+        return new Outcome(ErrorCode.NO_SUCH_BUCKET, other.getValue() + 1, 0);
+      }
     }
+    importedKeys.forEach((name, keys) -> new DeleteTracker(name).loadTombstones(txn, keys, hasMarker));
     long version = txn.newVersion();
     for (int i = 0; i < changes.size(); i++) {
       ErrorCode error = changes.get(i).apply(txn, version);
@@ -64,14 +78,18 @@ final class BatchWriteOp implements WriteOp {
   /** A time that the batch has stored: the log's, unless every record brings its own. */
   private long storedMs(Transaction txn) {
     long latest = Long.MIN_VALUE;
-    for (BatchOp op : batch.getOpsList()) {
-      if (op.getPut().getKeepModified()) {
-        latest = Math.max(latest, op.getPut().getRecord().getModifiedMs());
-      } else if (!op.hasDelete()) {
+    for (int i = 0; i < changes.size(); i++) {
+      if (changes.get(i).bringsTime()) {
+        latest = Math.max(latest, changes.get(i).modifiedMs(txn));
+      } else if (!batch.getOps(i).hasDelete() && !batch.getOps(i).hasCheck()) {
         return txn.timeMs();
       }
     }
     return latest == Long.MIN_VALUE ? txn.timeMs() : latest;
+  }
+
+  private static ByteString bucketOf(BatchOp op, ByteString ofWrite) {
+    return op.hasBucket() ? op.getBucketBytes() : ofWrite;
   }
 
   private static ObjectChange changeOf(ByteString bucket, BatchOp op) {
@@ -79,7 +97,9 @@ final class BatchWriteOp implements WriteOp {
       case PUT -> new PutChange(bucket, op.getPut());
       case DELETE -> new DeleteChange(bucket, op.getDelete());
       case RENAME -> new RenameChange(bucket, op.getRename());
-      case OP_NOT_SET -> throw new IllegalArgumentException("the batch was not validated");
+      case PATCH -> new PatchChange(bucket, op.getPatch());
+ case CHECK -> new KeyCheck(bucket, op.getCheck());
+ case OP_NOT_SET -> throw new IllegalArgumentException("the batch was not validated");
     };
   }
 }

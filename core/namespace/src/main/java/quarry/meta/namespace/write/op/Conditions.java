@@ -8,9 +8,9 @@ import quarry.meta.protocol.wire.ErrorCode;
 final class Conditions {
   private Conditions() {}
 
-  /** A null etag or version stands for no condition. */
-  static ErrorCode check(byte @Nullable [] record, @Nullable String etag, @Nullable Long version) {
-    if (etag == null && version == null) {
+  /** A null etag or version stands for no condition. Either of them implies {@code mustExist}. */
+  static ErrorCode check(byte @Nullable [] record, boolean mustExist, @Nullable String etag, @Nullable Long version) {
+    if (!mustExist && etag == null && version == null) {
       return ErrorCode.OK;
     } else if (record == null) {
       return ErrorCode.NO_SUCH_KEY;

@@ -37,7 +37,7 @@ final class DeleteChange implements ObjectChange {
     }
     ErrorCode error =
         Conditions.check(
-            old,
+            old, delete.getIfExists(),
             delete.hasIfMatch() ? delete.getIfMatch() : null,
             delete.hasIfVersion() ? delete.getIfVersion() : null);
     if (error == ErrorCode.OK) {

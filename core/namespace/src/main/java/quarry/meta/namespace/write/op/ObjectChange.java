@@ -14,9 +14,14 @@ interface ObjectChange {
   /** Makes the change in a bucket that exists, or returns why its conditions forbid that. */
   ErrorCode apply(Transaction txn, long version) throws WriteRefusal;
 
-  /** Returns the modification time that its reply gives. */
+  /** Returns the modification time that its reply gives. Call it once the change is made. */
   default long modifiedMs(Transaction txn) {
     return txn.timeMs();
+  }
+
+  /** Whether the record that it stores has a time other than the log's. */
+  default boolean bringsTime() {
+    return false;
   }
 
   /** Returns about the size of its keys and its record. */

@@ -1,5 +1,7 @@
 package quarry.meta.namespace.write.op;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
@@ -9,7 +11,7 @@ import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Rename;
 
-/** Moves an object to another key of its bucket, with a new version and time. */
+/** Moves an object to another key of its bucket, with a new version and, unless it keeps its own, a new time. */
 final class RenameChange implements ObjectChange {
   private final Rename rename;
   private final RowKey source;
@@ -35,18 +37,35 @@ final class RenameChange implements ObjectChange {
     byte[] record = txn.get(source);
     if (record == null) {
       return ErrorCode.NO_SUCH_KEY;
-    } else if (rename.getIfAbsent() && txn.get(target) != null) {
+    } else if (!allowsTarget(txn.get(target))) {
       return ErrorCode.PRECONDITION_FAILED;
     }
     ErrorCode error =
-        Conditions.check(record, null, rename.hasIfVersion() ? rename.getIfVersion() : null);
+        Conditions.check(record, true, rename.hasIfMatch() ? rename.getIfMatch() : null, rename.hasIfVersion() ? rename.getIfVersion() : null);
     if (error == ErrorCode.OK) {
-      txn.move(source, target, Records.restamp(record, version, modifiedMs(txn)));
+      long timeMs = bringsTime() ? Records.modifiedMs(record) : txn.timeMs();
+ txn.move(source, target, Records.restamp(record, version, timeMs));
       if (!source.equals(target)) {
         deletes.onKeyDeleted(txn, rename.getKey(), version);
       }
     }
     return error;
+  }
+
+  private boolean allowsTarget(byte @Nullable [] record) {
+    String etag = rename.hasIfTargetMatch() ? rename.getIfTargetMatch() : null;
+    Long version = rename.hasIfTargetVersion() ? rename.getIfTargetVersion() : null;
+    return rename.getIfAbsent() ? record == null : Conditions.check(record, false, etag, version) == ErrorCode.OK;
+  }
+
+  @Override
+  public boolean bringsTime() {
+    return rename.getKeepModified();
+  }
+
+  @Override
+  public long modifiedMs(Transaction txn) {
+    return bringsTime() ? Records.modifiedMs(requireNonNull(txn.get(target))) : txn.timeMs();
   }
 
   @Override
