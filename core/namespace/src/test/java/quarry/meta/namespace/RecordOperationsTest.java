@@ -120,6 +120,20 @@ class RecordOperationsTest {
   }
 
   @Test
+  void aBatchMayNotPassALocationToAnotherBucket() {
+    node.write(createBucket().setBucket(OTHER));
+    Write.Builder put = put("a", "e");
+    put.getPutBuilder().getRecordBuilder().setLocation(utf8("blob"));
+    node.write(put);
+    Write.Builder move = write();
+    move.getBatchBuilder().addOpsBuilder().setDelete(delete("a").getDelete());
+    move.getBatchBuilder().addOpsBuilder().setBucket(OTHER).setPut(put.getPut());
+    assertThat(error(move)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    move.getBatchBuilder().getOpsBuilder(1).setBucket(Requests.BUCKET).getPutBuilder().getRecordBuilder().setKey(utf8("c"));
+    assertThat(error(move)).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
   void aBatchMayNotNameAKeyTwiceByNamingItsOwnBucket() {
     Write.Builder twice = write();
     twice.getBatchBuilder().addOpsBuilder().setPut(putOf("a", "1"));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -172,7 +173,9 @@ final class BucketAccounts {
 
   /** Logs the totals that the entry has changed. */
   void closeEntry(Draft draft) {
-    for (Account account : unlogged) {
+    // The log stores each key as its difference from the one before.
+ unlogged.sort(Comparator.comparing(account -> account.row));
+ for (Account account : unlogged) {
       if (account.isUnlogged) {
         account.isUnlogged = false;
         pending.add(draft.add(new Effect(account.row, null, account.usage.encode())));

@@ -216,6 +216,7 @@ public final class Workload implements AutoCloseable {
     traffic.start(
         new BucketRaces(target, buckets.getFirst(), client, s3, witness, recorder, random.split()),
         BucketRaces.PERIOD);
+ traffic.start(new QuotaRaces(desk.get(), client), QuotaRaces.PERIOD);
   }
 
   /** Adds hundreds of workers that never rest, until the crew is stopped. */

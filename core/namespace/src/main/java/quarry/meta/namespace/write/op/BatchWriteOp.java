@@ -1,5 +1,9 @@
 package quarry.meta.namespace.write.op;
 
+import java.util.HashMap;
+import java.util.Set;
+import java.util.HashSet;
+import quarry.meta.namespace.codec.Records;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.LinkedHashMap;
@@ -20,7 +24,8 @@ import quarry.meta.protocol.wire.ErrorCode;
 /** Changes distinct objects of one or more buckets, all or none. They all get one version. */
 final class BatchWriteOp implements WriteOp {
   private final RowKey bucket;
-  private final Batch batch;
+  private final ByteString name;
+ private final Batch batch;
   private final List<ObjectChange> changes;
   
 /** The buckets that operations name for themselves, each with the first position that does. */
@@ -33,7 +38,8 @@ final class BatchWriteOp implements WriteOp {
 
   BatchWriteOp(ByteString bucket, Batch batch) {
     this.bucket = new RowKey(Keys.bucket(bucket));
-    this.batch = batch;
+    this.name = bucket;
+ this.batch = batch;
     this.changes = batch.getOpsList().stream().map(op -> changeOf(bucketOf(op, bucket), op)).toList();
     this.hasMarker = batch.getOpsList().stream().anyMatch(op -> op.getDelete().hasMarkerMs());
     for (int i = 0; i < batch.getOpsCount(); i++) {
@@ -64,8 +70,11 @@ final class BatchWriteOp implements WriteOp {
         return new Outcome(ErrorCode.NO_SUCH_BUCKET, other.getValue() + 1, 0);
       }
     }
-    importedKeys.forEach((name, keys) -> new DeleteTracker(name).loadTombstones(txn, keys, hasMarker));
-    long version = txn.newVersion();
+    importedKeys.forEach((owner, keys) -> new DeleteTracker(owner).loadTombstones(txn, keys, hasMarker));
+    if (!otherBuckets.isEmpty()) {
+ refuseBlobsThatChangeBucket(txn);
+ }
+ long version = txn.newVersion();
     for (int i = 0; i < changes.size(); i++) {
       ErrorCode error = changes.get(i).apply(txn, version);
       if (error != ErrorCode.OK) {
@@ -73,6 +82,31 @@ final class BatchWriteOp implements WriteOp {
       }
     }
     return new Outcome(ErrorCode.OK, version, storedMs(txn));
+  }
+
+  /**
+   * A collector may follow one bucket alone. It would see the record go, and free the blob that the
+   * other bucket now names.
+   */
+  private void refuseBlobsThatChangeBucket(Transaction txn) throws WriteRefusal {
+    Map<ByteString, Set<ByteString>> bucketsByNewBlob = new HashMap<>();
+    for (BatchOp op : batch.getOpsList()) {
+      ByteString blob = op.getPut().getRecord().getLocation();
+      if (!blob.isEmpty()) {
+        bucketsByNewBlob.computeIfAbsent(blob, _ -> new HashSet<>()).add(bucketOf(op, name));
+      }
+    }
+    for (int i = 0; i < batch.getOpsCount() && !bucketsByNewBlob.isEmpty(); i++) {
+      BatchOp op = batch.getOps(i);
+      ByteString own = bucketOf(op, name);
+      byte[] old = op.hasCheck() || op.hasPatch() ? null : txn.get(new RowKey(Keys.object(own, Writes.target(op))));
+      Set<ByteString> takers = old == null ? null : bucketsByNewBlob.get(Records.decode(old).getLocation());
+      if (takers != null && !takers.equals(Set.of(own))) {
+        throw new WriteRefusal(
+            ErrorCode.INVALID_ARGUMENT,
+            "ops[%d]: the batch would pass this record's location to another bucket, and this bucket's collector would free it".formatted(i));
+      }
+    }
   }
 
   /** A time that the batch has stored: the log's, unless every record brings its own. */
