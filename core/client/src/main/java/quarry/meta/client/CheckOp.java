@@ -1,6 +1,7 @@
 package quarry.meta.client;
 
 import quarry.meta.protocol.wire.Check;
+
 /** Makes a batch depend on a key that it does not write. Needs format level 3. Immutable. */
 public final class CheckOp implements Op {
   final Check wire;
@@ -19,7 +20,9 @@ public final class CheckOp implements Op {
     return new CheckOp(Check.newBuilder().setKey(Utf8.encode(key)).setIfAbsent(true));
   }
 
-  /** Fails with PRECONDITION_FAILED if the key has another etag, or NO_SUCH_KEY if it is missing. */
+  /**
+   * Fails with PRECONDITION_FAILED if the key has another etag, or NO_SUCH_KEY if it is missing.
+   */
   public CheckOp ifMatch(String etag) {
     return new CheckOp(wire.toBuilder().setIfMatch(Utf8.checked(etag)));
   }

@@ -2,9 +2,10 @@ package quarry.meta.client;
 
 import com.google.protobuf.ByteString;
 import quarry.meta.protocol.wire.Patch;
+
 /**
- * Replaces an object's attributes. It gets a new version, and keeps its data and its time. Needs format
- * level 3. Immutable.
+ * Replaces an object's attributes. It gets a new version, and keeps its data and its time. Needs
+ * format level 3. Immutable.
  */
 public final class PatchOp implements Op {
   final Patch wire;
@@ -18,7 +19,9 @@ public final class PatchOp implements Op {
     return new PatchOp(Patch.newBuilder().setKey(Utf8.encode(key)).setAttributes(attributes));
   }
 
-  /** Fails with PRECONDITION_FAILED if the key has another etag, or NO_SUCH_KEY if it is missing. */
+  /**
+   * Fails with PRECONDITION_FAILED if the key has another etag, or NO_SUCH_KEY if it is missing.
+   */
   public PatchOp ifMatch(String etag) {
     return new PatchOp(wire.toBuilder().setIfMatch(Utf8.checked(etag)));
   }

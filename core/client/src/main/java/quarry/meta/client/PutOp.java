@@ -67,7 +67,9 @@ public final class PutOp implements Op {
     return with(record -> record.addUserMetadata(entry));
   }
 
-  /** Up to 4 KiB that only Quarry reads, such as tags, an ACL or checksums. Needs format level 3. */
+  /**
+   * Up to 4 KiB that only Quarry reads, such as tags, an ACL or checksums. Needs format level 3.
+   */
   public PutOp attributes(ByteString attributes) {
     return with(record -> record.setAttributes(attributes));
   }

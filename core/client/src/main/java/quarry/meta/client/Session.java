@@ -263,7 +263,10 @@ public sealed class Session permits QuarryClient {
     return scope.await(() -> async.patch(bucket, patch));
   }
 
-  /** Applies up to 1,000 operations on distinct keys, {@linkplain Op#in of any buckets}: all or none. */
+  /**
+   * Applies up to 1,000 operations on distinct keys, {@linkplain Op#in of any buckets}: all or
+   * none.
+   */
   public Receipt batch(String bucket, List<? extends Op> ops) {
     return scope.await(() -> async.batch(bucket, ops));
   }

@@ -25,7 +25,9 @@ final class WriteCalls {
     } else if (op instanceof DeleteOp delete) {
       return to(bucket).setDelete(delete.wire);
     }
-    return op instanceof RenameOp rename ? to(bucket).setRename(rename.wire) : batch(bucket, List.of(op));
+    return op instanceof RenameOp rename
+        ? to(bucket).setRename(rename.wire)
+        : batch(bucket, List.of(op));
   }
 
   static Write.Builder batch(String bucket, List<? extends Op> ops) {
@@ -44,7 +46,9 @@ final class WriteCalls {
     } else if (op instanceof PatchOp patch) {
       return BatchOp.newBuilder().setPatch(patch.wire);
     }
-    return op instanceof CheckOp check ? BatchOp.newBuilder().setCheck(check.wire) : ((OpInBucket) op).wire().toBuilder();
+    return op instanceof CheckOp check
+        ? BatchOp.newBuilder().setCheck(check.wire)
+        : ((OpInBucket) op).wire().toBuilder();
   }
 
   static Receipt receipt(Reply reply) throws InvalidProtocolBufferException {

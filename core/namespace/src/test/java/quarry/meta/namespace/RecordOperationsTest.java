@@ -1,24 +1,7 @@
 package quarry.meta.namespace;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import com.google.protobuf.ByteString;
-import org.junit.jupiter.api.Test;
-import quarry.meta.protocol.wire.UpdateBucket;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Cause;
-import quarry.meta.protocol.wire.Reply;
-import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Write;
-import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Delete;
-import quarry.meta.protocol.wire.Rename;
-import quarry.meta.protocol.wire.Patch;
-import quarry.meta.protocol.wire.WriteResult;
-import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.Validation;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.createBucket;
 import static quarry.meta.namespace.Requests.delete;
 import static quarry.meta.namespace.Requests.put;
@@ -27,8 +10,25 @@ import static quarry.meta.namespace.Requests.request;
 import static quarry.meta.namespace.Requests.utf8;
 import static quarry.meta.namespace.Requests.write;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.NewFields;
+import quarry.meta.protocol.Validation;
+import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Patch;
+import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.StatResult;
+import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
 
 /** Attributes, patches, checks, batches across buckets, and the conditions of format level 3. */
 class RecordOperationsTest {
@@ -39,7 +39,11 @@ class RecordOperationsTest {
   @Test
   void aPatchChangesOnlyTheAttributesAndTheVersionAndDisplacesNothing() {
     Write.Builder put = put("a", "123");
-    put.getPutBuilder().getRecordBuilder().setLocation(utf8("blob")).setBody(utf8("abc")).setAttributes(utf8("old"));
+    put.getPutBuilder()
+        .getRecordBuilder()
+        .setLocation(utf8("blob"))
+        .setBody(utf8("abc"))
+        .setAttributes(utf8("old"));
     node.write(put);
     ObjectRecord before = node.stat("a");
     assertThat(before.getAttributes()).isEqualTo(utf8("old"));
@@ -49,7 +53,9 @@ class RecordOperationsTest {
     assertThat(result.getVersion()).isGreaterThan(before.getVersion());
     assertThat(result.getModifiedMs()).isEqualTo(before.getModifiedMs());
     assertThat(result.getPreviousList()).containsExactly(StatResult.getDefaultInstance());
-    assertThat(node.stat("a")).isEqualTo(before.toBuilder().setAttributes(utf8("new")).setVersion(result.getVersion()).build());
+    assertThat(node.stat("a"))
+        .isEqualTo(
+            before.toBuilder().setAttributes(utf8("new")).setVersion(result.getVersion()).build());
     assertThat(error(patch("missing", utf8("x")))).isEqualTo(ErrorCode.NO_SUCH_KEY);
   }
 
@@ -72,15 +78,19 @@ class RecordOperationsTest {
   void aRenameCanTestItsTargetAndKeepItsTime() {
     long timeMs = node.stat("a").getModifiedMs();
     node.wallMillis += 5000;
-    Rename rename = Rename.newBuilder().setKey(utf8("a")).setTo(utf8("b")).setKeepModified(true).build();
-    for (Rename.Builder refused : List.of(
-        rename.toBuilder().setIfMatch("wrong"),
-        rename.toBuilder().setIfTargetMatch("wrong"),
-        rename.toBuilder().setIfTargetVersion(node.stat("a").getVersion()),
-        rename.toBuilder().setTo(utf8("free")).setIfTargetMatch("etag"))) {
+    Rename rename =
+        Rename.newBuilder().setKey(utf8("a")).setTo(utf8("b")).setKeepModified(true).build();
+    for (Rename.Builder refused :
+        List.of(
+            rename.toBuilder().setIfMatch("wrong"),
+            rename.toBuilder().setIfTargetMatch("wrong"),
+            rename.toBuilder().setIfTargetVersion(node.stat("a").getVersion()),
+            rename.toBuilder().setTo(utf8("free")).setIfTargetMatch("etag"))) {
       assertThat(error(write().setRename(refused))).isEqualTo(ErrorCode.PRECONDITION_FAILED);
     }
-    assertThat(result(write().setRename(rename.toBuilder().setIfTargetMatch("etag"))).getModifiedMs()).isEqualTo(timeMs);
+    assertThat(
+            result(write().setRename(rename.toBuilder().setIfTargetMatch("etag"))).getModifiedMs())
+        .isEqualTo(timeMs);
     assertThat(node.stat("b").getModifiedMs()).isEqualTo(timeMs);
   }
 
@@ -92,7 +102,8 @@ class RecordOperationsTest {
     node.submit(request(delete("a")));
     assertThat(node.write(replace).getError()).isEqualTo(ErrorCode.NO_SUCH_KEY);
     assertThat(first.join().getError()).isEqualTo(ErrorCode.OK);
-    assertThat(error(write().setDelete(Delete.newBuilder().setKey(utf8("a")).setIfExists(true)))).isEqualTo(ErrorCode.NO_SUCH_KEY);
+    assertThat(error(write().setDelete(Delete.newBuilder().setKey(utf8("a")).setIfExists(true))))
+        .isEqualTo(ErrorCode.NO_SUCH_KEY);
   }
 
   @Test
@@ -102,7 +113,8 @@ class RecordOperationsTest {
     move.getBatchBuilder().addOpsBuilder().setBucket(OTHER).setPut(putOf("a", "moved"));
     move.getBatchBuilder().addOpsBuilder().getCheckBuilder().setKey(utf8("b")).setIfAbsent(true);
     assertThat(Validation.check(request(move))).isNull();
-    assertThat(requireNonNull(NewFields.refusalOf(request(move))).getError()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
+    assertThat(requireNonNull(NewFields.refusalOf(request(move))).getError())
+        .isEqualTo(ErrorCode.UPGRADE_REQUIRED);
 
     assertThat(node.write(move).getMessage()).isEqualTo("ops[1]: the bucket does not exist");
     Write.Builder create = createBucket().setBucket(OTHER);
@@ -113,10 +125,15 @@ class RecordOperationsTest {
     node.write(put("a", "old").setBucket(OTHER));
     node.flushAndRestart();
     assertThat(node.write(move).getCause()).isEqualTo(Cause.QUOTA_EXCEEDED);
-    node.write(write().setBucket(OTHER).setUpdateBucket(UpdateBucket.newBuilder().setQuotaBytes(5)));
+    node.write(
+        write().setBucket(OTHER).setUpdateBucket(UpdateBucket.newBuilder().setQuotaBytes(5)));
 
-    assertThat(result(move).getPreviousList()).extracting(each -> each.getRecord().getEtag()).containsExactly("etag", "old", "");
-    assertThat(LoggedChanges.of(node.log.getLast().bytes())).extracting(change -> change.getBucket()).containsExactly(Requests.BUCKET, OTHER);
+    assertThat(result(move).getPreviousList())
+        .extracting(each -> each.getRecord().getEtag())
+        .containsExactly("etag", "old", "");
+    assertThat(LoggedChanges.of(node.log.getLast().bytes()))
+        .extracting(change -> change.getBucket())
+        .containsExactly(Requests.BUCKET, OTHER);
   }
 
   @Test
@@ -129,7 +146,12 @@ class RecordOperationsTest {
     move.getBatchBuilder().addOpsBuilder().setDelete(delete("a").getDelete());
     move.getBatchBuilder().addOpsBuilder().setBucket(OTHER).setPut(put.getPut());
     assertThat(error(move)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
-    move.getBatchBuilder().getOpsBuilder(1).setBucket(Requests.BUCKET).getPutBuilder().getRecordBuilder().setKey(utf8("c"));
+    move.getBatchBuilder()
+        .getOpsBuilder(1)
+        .setBucket(Requests.BUCKET)
+        .getPutBuilder()
+        .getRecordBuilder()
+        .setKey(utf8("c"));
     assertThat(error(move)).isEqualTo(ErrorCode.OK);
   }
 
@@ -138,7 +160,8 @@ class RecordOperationsTest {
     Write.Builder twice = write();
     twice.getBatchBuilder().addOpsBuilder().setPut(putOf("a", "1"));
     twice.getBatchBuilder().addOpsBuilder().setBucket(Requests.BUCKET).setPut(putOf("a", "2"));
-    assertThat(requireNonNull(Validation.check(request(twice))).getMessage()).contains("already in this batch");
+    assertThat(requireNonNull(Validation.check(request(twice))).getMessage())
+        .contains("already in this batch");
   }
 
   private static Write.Builder patch(String key, ByteString attributes) {

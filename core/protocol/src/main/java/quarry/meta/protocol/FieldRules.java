@@ -122,8 +122,8 @@ final class FieldRules {
       userMetadata(record);
     }
     length("attributes", record.getAttributes().size(), Limits.ATTRIBUTES_BYTES);
- require(Attributes.fit(record), Attributes.NO_ROOM);
- if (record.hasBody()) {
+    require(Attributes.fit(record), Attributes.NO_ROOM);
+    if (record.hasBody()) {
       int bytes = record.getBody().size();
       length("The inline body", bytes, Limits.INLINE_BODY_BYTES);
       if (bytes != record.getSize()) {

@@ -1,19 +1,19 @@
 package quarry.meta.protocol;
 
-import java.util.Map;
-import java.util.HashMap;
-import quarry.meta.protocol.wire.Check;
-import quarry.meta.protocol.wire.Patch;
 import static quarry.meta.protocol.FieldRules.known;
 import static quarry.meta.protocol.FieldRules.require;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Check;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.Idempotency;
+import quarry.meta.protocol.wire.Patch;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Write;
@@ -51,7 +51,7 @@ final class WriteRules {
       case DELETE -> delete(write.getDelete());
       case RENAME -> rename(write.getRename());
       case PATCH -> patch(write.getPatch());
- case BATCH -> batch(write);
+      case BATCH -> batch(write);
       case CREATE_BUCKET -> BucketRules.create(write.getCreateBucket());
       case DELETE_BUCKET -> known(write.getDeleteBucket());
       case UPDATE_BUCKET -> BucketRules.update(write.getUpdateBucket());
@@ -67,8 +67,8 @@ final class WriteRules {
     known(put.getIfDeletes());
     FieldRules.record(known(put).getRecord());
     if (put.getIfAbsent()) {
- onlyAbsent(put.getIfExists(), put.hasIfMatch(), put.hasIfVersion());
- }
+      onlyAbsent(put.getIfExists(), put.hasIfMatch(), put.hasIfVersion());
+    }
     FieldRules.label("ifMatch", put.getIfMatch(), Limits.ETAG_BYTES);
     version(put.getIfVersion());
     if (put.getKeepModified()) {
@@ -81,8 +81,10 @@ final class WriteRules {
     FieldRules.label("ifMatch", delete.getIfMatch(), Limits.ETAG_BYTES);
     version(delete.getIfVersion());
     require(!delete.getIfAbsent() || delete.hasMarkerMs(), "Only a delete marker takes ifAbsent");
-    require(!(delete.getIfAbsent() && delete.getIfExists()), "ifAbsent and ifExists exclude each other");
- FieldRules.time("The delete marker's time", delete.getMarkerMs());
+    require(
+        !(delete.getIfAbsent() && delete.getIfExists()),
+        "ifAbsent and ifExists exclude each other");
+    FieldRules.time("The delete marker's time", delete.getMarkerMs());
   }
 
   private static void rename(Rename rename) throws InvalidRequest {
@@ -111,11 +113,14 @@ final class WriteRules {
     if (check.getIfAbsent()) {
       onlyAbsent(check.getIfExists(), check.hasIfMatch(), check.hasIfVersion());
     } else {
-      require(check.getIfExists() || check.hasIfMatch() || check.hasIfVersion(), "A check needs a condition");
+      require(
+          check.getIfExists() || check.hasIfMatch() || check.hasIfVersion(),
+          "A check needs a condition");
     }
   }
 
-  private static void onlyAbsent(boolean ifExists, boolean ifMatch, boolean ifVersion) throws InvalidRequest {
+  private static void onlyAbsent(boolean ifExists, boolean ifMatch, boolean ifVersion)
+      throws InvalidRequest {
     require(!ifExists, "ifAbsent and ifExists exclude each other");
     require(!ifMatch, "ifAbsent and ifMatch exclude each other");
     require(!ifVersion, "ifAbsent and ifVersion exclude each other");
@@ -126,18 +131,19 @@ final class WriteRules {
   }
 
   private static void batch(Write write) throws InvalidRequest {
- Batch batch = known(write.getBatch());
+    Batch batch = known(write.getBatch());
     count("operations", batch.getOpsCount());
     Map<String, Set<ByteString>> keysByBucket = new HashMap<>();
- keysByBucket.put(write.getBucket(), new HashSet<>(2 * batch.getOpsCount()));
+    keysByBucket.put(write.getBucket(), new HashSet<>(2 * batch.getOpsCount()));
     for (int i = 0; i < batch.getOpsCount(); i++) {
       try {
         BatchOp op = batch.getOps(i);
         operation(op);
- if (op.hasBucket()) {
- FieldRules.bucket(op.getBucket());
- }
- Set<ByteString> keys = keysByBucket.computeIfAbsent(Writes.bucket(write, op), any -> new HashSet<>());
+        if (op.hasBucket()) {
+          FieldRules.bucket(op.getBucket());
+        }
+        Set<ByteString> keys =
+            keysByBucket.computeIfAbsent(Writes.bucket(write, op), any -> new HashSet<>());
         if (op.hasRename()) {
           addDistinct(op.getRename().getKey(), keys);
         }
@@ -168,8 +174,9 @@ final class WriteRules {
       case DELETE -> delete(op.getDelete());
       case RENAME -> rename(op.getRename());
       case PATCH -> patch(op.getPatch());
- case CHECK -> check(op.getCheck());
- case OP_NOT_SET -> throw new InvalidRequest("not a put, a delete, a rename, a patch or a check");
+      case CHECK -> check(op.getCheck());
+      case OP_NOT_SET ->
+          throw new InvalidRequest("not a put, a delete, a rename, a patch or a check");
     }
   }
 }

@@ -1,8 +1,8 @@
 package quarry.meta.protocol;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Write;
 
@@ -17,7 +17,7 @@ public final class Writes {
       case DELETE -> List.of(BatchOp.newBuilder().setDelete(write.getDelete()).build());
       case RENAME -> List.of(BatchOp.newBuilder().setRename(write.getRename()).build());
       case PATCH -> List.of(BatchOp.newBuilder().setPatch(write.getPatch()).build());
- default -> write.getBatch().getOpsList();
+      default -> write.getBatch().getOpsList();
     };
   }
 
@@ -28,7 +28,9 @@ public final class Writes {
 
   /** The buckets that a batch's operations name for themselves, perhaps with repeats. */
   public static Stream<String> otherBuckets(Write write) {
-    return write.getBatch().getOpsList().stream().filter(BatchOp::hasBucket).map(BatchOp::getBucket);
+    return write.getBatch().getOpsList().stream()
+        .filter(BatchOp::hasBucket)
+        .map(BatchOp::getBucket);
   }
 
   /** The key whose record the operation changes or tests: for a rename, the new one. */
@@ -37,8 +39,8 @@ public final class Writes {
       case PUT -> op.getPut().getRecord().getKey();
       case RENAME -> op.getRename().getTo();
       case PATCH -> op.getPatch().getKey();
- case CHECK -> op.getCheck().getKey();
- case DELETE, OP_NOT_SET -> op.getDelete().getKey();
+      case CHECK -> op.getCheck().getKey();
+      case DELETE, OP_NOT_SET -> op.getDelete().getKey();
     };
   }
 }

@@ -1,10 +1,10 @@
 package quarry.meta.security;
 
-import quarry.meta.protocol.Writes;
 import java.util.List;
 import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.Operation;
 import quarry.meta.protocol.Operations;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Request;
 
 /**
@@ -29,7 +29,11 @@ public record Grant(String name, Role role, String keyId, List<String> buckets, 
     return switch (operation.scope(request)) {
       case NO_BUCKET -> true;
       case CALLERS_BUCKETS -> bucket.isEmpty() || BucketPatterns.allow(buckets, bucket);
-      case ONE_BUCKET -> BucketPatterns.allow(buckets, bucket) && (!request.getWrite().hasBatch() || Writes.otherBuckets(request.getWrite()).allMatch(other -> BucketPatterns.allow(buckets, other)));
+      case ONE_BUCKET ->
+          BucketPatterns.allow(buckets, bucket)
+              && (!request.getWrite().hasBatch()
+                  || Writes.otherBuckets(request.getWrite())
+                      .allMatch(other -> BucketPatterns.allow(buckets, other)));
       case ALL_BUCKETS -> false;
     };
   }

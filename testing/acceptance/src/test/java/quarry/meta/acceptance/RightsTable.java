@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import com.google.protobuf.TextFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.security.Role;
 
@@ -57,7 +58,8 @@ final class RightsTable {
           };
       boolean withinLimits =
           wire.contains("BUCKET")
-              ? bucket.equals(OWN) && !wire.contains("complete: true")
+              ? bucket.equals(OWN)
+                  && Stream.of("complete: true", "owner:", "quota_").noneMatch(wire::contains)
               : !wire.contains("full_entries");
       return byRole && (caller.buckets().isEmpty() || withinLimits);
     }
@@ -112,6 +114,20 @@ final class RightsTable {
           write(
               "update_bucket {complete: false}",
               "update-bucket {'bucket': 'BUCKET', 'complete': false}"),
+          write("update_bucket {owner: ''}", ""),
+          write("update_bucket {quota_bytes: -1}", ""),
+          write("create_bucket {initial {quota_objects: -1}}", ""),
+          write("patch {key: 'x'}", ""),
+          new Row(
+              Role.WRITE,
+              "write {bucket: '" + OWN + "' batch {ops {bucket: 'BUCKET' delete {key: 'x'}}}}",
+              ""),
+          new Row(
+              Role.WRITE,
+              "write {bucket: 'BUCKET' batch {ops {bucket: '"
+                  + OWN
+                  + "' check {key: 'x' if_absent: true}}}}",
+              ""),
           write("begin_migration {}", ""),
           write("finish_migration {}", ""),
           write("delete_bucket {}", "delete-bucket {'bucket': 'BUCKET'}"),

@@ -46,7 +46,10 @@ public final class Records {
     byte[] hex = Hex.pack(record.getEtag());
     int etagFlag = hex == null ? 0 : hex.length == MD5_BYTES ? ETAG_MD5 : ETAG_HEX;
     int classNumber = classNumber(record.getStorageClass());
-    boolean isDescribed = record.getUserMetadataCount() > 0 || !record.getContentType().isEmpty() || !record.getAttributes().isEmpty();
+    boolean isDescribed =
+        record.getUserMetadataCount() > 0
+            || !record.getContentType().isEmpty()
+            || !record.getAttributes().isEmpty();
     boolean hasAttributes = isDescribed || !record.getLocation().isEmpty();
     int flags = etagFlag | (hasAttributes ? HAS_ATTRIBUTES : 0) | (record.hasBody() ? HAS_BODY : 0);
 
@@ -273,7 +276,8 @@ public final class Records {
     return ObjectRecord.newBuilder()
         .setLocation(record.getLocation())
         .addAllUserMetadata(record.getUserMetadataList())
-        .setContentType(record.getContentType()).setAttributes(record.getAttributes())
+        .setContentType(record.getContentType())
+        .setAttributes(record.getAttributes())
         .build()
         .toByteArray();
   }

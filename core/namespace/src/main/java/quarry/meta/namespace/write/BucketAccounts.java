@@ -174,8 +174,8 @@ final class BucketAccounts {
   /** Logs the totals that the entry has changed. */
   void closeEntry(Draft draft) {
     // The log stores each key as its difference from the one before.
- unlogged.sort(Comparator.comparing(account -> account.row));
- for (Account account : unlogged) {
+    unlogged.sort(Comparator.comparing(account -> account.row));
+    for (Account account : unlogged) {
       if (account.isUnlogged) {
         account.isUnlogged = false;
         pending.add(draft.add(new Effect(account.row, null, account.usage.encode())));

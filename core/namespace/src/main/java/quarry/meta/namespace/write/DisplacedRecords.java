@@ -79,9 +79,10 @@ public final class DisplacedRecords {
     body.raw(result(reply).toBuilder().clearPreviousGone().build().toByteString());
     // In wire form, since parsed metadata takes twenty times its size.
     for (BatchOp op : Writes.operations(write)) {
-      Effect effect = byKey.get(new RowKey(Keys.object(Writes.bucket(write, op), Writes.target(op))));
- // A patched record keeps its data, which the caller must not free.
- byte[] before = effect == null || op.hasPatch() ? null : effect.before();
+      Effect effect =
+          byKey.get(new RowKey(Keys.object(Writes.bucket(write, op), Writes.target(op))));
+      // A patched record keeps its data, which the caller must not free.
+      byte[] before = effect == null || op.hasPatch() ? null : effect.before();
       int previous = body.beginMessage(WriteResult.PREVIOUS_FIELD_NUMBER);
       if (before != null) {
         int record = body.beginMessage(StatResult.RECORD_FIELD_NUMBER);

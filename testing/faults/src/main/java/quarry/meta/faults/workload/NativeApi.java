@@ -137,7 +137,7 @@ sealed class NativeApi implements Api permits NamedWriter {
       case PutOp put -> session.put(bucket, put);
       case DeleteOp delete -> session.delete(bucket, delete);
       case RenameOp rename -> session.rename(bucket, rename);
- default -> session.batch(bucket, List.of(op));
+      default -> session.batch(bucket, List.of(op));
     };
   }
 

@@ -211,12 +211,13 @@ public final class Workload implements AutoCloseable {
     chores.forEach(chore -> traffic.start(chore, Chore.PERIOD));
   }
 
-  /** Adds clients that make, mark and delete buckets. Needs format level 3. */
+  /** Adds clients that make, mark, limit and delete buckets. Needs format level 3. */
   public void startBucketRaces() {
     traffic.start(
         new BucketRaces(target, buckets.getFirst(), client, s3, witness, recorder, random.split()),
         BucketRaces.PERIOD);
- traffic.start(new QuotaRaces(desk.get(), client), QuotaRaces.PERIOD);
+    traffic.start(
+        new QuotaRaces(buckets.getFirst(), client, recorder, random.split()), QuotaRaces.PERIOD);
   }
 
   /** Adds hundreds of workers that never rest, until the crew is stopped. */

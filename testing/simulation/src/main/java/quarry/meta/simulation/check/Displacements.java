@@ -38,7 +38,13 @@ final class Displacements {
       isTrue |=
           beginsHere
               && told.equals(
-                  ops.stream().map(op -> op.hasPatch() || op.hasCheck() ? ObjectRecord.getDefaultInstance() : stage.get(Writes.bucket(write, op), Writes.target(op))).toList());
+                  ops.stream()
+                      .map(
+                          op ->
+                              op.hasPatch() || op.hasCheck()
+                                  ? ObjectRecord.getDefaultInstance()
+                                  : stage.get(Writes.bucket(write, op), Writes.target(op)))
+                      .toList());
     }
     Violation.unless(isTrue, NAME, () -> write + " at " + reply.getIndex() + " was told " + told);
   }

@@ -10,9 +10,7 @@ import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
-import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
@@ -71,7 +69,7 @@ public final class ExactlyOnce {
           Displacements.check(write, reply, history.step(reply.getIndex()));
         }
         OpRules.requireEffects(write, history.step(reply.getIndex()));
- for (Put put : puts(write)) {
+        for (Put put : puts(write)) {
           Long index = indexByEtag.get(put.getRecord().getEtag());
           Violation.unless(
               Objects.equals(index, reply.getIndex()),
@@ -93,7 +91,7 @@ public final class ExactlyOnce {
       Put put = putsByEtag.get(etag);
       authorsLogged |= !change.getBy().isEmpty();
       // A rename carries the etag to another key, and a patch keeps it.
- if (put != null && !isPatch(change) && put.getRecord().getKey().equals(change.getKey())) {
+      if (put != null && !isPatch(change) && put.getRecord().getKey().equals(change.getKey())) {
         Violation.unless(
             indexByEtag.put(etag, index) == null, NAME, () -> "put " + etag + " took effect twice");
         Violation.unless(

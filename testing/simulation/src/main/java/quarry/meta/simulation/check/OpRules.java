@@ -1,18 +1,18 @@
 package quarry.meta.simulation.check;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
-import com.google.protobuf.ByteString;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Write;
-import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.Check;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Patch;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
-import quarry.meta.protocol.wire.Check;
-import quarry.meta.protocol.wire.Patch;
-import quarry.meta.protocol.Writes;
-import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.Write;
 import quarry.meta.simulation.world.Violation;
 
 /** What the manual says of each operation on an object. A missing record has version 0. */
@@ -26,8 +26,18 @@ final class OpRules {
     return switch (op.getOpCase()) {
       case PUT -> decide(op.getPut(), target);
       case RENAME -> decide(op.getRename(), contents.get(bucket, op.getRename().getKey()), target);
-      case PATCH -> test(target, false, true, !patch.hasIfMatch() || patch.getIfMatch().equals(target.getEtag()));
-      case CHECK -> test(target, check.getIfAbsent(), !check.getIfAbsent(), !check.hasIfVersion() || check.getIfVersion() == target.getVersion());
+      case PATCH ->
+          test(
+              target,
+              false,
+              true,
+              !patch.hasIfMatch() || patch.getIfMatch().equals(target.getEtag()));
+      case CHECK ->
+          test(
+              target,
+              check.getIfAbsent(),
+              !check.getIfAbsent(),
+              !check.hasIfVersion() || check.getIfVersion() == target.getVersion());
       default -> test(target, false, op.getDelete().getIfExists(), true);
     };
   }
@@ -50,7 +60,8 @@ final class OpRules {
             && (!rename.hasIfTargetMatch() || rename.getIfTargetMatch().equals(target.getEtag())));
   }
 
-  private static ErrorCode test(ObjectRecord current, boolean ifAbsent, boolean ifExists, boolean matches) {
+  private static ErrorCode test(
+      ObjectRecord current, boolean ifAbsent, boolean ifExists, boolean matches) {
     if (current.getVersion() == 0) {
       return ifExists ? ErrorCode.NO_SUCH_KEY : ErrorCode.OK;
     }
@@ -62,7 +73,8 @@ final class OpRules {
     for (BatchOp op : Writes.operations(write)) {
       Violation.unless(
           !(op.hasPatch() || op.getRename().getKeepModified())
-              || IntStream.range(0, step.changes().size()).anyMatch(i -> isEffect(op, step.changes(), i)),
+              || IntStream.range(0, step.changes().size())
+                  .anyMatch(i -> isEffect(op, step.changes(), i)),
           OneHistory.NAME,
           () -> op + " succeeded, but its entry has " + step.changes());
     }
@@ -79,6 +91,7 @@ final class OpRules {
       return false;
     }
     ObjectRecord after = changes.get(op.hasPatch() ? at : at + 1).getAfter();
-    return after.getVersion() > expected.getVersion() && after.equals(expected.setVersion(after.getVersion()).build());
+    return after.getVersion() > expected.getVersion()
+        && after.equals(expected.setVersion(after.getVersion()).build());
   }
 }

@@ -1,7 +1,5 @@
 package quarry.meta.simulation.load;
 
-import quarry.meta.protocol.wire.Check;
-import quarry.meta.protocol.wire.Patch;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,6 +10,7 @@ import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Check;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.DeleteBucket;
@@ -19,6 +18,7 @@ import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.OpenPin;
+import quarry.meta.protocol.wire.Patch;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.ReadIndex;
@@ -204,7 +204,8 @@ public final class Requests {
       case 4, 5 -> write.getDeleteBuilder().setKey(key).setIfExists(dice.chance(0.5));
       case 6 -> write.setPatch(patch(key, objects.get(LIMITED_BUCKET, key)));
       case 7 -> {
-        Rename.Builder rename = write.getRenameBuilder().setKey(key).setTo(bytes("kept")).setKeepModified(true);
+        Rename.Builder rename =
+            write.getRenameBuilder().setKey(key).setTo(bytes("kept")).setKeepModified(true);
         String etag = objects.get(LIMITED_BUCKET, rename.getTo()).getEtag();
         if (!etag.isEmpty()) {
           rename.setIfTargetMatch(etag);
@@ -225,7 +226,10 @@ public final class Requests {
   private Batch.Builder acrossBuckets(ByteString key, History.Contents objects) {
     Batch.Builder batch = Batch.newBuilder();
     batch.addOpsBuilder().setPut(put(key, false));
-    batch.addOpsBuilder().setBucket(dice.chance(0.7) ? BUCKET : PASSING_BUCKET).setPut(put(bytes("only"), false));
+    batch
+        .addOpsBuilder()
+        .setBucket(dice.chance(0.7) ? BUCKET : PASSING_BUCKET)
+        .setPut(put(bytes("only"), false));
     ByteString tested = key();
     long version = objects.get(BUCKET, tested).getVersion();
     Check.Builder check = batch.addOpsBuilder().setBucket(BUCKET).getCheckBuilder().setKey(tested);

@@ -1,22 +1,22 @@
 package quarry.meta.namespace.write.op;
 
-import java.util.HashMap;
-import java.util.Set;
-import java.util.HashSet;
-import quarry.meta.namespace.codec.Records;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import quarry.meta.protocol.Writes;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteOp;
 import quarry.meta.namespace.write.WriteRefusal;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -25,22 +25,23 @@ import quarry.meta.protocol.wire.ErrorCode;
 final class BatchWriteOp implements WriteOp {
   private final RowKey bucket;
   private final ByteString name;
- private final Batch batch;
+  private final Batch batch;
   private final List<ObjectChange> changes;
-  
-/** The buckets that operations name for themselves, each with the first position that does. */
- private final Map<RowKey, Integer> otherBuckets = new LinkedHashMap<>();
+
+  /** The buckets that operations name for themselves, each with the first position that does. */
+  private final Map<RowKey, Integer> otherBuckets = new LinkedHashMap<>();
 
   private final boolean hasMarker;
 
   /** The keys of the puts that are conditional on deletes, by bucket. */
- private final Map<ByteString, List<ByteString>> importedKeys = new LinkedHashMap<>();
+  private final Map<ByteString, List<ByteString>> importedKeys = new LinkedHashMap<>();
 
   BatchWriteOp(ByteString bucket, Batch batch) {
     this.bucket = new RowKey(Keys.bucket(bucket));
     this.name = bucket;
- this.batch = batch;
-    this.changes = batch.getOpsList().stream().map(op -> changeOf(bucketOf(op, bucket), op)).toList();
+    this.batch = batch;
+    this.changes =
+        batch.getOpsList().stream().map(op -> changeOf(bucketOf(op, bucket), op)).toList();
     this.hasMarker = batch.getOpsList().stream().anyMatch(op -> op.getDelete().hasMarkerMs());
     for (int i = 0; i < batch.getOpsCount(); i++) {
       BatchOp op = batch.getOps(i);
@@ -48,7 +49,9 @@ final class BatchWriteOp implements WriteOp {
         otherBuckets.putIfAbsent(new RowKey(Keys.bucket(op.getBucketBytes())), i);
       }
       if (op.getPut().hasIfDeletes()) {
-        importedKeys.computeIfAbsent(bucketOf(op, bucket), _ -> new ArrayList<>()).add(Writes.target(op));
+        importedKeys
+            .computeIfAbsent(bucketOf(op, bucket), _ -> new ArrayList<>())
+            .add(Writes.target(op));
       }
     }
   }
@@ -56,7 +59,7 @@ final class BatchWriteOp implements WriteOp {
   @Override
   public void declare(ReadSet reads) {
     reads.shared(bucket);
- otherBuckets.keySet().forEach(reads::shared);
+    otherBuckets.keySet().forEach(reads::shared);
     changes.forEach(change -> change.declare(reads));
   }
 
@@ -70,11 +73,12 @@ final class BatchWriteOp implements WriteOp {
         return new Outcome(ErrorCode.NO_SUCH_BUCKET, other.getValue() + 1, 0);
       }
     }
-    importedKeys.forEach((owner, keys) -> new DeleteTracker(owner).loadTombstones(txn, keys, hasMarker));
+    importedKeys.forEach(
+        (owner, keys) -> new DeleteTracker(owner).loadTombstones(txn, keys, hasMarker));
     if (!otherBuckets.isEmpty()) {
- refuseBlobsThatChangeBucket(txn);
- }
- long version = txn.newVersion();
+      refuseBlobsThatChangeBucket(txn);
+    }
+    long version = txn.newVersion();
     for (int i = 0; i < changes.size(); i++) {
       ErrorCode error = changes.get(i).apply(txn, version);
       if (error != ErrorCode.OK) {
@@ -99,12 +103,17 @@ final class BatchWriteOp implements WriteOp {
     for (int i = 0; i < batch.getOpsCount() && !bucketsByNewBlob.isEmpty(); i++) {
       BatchOp op = batch.getOps(i);
       ByteString own = bucketOf(op, name);
-      byte[] old = op.hasCheck() || op.hasPatch() ? null : txn.get(new RowKey(Keys.object(own, Writes.target(op))));
-      Set<ByteString> takers = old == null ? null : bucketsByNewBlob.get(Records.decode(old).getLocation());
+      byte[] old =
+          op.hasCheck() || op.hasPatch()
+              ? null
+              : txn.get(new RowKey(Keys.object(own, Writes.target(op))));
+      Set<ByteString> takers =
+          old == null ? null : bucketsByNewBlob.get(Records.decode(old).getLocation());
       if (takers != null && !takers.equals(Set.of(own))) {
         throw new WriteRefusal(
             ErrorCode.INVALID_ARGUMENT,
-            "ops[%d]: the batch would pass this record's location to another bucket, and this bucket's collector would free it".formatted(i));
+            "ops[%d]: the batch would pass this record's location to another bucket, and this bucket's collector would free it"
+                .formatted(i));
       }
     }
   }
@@ -132,8 +141,8 @@ final class BatchWriteOp implements WriteOp {
       case DELETE -> new DeleteChange(bucket, op.getDelete());
       case RENAME -> new RenameChange(bucket, op.getRename());
       case PATCH -> new PatchChange(bucket, op.getPatch());
- case CHECK -> new KeyCheck(bucket, op.getCheck());
- case OP_NOT_SET -> throw new IllegalArgumentException("the batch was not validated");
+      case CHECK -> new KeyCheck(bucket, op.getCheck());
+      case OP_NOT_SET -> throw new IllegalArgumentException("the batch was not validated");
     };
   }
 }

@@ -9,7 +9,8 @@ final class Conditions {
   private Conditions() {}
 
   /** A null etag or version stands for no condition. Either of them implies {@code mustExist}. */
-  static ErrorCode check(byte @Nullable [] record, boolean mustExist, @Nullable String etag, @Nullable Long version) {
+  static ErrorCode check(
+      byte @Nullable [] record, boolean mustExist, @Nullable String etag, @Nullable Long version) {
     if (!mustExist && etag == null && version == null) {
       return ErrorCode.OK;
     } else if (record == null) {

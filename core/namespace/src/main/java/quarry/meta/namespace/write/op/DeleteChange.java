@@ -37,7 +37,8 @@ final class DeleteChange implements ObjectChange {
     }
     ErrorCode error =
         Conditions.check(
-            old, delete.getIfExists(),
+            old,
+            delete.getIfExists(),
             delete.hasIfMatch() ? delete.getIfMatch() : null,
             delete.hasIfVersion() ? delete.getIfVersion() : null);
     if (error == ErrorCode.OK) {

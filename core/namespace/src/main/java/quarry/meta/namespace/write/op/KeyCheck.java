@@ -1,12 +1,13 @@
 package quarry.meta.namespace.write.op;
 
 import com.google.protobuf.ByteString;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Check;
-import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.write.Transaction;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
+import quarry.meta.namespace.write.Transaction;
+import quarry.meta.protocol.wire.Check;
+import quarry.meta.protocol.wire.ErrorCode;
+
 /** Makes a batch depend on a key that it does not change. */
 final class KeyCheck implements ObjectChange {
   private final Check check;
@@ -28,7 +29,11 @@ final class KeyCheck implements ObjectChange {
     byte[] record = txn.get(key);
     return check.getIfAbsent() && record != null
         ? ErrorCode.PRECONDITION_FAILED
-        : Conditions.check(record, check.getIfExists(), check.hasIfMatch() ? check.getIfMatch() : null, check.hasIfVersion() ? check.getIfVersion() : null);
+        : Conditions.check(
+            record,
+            check.getIfExists(),
+            check.hasIfMatch() ? check.getIfMatch() : null,
+            check.hasIfVersion() ? check.getIfVersion() : null);
   }
 
   @Override

@@ -1,17 +1,18 @@
 package quarry.meta.namespace.write.op;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.write.ReadSet;
+import quarry.meta.namespace.write.Transaction;
+import quarry.meta.namespace.write.WriteRefusal;
+import quarry.meta.protocol.Attributes;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Patch;
-import quarry.meta.namespace.codec.RowKey;
-import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.Records;
-import quarry.meta.namespace.write.Transaction;
-import quarry.meta.namespace.write.ReadSet;
-import quarry.meta.namespace.write.WriteRefusal;
-import static java.util.Objects.requireNonNull;
-import quarry.meta.protocol.Attributes;
 
 /** Replaces an object's attributes. It gets a new version, and keeps its data and its time. */
 final class PatchChange implements ObjectChange {
@@ -31,9 +32,17 @@ final class PatchChange implements ObjectChange {
   @Override
   public ErrorCode apply(Transaction txn, long version) throws WriteRefusal {
     byte[] old = txn.get(key);
-    ErrorCode error = Conditions.check(old, true, patch.hasIfMatch() ? patch.getIfMatch() : null, patch.hasIfVersion() ? patch.getIfVersion() : null);
+    ErrorCode error =
+        Conditions.check(
+            old,
+            true,
+            patch.hasIfMatch() ? patch.getIfMatch() : null,
+            patch.hasIfVersion() ? patch.getIfVersion() : null);
     if (error == ErrorCode.OK) {
-      ObjectRecord patched = Records.decode(requireNonNull(old)).toBuilder().setAttributes(patch.getAttributes()).build();
+      ObjectRecord patched =
+          Records.decode(requireNonNull(old)).toBuilder()
+              .setAttributes(patch.getAttributes())
+              .build();
       if (!Attributes.fit(patched)) {
         throw new WriteRefusal(ErrorCode.INVALID_ARGUMENT, Attributes.NO_ROOM);
       }

@@ -56,7 +56,8 @@ final class PutChange implements ObjectChange {
     }
     ErrorCode error =
         Conditions.check(
-            old, put.getIfExists(),
+            old,
+            put.getIfExists(),
             put.hasIfMatch() ? put.getIfMatch() : null,
             put.hasIfVersion() ? put.getIfVersion() : null);
     if (error == ErrorCode.OK) {
@@ -71,11 +72,11 @@ final class PutChange implements ObjectChange {
   }
 
   @Override
- public boolean bringsTime() {
- return put.getKeepModified();
- }
+  public boolean bringsTime() {
+    return put.getKeepModified();
+  }
 
- @Override
+  @Override
   public int bytes() {
     // The record may hold its etag packed.
     return key.bytes().length + record.length + put.getRecord().getEtag().length();

@@ -1,8 +1,9 @@
 package quarry.meta.namespace.write.op;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
@@ -11,7 +12,10 @@ import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Rename;
 
-/** Moves an object to another key of its bucket, with a new version and, unless it keeps its own, a new time. */
+/**
+ * Moves an object to another key of its bucket, with a new version and, unless it keeps its own, a
+ * new time.
+ */
 final class RenameChange implements ObjectChange {
   private final Rename rename;
   private final RowKey source;
@@ -41,10 +45,14 @@ final class RenameChange implements ObjectChange {
       return ErrorCode.PRECONDITION_FAILED;
     }
     ErrorCode error =
-        Conditions.check(record, true, rename.hasIfMatch() ? rename.getIfMatch() : null, rename.hasIfVersion() ? rename.getIfVersion() : null);
+        Conditions.check(
+            record,
+            true,
+            rename.hasIfMatch() ? rename.getIfMatch() : null,
+            rename.hasIfVersion() ? rename.getIfVersion() : null);
     if (error == ErrorCode.OK) {
       long timeMs = bringsTime() ? Records.modifiedMs(record) : txn.timeMs();
- txn.move(source, target, Records.restamp(record, version, timeMs));
+      txn.move(source, target, Records.restamp(record, version, timeMs));
       if (!source.equals(target)) {
         deletes.onKeyDeleted(txn, rename.getKey(), version);
       }
@@ -55,7 +63,9 @@ final class RenameChange implements ObjectChange {
   private boolean allowsTarget(byte @Nullable [] record) {
     String etag = rename.hasIfTargetMatch() ? rename.getIfTargetMatch() : null;
     Long version = rename.hasIfTargetVersion() ? rename.getIfTargetVersion() : null;
-    return rename.getIfAbsent() ? record == null : Conditions.check(record, false, etag, version) == ErrorCode.OK;
+    return rename.getIfAbsent()
+        ? record == null
+        : Conditions.check(record, false, etag, version) == ErrorCode.OK;
   }
 
   @Override
