@@ -36,6 +36,7 @@ final class WriteCalls {
     return to(bucket).setBatch(batch);
   }
 
+  @SuppressWarnings("IfChainToSwitch") // Java 17 cannot switch over types.
   static BatchOp.Builder wire(Op op) {
     if (op instanceof PutOp put) {
       return BatchOp.newBuilder().setPut(put.wire);
