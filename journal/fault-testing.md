@@ -346,3 +346,40 @@ The runs had three voters, and four cores of a machine whose load average was 55
 | 1 | 2 | As in `OperatorFaultsTest`, three times | 220 to 296 | 16 in the first | Passed. A fourth run was stopped unchecked |
 | | 2 | `secure.sh` with `--operators` | 329 | 5 | Failed, by the certificate above |
 | | 2 | The same, corrected | 162 | 3 | Passed |
+
+## Retries, HTTP/2, complete marks, key ranges and Hadoop
+
+Only their authors had tried these under faults. A model-run tester read the code behind each promise and added them to the rig. No lost data or wrong answer was found.
+
+- **Retries.** Each write with an id goes through two nodes at once, and old writes are sent again later. Half of the S3 conditions are lists, which take several rounds.
+- **HTTP/2.** The JDK's client reaches it without TLS only by an upgrade, so the rig has a small one on Netty. Every node must list over both versions at the end, since silence passes for a refusal.
+- **Marks.** The races on short-lived buckets now set, clear and require the mark, and are part of every `run`. The rig sends the proxy's header itself, so HAProxy is not covered.
+- **Key ranges.** `--large` alone took 13 ranges into memory, since its pools are too small or hold everything. `--ranges` gives 20 or 32 MiB for a store of about 50, and took 1,370.
+
+Every run had three voters, on three or four cores that the simulator shared. The first ran `f710bc31`'s rig, and the first three its product. The others ran `7f41e965`.
+
+| Seed | Listeners, options | Faults | Operations | Retries compared | Bucket races | Result |
+|---|---|---|---|---|---|---|
+| 79148034 | 4, `--large` | 1 | 61,383 | | | Passed |
+| 619691660 | 2, `--operators` | 7 | 69,108 | 806 | 20 | Passed. Four restores dropped the mark |
+| 5504085 | 4, `--large --ranges` | 10 | 196,936 | 3,804 | 58 | Passed, with 19 maps logged and 6 copies begun from listeners |
+| 657284281 | 2, `--upgrade-from` | 12 + 11 | 193,654 | 4,438 | 57 | Passed |
+| 1 | 2, as in `FaultsTest` | 8 | 91,742 | 3,075 | 38 | Passed. Before that, the test itself was stopped unchecked at 170 s, beside two sweeps |
+
+One recovery took 60 s, of which 30 went to copying 14 MB to four listeners. Starved cores are the likely cause, but that was not traced.
+
+Three bugs were planted together in one build, and a run of nine faults found each. No bug was planted for the mark after a restore, for kept ranges or for the connector.
+
+| Planted bug | Violations |
+|---|---|
+| The leader misses one stored answer in eight | `retries` 16, P7 19 |
+| Deleting a bucket leaves its mark | `buckets` 3 of 7 races |
+| HTTP/2 sends a wrong storage class | P6 85 |
+
+**A wrong guess.** Other streams' bytes might make an old write on a shared HTTP/2 connection look fresh. A listener was paused for 5.2 to 7 s with a JSON put waiting on an idle, a busy or a new
+connection, split across the pause, or reset. None of the 15 overwrote the later write, and without the pause all five took effect.
+
+**Hadoop.** In `ConnectorHistoryTest`, 130 listings and 297 globs of 48,000 files met 16 faults and 4,458 batches. Each showed one moment, no older than its start. None had to be listed again, so that path was not reached.
+
+**The simulator.** At `f710bc31`, seeds 7,000,000 to 7,009,999 passed, with 352 million events. The third 2,500 had `--voters`. Seeds 7,100,000 to 7,103,999 passed too.
+That is far short of [the earlier sweeps](simulator.md#the-last-sweeps), which found about one failure in 100,000 seeds.
