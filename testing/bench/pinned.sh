@@ -11,6 +11,12 @@ quarry=${QUARRY:-$(dirname "$0")/../../quarry-meta}
 mkdir -p "$dir"
 rm -f "$dir/cluster.json"
 
+# A new cluster is made with the first run's keys in it, unless its build cannot do that, or they are to come in no order.
+if [[ ! -e $dir/shape.json && ${1:-} != *--shuffled* && $("$quarry" bench --help) == *$'\n  create '* ]]; then
+  read -ra shape < <(grep -oE -- '--(keys|workload|voters|listeners|base-port)[ =][^ ]+' <<<"${1:-} ${UP_OPTIONS:-}" | xargs)
+  "$quarry" bench create --dir "$dir" "${shape[@]}"
+fi
+
 # shellcheck disable=SC2086 # The options are several words.
 "$quarry" up --dir "$dir" --voter-cores 0-7 --listener-cores 8-9:10-11:12-13 --ledgerview-cores 14-15 \
   ${UP_OPTIONS:-} >"$dir/up.log" 2>&1 &

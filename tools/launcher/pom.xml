@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-namespace</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-server</artifactId>
       <version>${project.version}</version>
     </dependency>

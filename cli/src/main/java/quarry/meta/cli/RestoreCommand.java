@@ -15,13 +15,11 @@ import picocli.CommandLine.Parameters;
 import quarry.meta.archive.Archive;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
+import quarry.meta.backup.BackupLoad;
 import quarry.meta.files.Presence;
-import quarry.meta.launcher.ClusterSpec;
-import quarry.meta.launcher.LocalCluster;
-import quarry.meta.launcher.UpCommand;
+import quarry.meta.launcher.NewNodesOptions;
 import quarry.meta.remote.Location;
-import quarry.meta.server.Node;
-import quarry.meta.server.NodeConfig;
+import quarry.meta.storage.BulkLoad;
 
 @Command(
     sortOptions = false,
@@ -38,20 +36,7 @@ final class RestoreCommand implements Callable<Integer> {
   @Mixin private PastOptions past;
   @Mixin private ScratchOption scratch;
 
-  @Option(
-      names = "--config",
-      paramLabel = "FILE",
-      description = "Create this voter, in place of 'node --create'. Run it for every voter.")
-  private @Nullable Path config;
-
-  @Option(names = "--dir", paramLabel = "D", description = "Create a local cluster for 'up'.")
-  private @Nullable Path dir;
-
-  @Option(names = "--voters", paramLabel = "N", description = "With --dir. Default: 5.")
-  private @Nullable Integer voters;
-
-  @Option(names = "--base-port", paramLabel = "PORT", description = "With --dir. Default: 7100.")
-  private int basePort = UpCommand.DEFAULT_BASE_PORT;
+  @Mixin private NewNodesOptions nodes;
 
   @Option(
       names = "--check",
@@ -62,7 +47,7 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if ((config != null ? 1 : 0) + (dir != null ? 1 : 0) + (check ? 1 : 0) != 1) {
+    if ((nodes.hasConfig() ? 1 : 0) + (nodes.hasDir() ? 1 : 0) + (check ? 1 : 0) != 1) {
       throw new IllegalArgumentException("give one of --config, --dir and --check");
     }
     Optional<Archive> archive = past.open();
@@ -79,7 +64,7 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   private BackupInfo restore(Archive archive) throws IOException {
-    if (config != null && !past.namesPoint()) {
+    if (nodes.hasConfig() && !past.namesPoint()) {
       throw new IllegalArgumentException(
           "every voter needs the same point; give --index or --time");
     }
@@ -125,24 +110,16 @@ final class RestoreCommand implements Callable<Integer> {
     return BackupFile.read(backup, new BackupFile.Visitor() {});
   }
 
-  private BackupInfo restoreFile(Path backup) throws IOException {
-    BackupInfo info = verify(new Location.Local(backup));
-    if (config != null) {
-      load(NodeConfig.read(config), backup);
-    } else if (dir != null) {
-      LocalCluster.create(
-          new ClusterSpec(dir).voters(voters).basePort(basePort),
-          voter -> {
-            // The folder holds no cluster yet, so this is what an attempt that was cut short left.
-            Node.discardIfUnused(voter);
-            load(voter, backup);
-          });
+  private BackupInfo restoreFile(Path path) throws IOException {
+    output.err().println((check ? "Checking " : "Loading ") + path);
+    BackupLoad backup = new BackupLoad(path);
+    if (check) {
+      return backup.check();
+    } else if (nodes.clusterId().equals(Optional.of(backup.clusterId()))) {
+      throw new IllegalArgumentException(
+          "a restored cluster needs a new identity; make one with 'quarry-meta init'");
     }
-    return info;
-  }
-
-  private void load(NodeConfig voter, Path backup) throws IOException {
-    output.err().println("Loading " + voter.id());
-    Node.restore(voter, backup);
+    nodes.load(backup, BulkLoad.Sharing.COPIES);
+    return backup.info();
   }
 }

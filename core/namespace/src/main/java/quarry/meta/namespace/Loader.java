@@ -3,25 +3,35 @@ package quarry.meta.namespace;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PayloadExtension;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.write.KnownClasses;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.StoredRow;
 
 /**
- * Fills an empty store with distinct rows of data, keeping their versions and times. The same input
- * gives the same namespace and digest, so each voter can load a backup for itself.
+ * Turns distinct records into the rows of a new store, keeping their versions and times, and works
+ * out the rows that describe them. The same input gives the same rows however it is divided among
+ * loaders, so each voter can load for itself. For one thread.
  */
 public final class Loader {
-  private static final int BATCH_ROWS = 1000;
-
   /**
    * New versions and session ids start this far above the loaded ones, beyond any that the source
    * cluster gave out afterwards: 20,000 writes a second take over a year to get there. The first
@@ -29,14 +39,20 @@ public final class Loader {
    */
   private static final long SERIAL_GAP = 1L << 40;
 
-  private final OrderedStore store;
-  private final List<Row> batch = new ArrayList<>();
-  private long newestVersion;
+  private final Consumer<Row> rows;
   private final Tally tally = new Tally();
   private final LoadedUsage usage = new LoadedUsage();
+  private final SortedSet<String> classes = new TreeSet<>();
+  private final SortedMap<String, ByteString> settings = new TreeMap<>();
+  private long newestVersion;
 
+  public Loader(Consumer<Row> rows) {
+    this.rows = rows;
+  }
+
+  /** Writes to an empty store, which the caller must flush. */
   public Loader(OrderedStore store) {
-    this.store = store;
+    this(row -> store.write(List.of(row)));
   }
 
   public void add(BucketRecord bucket) {
@@ -44,7 +60,6 @@ public final class Loader {
   }
 
   public void add(ByteString bucket, ObjectRecord object) {
-    newestVersion = Math.max(newestVersion, object.getVersion());
     putData(tally.add(bucket, object));
   }
 
@@ -52,8 +67,32 @@ public final class Loader {
     putData(tally.add(other));
   }
 
+  /** Takes a row of data in its stored form. */
+  public void add(Row data) {
+    tally.add(data);
+    putData(data);
+  }
+
   public void addSetting(String name, ByteString value) {
-    put(Settings.toRow(new PayloadExtension.Setting(name, value)));
+    settings.put(name, value);
+  }
+
+  /** Takes over what another loader has counted, so that this one can finish for both. */
+  public void include(Loader other) {
+    tally.add(other.tally.objects(), other.tally.digest());
+    usage.include(other.usage);
+    settings.putAll(other.settings);
+    other.classes.forEach(this::noteClass);
+    newestVersion = Math.max(newestVersion, other.newestVersion);
+  }
+
+  /** Makes the objects' storage classes known, which spares the first leader a pass over them. */
+  public void endClassSurvey() {
+    settings.putAll(KnownClasses.afterSurvey(Settings.none().withAll(settings), classes).under(""));
+  }
+
+  public long objects() {
+    return tally.objects();
   }
 
   /** The digest of what has been added. */
@@ -61,24 +100,35 @@ public final class Loader {
     return tally.digest();
   }
 
-  /** Makes the store stand at an index. The caller must still flush it. */
+  /** Writes the settings, the buckets' totals, and last the row that puts the store at an index. */
   public void finish(long index, byte[] stateMetadata) {
-    long serial = usage.finish(Math.max(newestVersion, usage.highestId()) + SERIAL_GAP, this::put);
+    settings.entrySet().stream()
+        .map(each -> Settings.toRow(new PayloadExtension.Setting(each.getKey(), each.getValue())))
+        .sorted(Comparator.comparing(Row::key, Arrays::compareUnsigned))
+        .forEach(rows);
+    long serial = usage.finish(Math.max(newestVersion, usage.highestId()) + SERIAL_GAP, rows);
     Totals totals = new Totals(0, 0, serial, tally.objects(), tally.digest());
-    batch.add(new StorePosition(index, stateMetadata, totals, 0).toRow());
-    store.write(batch);
+    rows.accept(new StorePosition(index, stateMetadata, totals, 0).toRow());
   }
 
   private void putData(Row row) {
-    usage.add(row.key(), requireNonNull(row.value()));
-    put(row);
+    byte[] value = requireNonNull(row.value());
+    if (row.key()[0] == Keys.OBJECT) {
+      newestVersion = Math.max(newestVersion, Records.version(value));
+      noteClass(Records.storageClass(value, value.length));
+    }
+    usage.add(row.key(), value);
+    rows.accept(row);
   }
 
-  private void put(Row row) {
-    batch.add(row);
-    if (batch.size() == BATCH_ROWS) {
-      store.write(batch);
-      batch.clear();
+  /**
+   * Keeps the first names in order, so that the choice does not depend on how rows were divided.
+   */
+  private void noteClass(String name) {
+    if (!StorageClasses.OF_S3.contains(name)
+        && classes.add(name)
+        && classes.size() > Limits.STORAGE_CLASSES) {
+      classes.removeLast();
     }
   }
 }

@@ -1,11 +1,14 @@
 package quarry.meta.namespace;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.OptionalLong;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -39,6 +42,12 @@ public final class Tally {
 
   public Row add(StoredRow other) {
     return add(other.getKey().toByteArray(), other.getValue().toByteArray());
+  }
+
+  /** Takes a row of data in its stored form. */
+  public void add(Row data) {
+    objects += RowKind.of(data.key()).codec().objects();
+    add(data.key(), requireNonNull(data.value()));
   }
 
   /** Adds what another has counted. */

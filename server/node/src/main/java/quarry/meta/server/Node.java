@@ -5,28 +5,29 @@ import java.io.UncheckedIOException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.backup.BackupFile;
-import quarry.meta.backup.BackupInfo;
+import quarry.meta.namespace.BulkSource;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.Dialing;
 import quarry.meta.server.access.Access;
-import quarry.meta.server.backup.BackupReader;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.net.Sockets;
 import quarry.meta.server.state.Auditor;
 import quarry.meta.server.state.CommitRecorder;
 import quarry.meta.storage.BadSectors;
+import quarry.meta.storage.BulkLoad;
 import quarry.meta.storage.NewVoter;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.StoreDroppedException;
 import quarry.meta.storage.UnusableFolderException;
+import quarry.meta.storage.bulk.StoreBuilder;
 
 /**
  * Runs a voter or a listener. When a disk or an apply fails, the node drops everything that it
@@ -66,21 +67,27 @@ public final class Node {
   }
 
   /**
-   * As {@link #format}, but the cluster begins with a backup's contents. Give every voter the same.
+   * As {@link #format}, but the cluster begins with the source's rows. Give every voter the same.
+   * Listeners may be among the nodes, and then need no copy from a voter.
    */
-  public static BackupInfo restore(NodeConfig config, Path backup) throws IOException {
-    BackupInfo info = BackupFile.verify(backup);
-    if (info.clusterId().equals(config.clusterId())) {
-      throw new IllegalArgumentException(
-          "a restored cluster needs a new identity; make one with 'quarry-meta init'");
-    }
-    ReplicaStorage.format(voterStorage(config), store -> BackupReader.load(backup, store));
-    return info;
+  public static StoreBuilder.Built load(
+      List<NodeConfig> nodes, BulkSource source, BulkLoad.Sharing sharing) throws IOException {
+    return BulkLoad.run(nodes.stream().map(Node::newStorage).toList(), source, sharing);
   }
 
-  /** Lets {@link #restore} replace a voter's folder, if no voter has ever run on it. */
+  /** Lets {@link #load} replace a listener's folder, or a voter's if it has never run. */
   public static void discardIfUnused(NodeConfig config) throws IOException {
-    NewVoter.discardIfUnused(voterStorage(config));
+    if (config.role() == NodeConfig.Role.VOTER) {
+      NewVoter.discardIfUnused(voterStorage(config));
+    } else {
+      BulkLoad.discardListener(newStorage(config));
+    }
+  }
+
+  private static StorageOptions newStorage(NodeConfig config) {
+    return config.role() == NodeConfig.Role.VOTER
+        ? voterStorage(config)
+        : new Sizing(config).storage();
   }
 
   private static StorageOptions voterStorage(NodeConfig config) {

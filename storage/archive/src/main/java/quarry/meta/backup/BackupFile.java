@@ -13,6 +13,7 @@ import net.jpountz.lz4.LZ4FrameInputStream;
 import quarry.meta.backup.BackupInfo.Comparison;
 import quarry.meta.namespace.Tally;
 import quarry.meta.namespace.codec.OtherRows;
+import quarry.meta.namespace.store.Row;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.StoredRow;
@@ -36,13 +37,17 @@ public final class BackupFile {
     default void bucketDetails(BucketRecord part) {}
 
     default void objects(BucketObjects run) {}
+
+    /** Gets each bucket, other row and object again, in its stored form. */
+    default void stored(Row row) {}
   }
 
-  private interface Parse<T> {
+  interface Parse<T> {
     T from(DataInputStream in) throws IOException;
   }
 
-  private record Header(
+  /** What a backup begins with. */
+  public record Header(
       boolean isOldest, String clusterId, long index, int buckets, boolean hasOtherRows) {}
 
   private BackupFile() {}
@@ -63,8 +68,8 @@ public final class BackupFile {
   }
 
   /** Hands on only the settings and the buckets. */
-  public static void readHeader(Location file, Visitor visitor) throws IOException {
-    open(file, in -> parseHeader(in, visitor, new Tally()));
+  public static Header readHeader(Location file, Visitor visitor) throws IOException {
+    return open(file, in -> parseHeader(in, visitor, new Tally()));
   }
 
   /** Hands on every part but the objects. */
@@ -73,7 +78,12 @@ public final class BackupFile {
   }
 
   private static <T> T open(Location file, Parse<T> parse) throws IOException {
-    try (InputStream raw = file.read()) {
+    return open(file, file.read(), parse);
+  }
+
+  /** Parses some of a backup's frames, and closes them. */
+  static <T> T open(Location file, InputStream frames, Parse<T> parse) throws IOException {
+    try (InputStream raw = frames) {
       try {
         return parse.from(new DataInputStream(new LZ4FrameInputStream(raw)));
       } catch (IOException e) {
@@ -83,10 +93,14 @@ public final class BackupFile {
             throw unreachable;
           }
         }
-        String reason = Objects.requireNonNullElse(e.getMessage(), "it ends too soon");
-        throw new IOException(file + " is damaged, or is not a backup: " + reason, e);
+        throw damaged(file, e);
       }
     }
+  }
+
+  static IOException damaged(Location file, IOException cause) {
+    String reason = Objects.requireNonNullElse(cause.getMessage(), "it ends too soon");
+    return new IOException(file + " is damaged, or is not a backup: " + reason, cause);
   }
 
   private static Header parseHeader(DataInputStream in, Visitor visitor, Tally tally)
@@ -105,7 +119,7 @@ public final class BackupFile {
     int buckets = in.readInt();
     for (int i = 0; i < buckets; i++) {
       BucketRecord bucket = next(in, BucketRecord.parser());
-      tally.add(bucket);
+      visitor.stored(tally.add(bucket));
       visitor.bucket(bucket);
     }
     boolean hasOtherRows = version > BackupInfo.VERSION_WITHOUT_OTHER_ROWS;
@@ -115,17 +129,17 @@ public final class BackupFile {
     return new Header(isOldest, clusterId, index, buckets, hasOtherRows);
   }
 
-  private static Header parseUpToObjects(DataInputStream in, Visitor visitor, Tally tally)
+  static Header parseUpToObjects(DataInputStream in, Visitor visitor, Tally tally)
       throws IOException {
     Header header = parseHeader(in, visitor, tally);
     while (header.hasOtherRows && in.readBoolean()) {
       StoredRow row = next(in, StoredRow.parser());
-      if (row.getKey().isEmpty()
-          || row.getValue().isEmpty()
-          || !OtherRows.include(tally.add(row).key())) {
+      Row stored = tally.add(row);
+      if (row.getKey().isEmpty() || row.getValue().isEmpty() || !OtherRows.include(stored.key())) {
         throw new IOException("it holds a row that is no data");
       }
       visitor.otherRow(row);
+      visitor.stored(stored);
       BucketRecord part = OtherRows.asBucket(row);
       if (part != null) {
         visitor.bucketDetails(part);
@@ -137,20 +151,30 @@ public final class BackupFile {
   private static BackupInfo parse(DataInputStream in, Visitor visitor) throws IOException {
     Tally tally = new Tally();
     Header header = parseUpToObjects(in, visitor, tally);
-    while (in.readBoolean()) {
+    if (!parseObjects(in, visitor, tally)) {
+      throw new EOFException();
+    }
+    return requireMatch(parseEnd(in, header), tally);
+  }
+
+  /** Returns true if the backup's end follows, and false if the stream has ended before it. */
+  static boolean parseObjects(DataInputStream in, Visitor visitor, Tally tally) throws IOException {
+    int mark;
+    while ((mark = in.read()) > 0) {
       BucketObjects run = next(in, BucketObjects.parser());
-      tally.add(run);
+      ByteString bucket = run.getBucketBytes();
+      run.getObjectsList().forEach(object -> visitor.stored(tally.add(bucket, object)));
       visitor.objects(run);
     }
+    return mark == 0;
+  }
 
-    if (in.readLong() != tally.objects()) {
-      throw new IOException("its count of objects is wrong");
-    }
+  /** Returns what the backup says of itself. */
+  static BackupInfo parseEnd(DataInputStream in, Header header) throws IOException {
+    long objects = in.readLong();
+    long digest = header.isOldest ? 0 : in.readLong();
     Comparison comparison = Comparison.NONE;
     if (!header.isOldest) {
-      if (in.readLong() != tally.digest()) {
-        throw new IOException("its records do not have its digest");
-      }
       comparison = in.readBoolean() ? Comparison.COUNT_AND_DIGEST : Comparison.COUNT;
     }
     // Reading past the end is what checks the checksum of the whole.
@@ -158,12 +182,23 @@ public final class BackupFile {
       throw new IOException("it goes on after its end");
     }
     return new BackupInfo(
-        header.clusterId,
-        header.index,
-        header.buckets,
-        tally.objects(),
-        tally.digest(),
-        comparison);
+        header.clusterId, header.index, header.buckets, objects, digest, comparison);
+  }
+
+  /** Compares what a backup says with what was read. Adds the digest, which version 1 lacks. */
+  static BackupInfo requireMatch(BackupInfo said, Tally read) throws IOException {
+    if (said.objects() != read.objects()) {
+      throw new IOException("its count of objects is wrong");
+    } else if (said.comparison() != Comparison.NONE && said.digest() != read.digest()) {
+      throw new IOException("its records do not have its digest");
+    }
+    return new BackupInfo(
+        said.clusterId(),
+        said.index(),
+        said.buckets(),
+        said.objects(),
+        read.digest(),
+        said.comparison());
   }
 
   private static <M> M next(InputStream in, Parser<M> parser) throws IOException {

@@ -2,6 +2,7 @@ package quarry.meta.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -20,14 +21,17 @@ import java.util.function.LongConsumer;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
 import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
+import org.apache.commons.io.output.CloseShieldOutputStream;
 import quarry.meta.backup.BackupInfo.Comparison;
 import quarry.meta.namespace.Tally;
+import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 
 /**
  * Writes a backup: LZ4 frames, each checksummed by block and as a whole. The first holds a header,
- * the settings, the buckets and any other rows. Then each range of objects has one, in key order,
- * and the last holds their count and digest. Ranges are copied in parallel, and appended in turn.
+ * the settings, the buckets and any other rows. Then each range of objects has its own, in key
+ * order, and the last holds their count and digest. Ranges are copied in parallel, and appended in
+ * turn.
  */
 public final class BackupWriter {
   /** Each waits for its next page two thirds of the time. A node scans on up to eight threads. */
@@ -166,13 +170,12 @@ public final class BackupWriter {
 
   private Tally copy(int range, OutputStream to) throws IOException {
     Tally tally = new Tally();
-    try (DataOutputStream out = frame(to)) {
+    try (ObjectFrames out = new ObjectFrames(to)) {
       source.scan(
           range,
           run -> {
             tally.add(run);
-            out.writeBoolean(true);
-            run.writeDelimitedTo(out);
+            out.write(run);
             progress.accept(copied.addAndGet(run.getObjectsCount()));
           });
     }
@@ -199,6 +202,35 @@ public final class BackupWriter {
         case IOException failure -> throw failure;
         case RuntimeException failure -> throw failure;
         case null, default -> throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  /** A restore reads frames side by side, so a long range gets several. */
+  private static final class ObjectFrames implements Closeable {
+    private static final int FRAME_BYTES = 64 << 20;
+
+    private final OutputStream to;
+    private DataOutputStream out;
+
+    ObjectFrames(OutputStream to) throws IOException {
+      this.to = to;
+      this.out = frame(CloseShieldOutputStream.wrap(to));
+    }
+
+    void write(BucketObjects run) throws IOException {
+      if (out.size() >= FRAME_BYTES) {
+        out.close();
+        out = frame(CloseShieldOutputStream.wrap(to));
+      }
+      out.writeBoolean(true);
+      run.writeDelimitedTo(out);
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (to) {
+        out.close();
       }
     }
   }

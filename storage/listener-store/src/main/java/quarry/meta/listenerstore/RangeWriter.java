@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.legacy.OldLevel;
@@ -93,10 +94,15 @@ public final class RangeWriter implements AutoCloseable {
    * numbers. It may be repeated after a crash.
    */
   public static void assemble(Folder folder, int ranges) {
+    assemble(folder, IntStream.range(0, ranges).boxed().toList());
+  }
+
+  /** The same, for ranges whose keys ascend in the order of a list. */
+  public static void assemble(Folder folder, List<Integer> ranges) {
     try {
       if (!RunStore.isStore(folder)) {
         List<RunSummary> base = new ArrayList<>();
-        for (int range = 0; range < ranges; range++) {
+        for (int range : ranges) {
           Manifest progress = Manifest.read(folder, PROGRESS + range);
           if (!progress.complete()) {
             throw new IllegalStateException("range " + range + " is not finished");

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.backup.BackupLoad;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.VoterStore;
@@ -26,6 +27,7 @@ import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.Audit;
+import quarry.meta.namespace.Loader;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
@@ -37,7 +39,6 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.server.NodeConfig;
-import quarry.meta.server.backup.BackupReader;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.FileLog;
@@ -118,18 +119,14 @@ class FixtureTest {
   void aNodesFolderGivesABackup(String id) throws IOException {
     Path file = temp.resolve("rescued.qmb");
     Cli.PLAIN.ok("backup", file, "--data-dir", temp.resolve(id).resolve("data"));
-    MemoryStore store = new MemoryStore();
-    BackupReader.load(file, store);
-    try (Namespace restored = open(store)) {
+    try (Namespace restored = open(restore(file))) {
       assertContents(restored);
     }
   }
 
   @Test
   void theBackupHoldsTheNamespace() throws IOException {
-    MemoryStore store = new MemoryStore();
-    BackupReader.load(temp.resolve("backup.qmb"), store);
-    try (Namespace restored = open(store)) {
+    try (Namespace restored = open(restore(temp.resolve("backup.qmb")))) {
       assertContents(restored);
     }
   }
@@ -179,5 +176,20 @@ class FixtureTest {
   private static Reply stat(Namespace namespace, String key) {
     Stat.Builder stat = Stat.newBuilder().setBucket("photos").setKey(ByteString.copyFromUtf8(key));
     return namespace.read(Request.newBuilder().setStat(stat).build());
+  }
+
+  private MemoryStore restore(Path backup) throws IOException {
+    MemoryStore store = new MemoryStore();
+    Loader loader = new Loader(store);
+    long index =
+        new BackupLoad(backup)
+            .writeTo(
+                part -> {
+                  synchronized (this) {
+                    part.writeTo(loader);
+                  }
+                });
+    loader.finish(index, new byte[0]);
+    return store;
   }
 }

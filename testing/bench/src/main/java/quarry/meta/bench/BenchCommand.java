@@ -32,7 +32,7 @@ import quarry.meta.client.routing.RoutingOptions;
 @Command(
     name = "bench",
     sortOptions = false,
-    subcommands = MergeCommand.class,
+    subcommands = {CreateCommand.class, MergeCommand.class},
     description = {
       "Load a running cluster, then time and check open-loop reads and writes.",
       "Keys that an earlier run loaded are reused. Exits with 1 if any answer was wrong."

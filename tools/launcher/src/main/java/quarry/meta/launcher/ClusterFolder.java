@@ -10,17 +10,29 @@ import java.util.List;
 import quarry.meta.consensus.Peer;
 import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
+import quarry.meta.namespace.BulkSource;
 import quarry.meta.protocol.Zones;
 import quarry.meta.server.LocalS3Key;
+import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
+import quarry.meta.storage.BulkLoad;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
+import quarry.meta.storage.bulk.StoreBuilder;
 
 /**
  * A local cluster's folder, held against other launchers while open. Each process has a subfolder
  * with its log and, for a node, its configuration and its data folder.
  */
 final class ClusterFolder implements AutoCloseable {
+  /** Keeps 'up' from making an empty cluster where a load was cut short. */
+  private static final String LOADING = "load.unfinished";
+
+  /** Makes the data folders of a new cluster. */
+  interface Founder {
+    void found(ClusterFolder folder) throws IOException;
+  }
+
   final Path dir;
   final ClusterShape shape;
   private final FileChannel lock;
@@ -33,8 +45,7 @@ final class ClusterFolder implements AutoCloseable {
   }
 
   /** Writes every node's configuration, and creates the cluster if the folder has none. */
-  static ClusterFolder open(ClusterSpec spec, LocalCluster.VoterCreator creator)
-      throws IOException {
+  static ClusterFolder open(ClusterSpec spec, Founder founder) throws IOException {
     boolean exists = ClusterShape.existsIn(spec.dir);
     ClusterShape shape = exists ? ClusterShape.restart(spec) : ClusterShape.create(spec);
     Files.createDirectories(spec.dir);
@@ -49,15 +60,46 @@ final class ClusterFolder implements AutoCloseable {
       LoopbackPorts.requireFree(shape.basePort(), shape.nodes() * ClusterShape.PORTS_PER_NODE);
       Files.deleteIfExists(ClusterFile.in(spec.dir));
       folder.writeConfigs(spec);
-      for (int voter = 0; !exists && voter < shape.voters(); voter++) {
-        creator.create(NodeConfig.read(folder.config(shape.id(voter))));
+      if (!exists) {
+        founder.found(folder);
       }
       shape.save(spec.dir);
+      Files.deleteIfExists(spec.dir.resolve(LOADING));
       return folder;
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
+  }
+
+  void createVoters(LocalCluster.VoterCreator creator) throws IOException {
+    if (Presence.exists(dir.resolve(LOADING))) {
+      throw new IOException(
+          "the 'restore' or 'bench create' that began " + dir + " did not finish. Run it again");
+    }
+    for (int voter = 0; voter < shape.voters(); voter++) {
+      creator.create(NodeConfig.read(config(shape.id(voter))));
+    }
+  }
+
+  /** Fills every node's data folder. It replaces what an attempt that was cut short left. */
+  StoreBuilder.Built load(BulkSource source, BulkLoad.Sharing sharing) throws IOException {
+    boolean wasBegun = Presence.exists(dir.resolve(LOADING));
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (int node = 0; node < shape.nodes(); node++) {
+      nodes.add(NodeConfig.read(config(shape.id(node))));
+      // Nothing else shows that a listener has never run.
+      if (node < shape.voters() || wasBegun) {
+        Node.discardIfUnused(nodes.getLast());
+      }
+    }
+    return Node.load(
+        nodes,
+        target -> {
+          WholeFile.PRIVATE.writeText(dir.resolve(LOADING), "");
+          return source.writeTo(target);
+        },
+        sharing);
   }
 
   String s3Secret() {

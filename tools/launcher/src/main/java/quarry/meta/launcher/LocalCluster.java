@@ -13,10 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.files.Presence;
+import quarry.meta.namespace.BulkSource;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.server.LocalS3Key;
 import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
+import quarry.meta.storage.BulkLoad;
+import quarry.meta.storage.bulk.StoreBuilder;
 
 /**
  * A cluster on loopback, with one process for each node and one for Ledgerview. Nothing is
@@ -49,10 +53,34 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Creates a cluster in a folder that has none, without starting it. */
   public static void create(ClusterSpec spec, VoterCreator creator) throws IOException {
+    found(spec, folder -> folder.createVoters(creator));
+  }
+
+  /** As {@link #create}, with every node filled. A failure leaves no folder where none was. */
+  public static StoreBuilder.Built load(
+      ClusterSpec spec, BulkSource source, BulkLoad.Sharing sharing) throws IOException {
+    List<StoreBuilder.Built> built = new ArrayList<>();
+    boolean isNew = !Presence.exists(spec.dir);
+    found(
+        spec,
+        folder -> {
+          try {
+            built.add(folder.load(source, sharing));
+          } catch (IOException | RuntimeException e) {
+            if (isNew) {
+              folder.delete();
+            }
+            throw e;
+          }
+        });
+    return built.getFirst();
+  }
+
+  private static void found(ClusterSpec spec, ClusterFolder.Founder founder) throws IOException {
     if (ClusterShape.existsIn(spec.dir)) {
       throw new IOException(spec.dir + " already holds a cluster");
     }
-    ClusterFolder.open(spec, creator).close();
+    ClusterFolder.open(spec, founder).close();
   }
 
   /**
@@ -60,7 +88,9 @@ public final class LocalCluster implements AutoCloseable {
    * having written {@code cluster.json}.
    */
   public static LocalCluster start(ClusterSpec spec) throws IOException, InterruptedException {
-    LocalCluster cluster = new LocalCluster(ClusterFolder.open(spec, Node::format), spec);
+    LocalCluster cluster =
+        new LocalCluster(
+            ClusterFolder.open(spec, folder -> folder.createVoters(Node::format)), spec);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-cluster"));
     try {
       cluster.spawnAll(spec);

@@ -64,6 +64,13 @@ public final class KnownClasses {
     }
   }
 
+  /** Returns the settings once a survey has found these classes. An ended survey stays as it is. */
+  public static Settings afterSurvey(Settings settings, Set<String> found) {
+    return hasSurveyEnded(settings)
+        ? settings
+        : withSurveyAt(withStored(settings, found), ByteString.EMPTY);
+  }
+
   static boolean has(Settings settings, String name) {
     return StorageClasses.OF_S3.contains(name) || settings.get(PREFIX + name) != null;
   }

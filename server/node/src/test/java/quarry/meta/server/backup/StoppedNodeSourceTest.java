@@ -26,12 +26,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
+import quarry.meta.backup.BackupLoad;
 import quarry.meta.backup.BackupWriter;
 import quarry.meta.backup.PartialBackup;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.namespace.Loader;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
@@ -239,9 +241,7 @@ class StoppedNodeSourceTest {
     BackupInfo written = backUp(survivor, file);
     assertThat(BackupFile.verify(file)).isEqualTo(written);
 
-    MemoryStore store = new MemoryStore();
-    BackupReader.load(file, store);
-    try (Namespace restored = open(store)) {
+    try (Namespace restored = open(restore(file))) {
       Request scan = Request.newBuilder().setScan(Scan.getDefaultInstance()).build();
       Map<String, Long> found = new TreeMap<>();
       ScanPage.parseFrom(restored.read(scan).getBody())
@@ -345,5 +345,20 @@ class StoppedNodeSourceTest {
       }
     }
     return contents;
+  }
+
+  private MemoryStore restore(Path backup) throws IOException {
+    MemoryStore store = new MemoryStore();
+    Loader loader = new Loader(store);
+    long index =
+        new BackupLoad(backup)
+            .writeTo(
+                part -> {
+                  synchronized (this) {
+                    part.writeTo(loader);
+                  }
+                });
+    loader.finish(index, new byte[0]);
+    return store;
   }
 }

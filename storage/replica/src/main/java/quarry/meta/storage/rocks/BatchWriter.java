@@ -3,18 +3,14 @@ package quarry.meta.storage.rocks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.rocksdb.DBOptions;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import quarry.meta.namespace.store.Row;
@@ -33,10 +29,6 @@ final class BatchWriter implements AutoCloseable {
 
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final WriteBatch batch = new WriteBatch();
-
-  // A table's writer reads these in place. It would allocate a copy of each array.
-  private ByteBuffer key = ByteBuffer.allocateDirect(0);
-  private ByteBuffer value = ByteBuffer.allocateDirect(0);
 
   BatchWriter(RocksDB db, Options options) {
     this.db = db;
@@ -104,25 +96,11 @@ final class BatchWriter implements AutoCloseable {
     }
   }
 
-  private static ByteBuffer holding(ByteBuffer old, byte[] bytes) {
-    boolean fits = bytes.length < old.capacity();
-    return (fits ? old.clear() : ByteBuffer.allocateDirect(2 * bytes.length + 1)).put(bytes).flip();
-  }
-
   private void writeTable(List<Row> sorted) throws RocksDBException {
-    try (DBOptions database = new DBOptions(options);
-        EnvOptions files = new EnvOptions(database);
-        SstFileWriter table = new SstFileWriter(files, options)) {
-      table.open(incoming.toString());
-
+    try (TableFile table = new TableFile(options)) {
+      table.open(incoming);
       for (Row row : sorted) {
-        if (row.value() == null) {
-          table.delete(row.key());
-        } else {
-          key = holding(key, row.key());
-          value = holding(value, row.value());
-          table.put(key, value);
-        }
+        table.add(row);
       }
       table.finish();
     }

@@ -114,7 +114,7 @@ public final class Loader {
   }
 
   private String mark() {
-    return dataset.bucketPrefix() + "loaded";
+    return Marks.loaded(dataset);
   }
 
   private double seconds() {

@@ -3,18 +3,24 @@ package quarry.meta.bench.load;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import quarry.meta.bench.data.Dataset;
 import quarry.meta.bench.data.Records;
 import quarry.meta.protocol.wire.Reply;
 
 /** Keys in a bucket of their own, by which runs and shards tell each other how far they are. */
 final class Marks {
-  private static final String BUCKET = "bench-marks";
+  static final String BUCKET = "bench-marks";
   private static final Duration POLL = Duration.ofMillis(200);
 
   private final Sessions sessions;
 
   Marks(Sessions sessions) {
     this.sessions = sessions;
+  }
+
+  /** The mark of a dataset that is wholly loaded. */
+  static String loaded(Dataset dataset) {
+    return dataset.bucketPrefix() + "loaded";
   }
 
   /** Returns the index of the write, which follows every write acknowledged so far. */

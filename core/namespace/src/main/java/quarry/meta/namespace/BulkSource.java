@@ -1,0 +1,19 @@
+package quarry.meta.namespace;
+
+import java.io.IOException;
+
+/** What a new cluster begins with, as parts that can be written side by side. */
+public interface BulkSource {
+  /** Hands on every part, and returns the log index at which the cluster begins. */
+  long writeTo(Target target) throws IOException;
+
+  /** Takes parts in any order, on many threads at once. */
+  interface Target {
+    void write(Part part) throws IOException;
+  }
+
+  /** Rows of one kind must ascend, and no row of another part may lie between them. */
+  interface Part {
+    void writeTo(Loader loader) throws IOException;
+  }
+}
