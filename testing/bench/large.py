@@ -4,7 +4,7 @@
 Runs the given steps in order, in a folder that keeps the loaded keys for the next time. It needs
 the right to make a memory cgroup under the current one, or under PARENT_GROUP.
 
-  load            load the keys, uncapped, unless they are there
+  load            build the voter's and the listener's stores, uncapped, unless they are there
   fill            fill an empty listener from the voter under traffic, and time cp of the same files
   fill-killed     the same, killing the listener and the voter in the copy, and then the conversion
   copy            fill a second listener from the first under traffic, and delete it
@@ -161,10 +161,10 @@ class Study:
         return traffic
 
     def load(self) -> None:
-        self.voter.start(*([] if self.voter.data.exists() else ["--create"]), capped=False)
-        self.voter.await_metric("ready")
-        self.bench("--load-only").wait()
-        self.voter.stop()
+        if not (self.voter.data / "identity").exists():
+            self.run("bench", "create", "--keys", self.options.keys,
+                     "--config", self.voter.folder / "node.json",
+                     "--config", self.listener.folder / "node.json").wait()
 
     def fill(self, source: Node, target: Node, killed: bool) -> None:
         target.stop()

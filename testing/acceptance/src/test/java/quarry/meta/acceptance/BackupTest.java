@@ -162,7 +162,16 @@ class BackupTest {
     Cli.PLAIN.ok("backup", file, "--dir", old.dir());
     Path dir = temp.resolve("restored");
     Cli.PLAIN.ok(
-        "restore", file, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(3));
+        "restore",
+        file,
+        "--dir",
+        dir,
+        "--voters",
+        1,
+        "--listeners",
+        0,
+        "--base-port",
+        LoopbackPorts.findFree(3));
     Path live = StateFolder.liveIn(dir.resolve("voter-1/data/state"));
     try (RocksStore store = RocksStore.open(live, StoreOptions.SMALL)) {
       byte[] key = Keys.object(ByteString.copyFromUtf8(bucket), ByteString.copyFromUtf8("lost"));
