@@ -1,5 +1,6 @@
 package quarry.meta.namespace;
 
+import quarry.meta.namespace.codec.Payload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.BUCKET;
 import static quarry.meta.namespace.Requests.createBucket;
@@ -51,6 +52,8 @@ class BucketUsageTest {
   void totalsFollowEveryKindOfWriteAndPassSixtyFourBits() {
     node.write(put("a", "123"));
     node.write(put("b", "12345"));
+ node.write(put("b", "54321"));
+ assertThat(Payload.decode(node.log.getLast().bytes()).effects()).as("no new totals").hasSize(1);
     node.write(put("a", "1"));
     assertThat(totals()).isEqualTo("2 objects, 6 bytes");
     node.write(rename("a", "b"));

@@ -47,6 +47,9 @@ final class BucketAccounts {
     /** Whether the open entry has changed the totals. */
     boolean isUnlogged;
 
+ /** The row as it was last logged, if that is known. */
+ byte @Nullable [] logged;
+
     Account(ByteString bucket, BucketUsage usage) {
       this.row = BucketUsage.key(bucket);
       this.usage = usage;
@@ -178,7 +181,12 @@ final class BucketAccounts {
     for (Account account : unlogged) {
       if (account.isUnlogged) {
         account.isUnlogged = false;
-        pending.add(draft.add(new Effect(account.row, null, account.usage.encode())));
+        byte[] value = account.usage.encode();
+ // Most renames, and overwrites of the same size, leave it as it was.
+ if (!Arrays.equals(value, account.logged)) {
+ account.logged = value;
+ pending.add(draft.add(new Effect(account.row, null, value)));
+ }
       }
     }
     unlogged.clear();
@@ -214,6 +222,7 @@ final class BucketAccounts {
       account.configure(value);
     } else if (kind == RowKind.BUCKET_USAGE) {
       account.usage = BucketUsage.decode(bucket, value);
+ account.logged = value;
       account.isUnlogged = false;
     } else if (value == null) {
       account.isUnlogged = false;
