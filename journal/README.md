@@ -98,6 +98,8 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [complete-buckets](complete-buckets.md) | Listeners answer through the proxy only for buckets that are marked complete | Yes |
 | [proxy-overload](proxy-overload.md) | The proxy checks listeners without TLS, and bounds its handshakes | Yes |
 | [row-kinds](row-kinds.md) | A key's first byte says which copies hold the row | Yes |
+| [bucket-totals](bucket-totals.md) | The deciding thread keeps exact totals and quotas, and counts older buckets while they take writes | Yes |
+| [record-operations](record-operations.md) | Attributes fit in today's largest record, and no batch passes a location between buckets | Yes |
 | [import-tombstones](import-tombstones.md) | An import refuses keys that may have been deleted, and a migration keeps tombstones | Yes |
 | [import](import.md) | Only a provably newer row replaces an object | Yes |
 | [freeing-blobs](freeing-blobs.md) | How the example store frees each blob once | Yes |

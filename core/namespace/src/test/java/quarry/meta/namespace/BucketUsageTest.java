@@ -1,6 +1,5 @@
 package quarry.meta.namespace;
 
-import quarry.meta.namespace.codec.Payload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.BUCKET;
 import static quarry.meta.namespace.Requests.createBucket;
@@ -24,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.OtherRows;
+import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Limits;
@@ -52,8 +52,8 @@ class BucketUsageTest {
   void totalsFollowEveryKindOfWriteAndPassSixtyFourBits() {
     node.write(put("a", "123"));
     node.write(put("b", "12345"));
- node.write(put("b", "54321"));
- assertThat(Payload.decode(node.log.getLast().bytes()).effects()).as("no new totals").hasSize(1);
+    node.write(put("b", "54321"));
+    assertThat(Payload.decode(node.log.getLast().bytes()).effects()).as("no new totals").hasSize(1);
     node.write(put("a", "1"));
     assertThat(totals()).isEqualTo("2 objects, 6 bytes");
     node.write(rename("a", "b"));

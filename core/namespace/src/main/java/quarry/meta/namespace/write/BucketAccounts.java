@@ -29,8 +29,11 @@ import quarry.meta.protocol.wire.BucketConfig;
  * bucket, as the entry closes. For the pipeline's thread.
  */
 final class BucketAccounts {
-  /** With more, all are forgotten, and each is read again when it is next needed. */
-  private static final int MAX_ACCOUNTS = 65_536;
+  /**
+   * Each takes about 300 bytes. With more, all are forgotten, and each is read again when it is
+   * next needed.
+   */
+  private static final int MAX_ACCOUNTS = 131_072;
 
   /** Four varints and a key. */
   private static final int MAX_USAGE_BYTES = 40 + 2 + Limits.BUCKET_BYTES + Limits.KEY_BYTES;
@@ -47,8 +50,8 @@ final class BucketAccounts {
     /** Whether the open entry has changed the totals. */
     boolean isUnlogged;
 
- /** The row as it was last logged, if that is known. */
- byte @Nullable [] logged;
+    /** The row as it was last logged, if that is known. */
+    byte @Nullable [] logged;
 
     Account(ByteString bucket, BucketUsage usage) {
       this.row = BucketUsage.key(bucket);
@@ -182,11 +185,11 @@ final class BucketAccounts {
       if (account.isUnlogged) {
         account.isUnlogged = false;
         byte[] value = account.usage.encode();
- // Most renames, and overwrites of the same size, leave it as it was.
- if (!Arrays.equals(value, account.logged)) {
- account.logged = value;
- pending.add(draft.add(new Effect(account.row, null, value)));
- }
+        // Most renames, and overwrites of the same size, leave it as it was.
+        if (!Arrays.equals(value, account.logged)) {
+          account.logged = value;
+          pending.add(draft.add(new Effect(account.row, null, value)));
+        }
       }
     }
     unlogged.clear();
@@ -222,7 +225,7 @@ final class BucketAccounts {
       account.configure(value);
     } else if (kind == RowKind.BUCKET_USAGE) {
       account.usage = BucketUsage.decode(bucket, value);
- account.logged = value;
+      account.logged = value;
       account.isUnlogged = false;
     } else if (value == null) {
       account.isUnlogged = false;
