@@ -31,8 +31,11 @@ def start(folder, address, bucket):
     options = (f"server -dir=. -ip={address} -master.telemetry=false -master.volumeSizeLimitMB=16"
                " -volume.max=32 -filer.localSocket=filer.sock -s3 -s3.localSocket=s3.sock"
                " -s3.port.iceberg=0 -s3.config=identities.json")
+    # Servers name sockets in /tmp after their ports, and would meet there across network namespaces.
+    own_tmp = ["bwrap", "--dev-bind", "/", "/", "--tmpfs", "/tmp", "--bind", folder, folder,
+               "--ro-bind", tools, tools, "--chdir", folder]
     with folder.with_suffix(".log").open("w") as log:
-        subprocess.Popen([f"{tools}/bin/weed", *options.split()], cwd=folder, stdout=log, stderr=log)
+        subprocess.Popen([*own_tmp, f"{tools}/bin/weed", *options.split()], stdout=log, stderr=log)
     os.environ.update(settings)
     patient = os.environ | {"AWS_RETRY_MODE": "standard", "AWS_MAX_ATTEMPTS": "20"}
     subprocess.run([f"{tools}/bin/python", "-c", CREATE_BUCKET, bucket], env=patient, check=True)

@@ -428,6 +428,30 @@ class WrongClocksTest extends OnEachEngine {
     assertThat(closedEarly()).containsExactly(0, 100, 200, 300);
   }
 
+  /** The log that held the gap can no longer be asked whether it had a reset. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneBeforeAGapInALogThatTheDatabaseHasLeft(boolean isLeft) throws Exception {
+    tick(255, 420);
+    mirror();
+    Engine.execute(
+        rig.url, "INSERT INTO ledgerview_time_resets SELECT 1, time_ms, 0 FROM ledgerview_meter");
+    tick(425, 600);
+    missUpTo(610);
+    tick(615, 720);
+    mirror();
+    assertThat(closedEarly()).isEmpty();
+    if (isLeft) {
+      Engine.execute(rig.url, "UPDATE ledgerview_periods SET history_id = 7");
+    }
+
+    oldReset = ByteString.EMPTY;
+    at(721);
+    mirror();
+
+    assertThat(closedEarly()).isEqualTo(isLeft ? List.of(0, 100, 200, 300) : List.of());
+  }
+
   /** Every reset so far was made by release 0.2.0, and the nodes now tell its last. */
   private void upgradeWithLastReset(int from, int to) {
     cluster.settings.clear();

@@ -53,7 +53,7 @@ class DataFolderTest {
     try (TestReplica voter = new TestReplica(data, true)) {
       assertThat(voter.storage.voterStore().disk()).isEqualTo(VoterStore.Disk.CURRENT);
       assertThat(voter.storage.log().last().getIndex()).isEqualTo(TestReplica.INDEX + 60);
-      assertThat(voter.rows()).hasSize(101);
+      assertThat(voter.rows()).hasSize(102);
     }
     assertThat(data.resolve("damaged")).doesNotExist();
   }

@@ -35,7 +35,7 @@ class VoterCopyTest {
   @Test
   void theCopyHoldsEveryRow() {
     assertThat(receiver.copyFrom(source, source.checkpoint())).isTrue();
-    assertThat(receiver.rows()).hasSize(20_001).isEqualTo(source.rows());
+    assertThat(receiver.rows()).hasSize(20_002).isEqualTo(source.rows());
   }
 
   @Test

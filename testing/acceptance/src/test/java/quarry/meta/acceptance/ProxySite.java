@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.launcher.Commands;
-import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.security.Authority;
 import quarry.meta.storage.StorageOptions;
 
@@ -49,7 +48,7 @@ final class ProxySite implements AutoCloseable {
 
   ProxySite(Path dir) throws IOException {
     this.dir = dir;
-    this.port = LoopbackPorts.findFree(STORE + SeaweedFs.PORTS);
+    this.port = SeaweedFs.claimPorts(STORE + SeaweedFs.PORTS);
     String hosts = "127.0.0.1," + DOMAIN + ",*." + DOMAIN;
     Cli.PLAIN.ok("init", folder(""), "--voters", address(0), "--host", hosts);
     Cli.PLAIN.ok(

@@ -28,7 +28,6 @@ import quarry.meta.archive.Archive;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.Commands;
-import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.remote.Location;
 import quarry.meta.remote.S3Bucket;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -69,7 +68,7 @@ class RemoteArchiveTest {
 
   @BeforeEach
   void startStore() throws IOException {
-    int port = LoopbackPorts.findFree(SeaweedFs.PORTS);
+    int port = SeaweedFs.claimPorts(SeaweedFs.PORTS);
     relay = new BreakingRelay(port);
     s3 =
         S3Client.builder()

@@ -116,6 +116,19 @@ class RevokedNodeTest {
     await().atMost(MixedCluster.PATIENCE).until(() -> countAt("voter-1") == 2);
   }
 
+  @Test
+  void anythingButTheWholeQuestionGetsNoCount() throws IOException {
+    InetSocketAddress address = Addresses.parse(cluster.address("voter-1"));
+    for (String garbage : List.of("QREV!", "QREV?QREV?", "qrev?", "GET / HTTP/1.1\r\n\r\n")) {
+      try (Socket socket = new Socket(address.getHostString(), address.getPort())) {
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(garbage.getBytes(StandardCharsets.US_ASCII));
+        assertThat(socket.getInputStream().read()).as(garbage).isNotEqualTo('Q');
+      }
+    }
+    assertThat(countAt("voter-1")).isZero();
+  }
+
   private int countAt(String node) throws IOException {
     InetSocketAddress address = Addresses.parse(cluster.address(node));
     try (Socket socket = new Socket(address.getHostString(), address.getPort())) {

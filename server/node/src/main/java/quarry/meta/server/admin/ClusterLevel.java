@@ -23,6 +23,7 @@ public final class ClusterLevel {
 
   private final Replica replica;
   private final PeerNetwork peers;
+  private final SecondLook secondLook = new SecondLook();
 
   public ClusterLevel(Replica replica, PeerNetwork peers) {
     this.replica = replica;
@@ -63,6 +64,7 @@ public final class ClusterLevel {
               .sorted()
               .toList();
       if (!old.isEmpty()) {
+        secondLook.forget();
         return new AdminResult(
             AdminResult.Outcome.REFUSED, "upgrade these nodes first: " + String.join(", ", old));
       }
@@ -76,6 +78,10 @@ public final class ClusterLevel {
                   : " takes " + member.stall() + "; repair or remove it";
           return new AdminResult(AdminResult.Outcome.BUSY, member.id() + problem);
         }
+      }
+      if (!secondLook.confirms(System.nanoTime())) {
+        return new AdminResult(
+            AdminResult.Outcome.BUSY, "waiting a few seconds for every listener to report");
       }
       peers.requireLevel(level);
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.Clock;
@@ -85,6 +86,8 @@ class MadeUpWritesTest {
       for (int i = 0; i < 8; i++) {
         outcomes.add(write(path, madeUp.after(lastApplied, 1).getFirst()).getError());
         assertThat(state.read(stat)).isEqualTo(before);
+        // A write can see the one just before it, which is retired only after the next decision.
+        openSession(path);
       }
 
       assertThat(before.getError()).isEqualTo(ErrorCode.OK);
@@ -98,6 +101,10 @@ class MadeUpWritesTest {
 
   private void lead(WritePath path, long epoch, Leadership leadership) throws Exception {
     path.lead(epoch, leadership);
+    openSession(path);
+  }
+
+  private void openSession(WritePath path) throws Exception {
     Write.Builder open = Write.newBuilder().setOpenSession(OpenSession.getDefaultInstance());
     session =
         WriteResult.parseFrom(send(path, Request.newBuilder().setWrite(open)).getBody())
@@ -111,7 +118,13 @@ class MadeUpWritesTest {
 
   private static Reply send(WritePath path, Request.Builder request) throws Exception {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    path.write(request.build(), reply::complete);
+    path.write(
+        request.build(),
+        answer -> {
+          reply.complete(answer);
+          // Lets the next write arrive before the deciding thread polls, as on a busy machine.
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        });
     return reply.get(1, TimeUnit.MINUTES);
   }
 
