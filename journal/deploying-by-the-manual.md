@@ -45,7 +45,7 @@ a JVM took up to 17 s to start, and the leader twice stepped down because no quo
 
 The second run, with that cluster stopped, passed five steps, including the rolling restart and the kill of every pod. It **failed** in the sixth, the archive in a bucket.
 The deployment's SeaweedFS was still running in another network namespace, and the rehearsal's server tried to read from that server's address, 127.0.0.1:8080.
-Two servers with the same ports seem to meet through Unix sockets in `/tmp`, so run only one at a time. The archiver exited with an error, as documented.
+Two servers with the same ports meet through Unix sockets in `/tmp`, so the rehearsal's now has a `/tmp` of its own. The archiver exited with an error, as documented.
 
 With that server stopped, a third run of the first and the last four steps passed. No single run passed all eight.
 

@@ -27,7 +27,7 @@ def start(folder, address, bucket):
     identity = {"name": "operator", "actions": ["Admin"], "credentials": [keys]}
     (folder / "identities.json").write_text(json.dumps({"identities": [identity]}))
 
-    tools = os.environ["S3_TOOLS"]
+    tools = os.path.realpath(os.environ["S3_TOOLS"])
     options = (f"server -dir=. -ip={address} -master.telemetry=false -master.volumeSizeLimitMB=16"
                " -volume.max=32 -filer.localSocket=filer.sock -s3 -s3.localSocket=s3.sock"
                " -s3.port.iceberg=0 -s3.config=identities.json")
