@@ -37,6 +37,11 @@
     </dependency>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-ledgerview</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -54,6 +54,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Written"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/patch:
+    post:
+      operationId: patch
+      tags: [writes]
+      summary: Replace a record's attributes, and keep its time. Needs format level 3
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Write"
+                - $ref: "#/components/schemas/Patch"
+            example: {bucket: example-logs, key: d=1/part-0, attributes: dGFncw==}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/batch:
     post:
       operationId: batch
@@ -76,7 +96,7 @@ paths:
               bucket: example-logs
               returnPrevious: true
               ops: [{op: put, key: _SUCCESS, size: 0, etag: d41d8cd9}, {op: rename, key: d=1/part-0, to: d=1/part-1},
-                    {op: delete, key: _temporary}]
+                    {op: delete, key: _temporary}, {op: check, bucket: example-logs, key: _LOCK, ifAbsent: true}]
       responses:
         "200": {$ref: "#/components/responses/BatchWritten"}
         default: {$ref: "#/components/responses/Error"}
@@ -789,8 +809,10 @@ components:
         location: {$ref: "#/components/schemas/Bytes"}
         contentType: {type: string}
         userMetadata: {type: object, additionalProperties: {type: string}}
+        attributes: {$ref: "#/components/schemas/Bytes"}
         body: {$ref: "#/components/schemas/Bytes"}
         ifAbsent: {type: boolean}
+        ifExists: {type: boolean}
         ifMatch: {type: string}
         ifVersion: {$ref: "#/components/schemas/Count"}
     Delete:
@@ -798,6 +820,7 @@ components:
       required: [key]
       properties:
         key: {$ref: "#/components/schemas/Key"}
+        ifExists: {type: boolean}
         ifMatch: {type: string}
         ifVersion: {$ref: "#/components/schemas/Count"}
     Rename:
@@ -807,9 +830,32 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         to: {$ref: "#/components/schemas/Key"}
         ifAbsent: {type: boolean}
+        ifMatch: {type: string}
+        ifVersion: {$ref: "#/components/schemas/Count"}
+        ifTargetMatch: {type: string}
+        ifTargetVersion: {$ref: "#/components/schemas/Count"}
+        keepModified: {type: boolean}
+    Patch:
+      type: object
+      required: [key, attributes]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        attributes: {$ref: "#/components/schemas/Bytes"}
+        ifMatch: {type: string}
+        ifVersion: {$ref: "#/components/schemas/Count"}
+    Check:
+      type: object
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        ifAbsent: {type: boolean}
+        ifExists: {type: boolean}
+        ifMatch: {type: string}
         ifVersion: {$ref: "#/components/schemas/Count"}
     BatchOp:
       required: [op]
+      properties:
+        bucket: {type: string, description: In place of the batch's own}
       oneOf:
         - allOf: [{$ref: "#/components/schemas/Put"}]
           properties: {op: {const: put}}
@@ -817,6 +863,10 @@ components:
           properties: {op: {const: delete}}
         - allOf: [{$ref: "#/components/schemas/Rename"}]
           properties: {op: {const: rename}}
+        - allOf: [{$ref: "#/components/schemas/Patch"}]
+          properties: {op: {const: patch}}
+        - allOf: [{$ref: "#/components/schemas/Check"}]
+          properties: {op: {const: check}}
     Record:
       type: object
       required: [key, size, etag, storageClass, modifiedMs, version]
@@ -829,6 +879,7 @@ components:
         location: {$ref: "#/components/schemas/Bytes"}
         contentType: {type: string}
         userMetadata: {type: object, additionalProperties: {type: string}}
+        attributes: {$ref: "#/components/schemas/Bytes"}
         body: {$ref: "#/components/schemas/Bytes"}
         version: {$ref: "#/components/schemas/Count"}
     RecordsOrNulls:

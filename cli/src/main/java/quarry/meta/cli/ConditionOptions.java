@@ -3,7 +3,7 @@ package quarry.meta.cli;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The conditions that a put and a remove share. */
+/** The conditions that the commands on one object share. */
 final class ConditionOptions {
   @Option(names = "--if-match", paramLabel = "ETAG", description = "Only if the key has this etag.")
   @Nullable String ifMatch;
@@ -13,4 +13,7 @@ final class ConditionOptions {
       paramLabel = "VERSION",
       description = "Only if the key has this version.")
   @Nullable Long ifVersion;
+
+  @Option(names = "--if-exists", description = "Only if the key exists.")
+  boolean ifExists;
 }

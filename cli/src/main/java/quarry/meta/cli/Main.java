@@ -60,6 +60,8 @@ public final class Main {
     commands.put("du", DiskUsageCommand.class);
     commands.put("mv", MoveCommand.class);
     commands.put("rm", RemoveCommand.class);
+    commands.put("patch", PatchCommand.class);
+    commands.put("batch", BatchCommand.class);
     commands.put("watch", WatchCommand.class);
     commands.put("import", ImportCommand.class);
     commands.put("compare", CompareCommand.class);

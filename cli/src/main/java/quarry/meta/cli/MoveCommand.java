@@ -20,11 +20,24 @@ final class MoveCommand extends ClientCommand {
   @Option(names = "--if-absent", description = "Only if the new key does not exist.")
   private boolean ifAbsent;
 
+  @Mixin private ConditionOptions only;
+
   @Option(
-      names = "--if-version",
+      names = "--if-target-match",
+      paramLabel = "ETAG",
+      description = "Only if the new key has this etag.")
+  private @Nullable String ifTargetMatch;
+
+  @Option(
+      names = "--if-target-version",
       paramLabel = "VERSION",
-      description = "Only if the object has this version.")
-  private @Nullable Long ifVersion;
+      description = "Only if the new key has this version.")
+  private @Nullable Long ifTargetVersion;
+
+  @Option(
+      names = "--keep-modified",
+      description = "Keep the object's time, which otherwise becomes the present.")
+  private boolean keepModified;
 
   @Option(
       names = {"-r", "--recursive"},
@@ -51,7 +64,10 @@ final class MoveCommand extends ClientCommand {
       throw new IllegalArgumentException(to + " ends in a slash; give the whole new key");
     }
     RenameOp rename = rename(from.key(), to.key());
-    rename = ifVersion == null ? rename : rename.ifVersion(ifVersion);
+    rename = only.ifMatch == null ? rename : rename.ifMatch(only.ifMatch);
+    rename = only.ifVersion == null ? rename : rename.ifVersion(only.ifVersion);
+    rename = ifTargetMatch == null ? rename : rename.ifTargetMatch(ifTargetMatch);
+    rename = ifTargetVersion == null ? rename : rename.ifTargetVersion(ifTargetVersion);
     String done = "Moved " + from + " to " + to;
     if (previous.wanted) {
       PreviousOption.print(output, done, client.writeReturningPrevious(from.bucket(), rename));
@@ -62,8 +78,12 @@ final class MoveCommand extends ClientCommand {
   }
 
   private void moveFolder(QuarryClient client, ObjectPath from, ObjectPath to) {
-    if (ifVersion != null) {
-      throw new IllegalArgumentException("--if-version is on one object, so not for --recursive");
+    if (only.ifMatch != null
+        || only.ifVersion != null
+        || ifTargetMatch != null
+        || ifTargetVersion != null) {
+      throw new IllegalArgumentException(
+          "An etag or a version is of one object, so not for --recursive");
     }
     if (to.key().startsWith(from.key())) {
       throw new IllegalArgumentException(to + " lies within " + from);
@@ -83,6 +103,7 @@ final class MoveCommand extends ClientCommand {
 
   private RenameOp rename(String key, String to) {
     RenameOp rename = RenameOp.of(key, to);
+    rename = keepModified ? rename.keepModified() : rename;
     return ifAbsent ? rename.ifAbsent() : rename;
   }
 }

@@ -71,6 +71,9 @@ final class ObjectJson {
     object
         .userMetadata()
         .forEach((name, text) -> json.withObjectProperty("userMetadata").put(name, text));
+    if (!object.attributes().isEmpty()) {
+      json.put("attributes", object.attributes().toByteArray());
+    }
     object.body().ifPresent(body -> json.put("body", body.toByteArray()));
     return json;
   }

@@ -46,6 +46,12 @@ final class PutCommand extends ClientCommand {
   @Option(names = "--meta", paramLabel = "NAME=VALUE", description = "User metadata. Repeatable.")
   private Map<String, String> metadata = new LinkedHashMap<>();
 
+  @Option(
+      names = "--attributes",
+      paramLabel = "FILE",
+      description = "Store this file's bytes for Quarry, such as tags, up to 4 KiB.")
+  private @Nullable Path attributesFile;
+
   @Option(names = "--if-absent", description = "Only if the key does not exist.")
   private boolean ifAbsent;
 
@@ -64,6 +70,8 @@ final class PutCommand extends ClientCommand {
     for (Map.Entry<String, String> entry : metadata.entrySet()) {
       put = put.metadata(entry.getKey(), entry.getValue());
     }
+    put = attributesFile == null ? put : put.attributes(SmallFiles.attributes(attributesFile));
+    put = only.ifExists ? put.ifExists() : put;
     put = ifAbsent ? put.ifAbsent() : put;
     put = only.ifMatch == null ? put : put.ifMatch(only.ifMatch);
     put = only.ifVersion == null ? put : put.ifVersion(only.ifVersion);

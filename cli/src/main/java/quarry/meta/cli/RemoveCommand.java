@@ -25,7 +25,7 @@ final class RemoveCommand extends ClientCommand {
 
   @Override
   int run(QuarryClient client) {
-    boolean conditional = only.ifMatch != null || only.ifVersion != null;
+    boolean conditional = only.ifMatch != null || only.ifVersion != null || only.ifExists;
     if (recursive) {
       previous.refuseFor("--recursive");
       if (conditional) {
@@ -42,6 +42,7 @@ final class RemoveCommand extends ClientCommand {
       return ExitCode.OK;
     }
     DeleteOp delete = DeleteOp.of(path.key());
+    delete = only.ifExists ? delete.ifExists() : delete;
     delete = only.ifMatch == null ? delete : delete.ifMatch(only.ifMatch);
     delete = only.ifVersion == null ? delete : delete.ifVersion(only.ifVersion);
     if (previous.wanted) {

@@ -5,10 +5,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import quarry.meta.protocol.Limits;
 
 /** Reads the files that options name. */
 final class SmallFiles {
   private SmallFiles() {}
+
+  static ByteString attributes(Path file) throws IOException {
+    return read(file, Limits.ATTRIBUTES_BYTES, "an object's attributes hold no more");
+  }
 
   /** Refuses a longer file, with the advice, and reads no more of it than shows that. */
   static ByteString read(Path file, int maxBytes, String advice) throws IOException {

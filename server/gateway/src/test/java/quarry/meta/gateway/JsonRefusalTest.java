@@ -44,7 +44,7 @@ put | {'bucket':'b','key':'k','etag':'e','size':1,'ifAbsent':'true'} | ifAbsent 
 put | {'bucket':'b','key':'k','etag':'e','size':1,'body':'!'} | body must be base64
 put | {'bucket':'b','key':'k','etag':'e','size':1,'userMetadata':{'n':1}} | userMetadata.n must be a string
 batch | {'bucket':'b','ops':[{'op':'delete','key':'k'},{'op':'move'}]} | ops[1].op must be
-batch | {'bucket':'b','ops':[{'op':'delete','key':'k','bucket':'c'}]} | unknown field ops[0].bucket
+batch | {'bucket':'b','ops':[{'op':'delete','key':'k','to':'c'}]} | unknown field ops[0].to
 stat-many | {'bucket':'b','keys':['k',null]} | keys[1] must be a string
 list | {'bucket':'b','pin':'0000000000000000'} | pin must be
 list | {'bucket':'b','pin':''} | pin must be

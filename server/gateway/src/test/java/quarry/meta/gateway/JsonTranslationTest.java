@@ -35,6 +35,9 @@ put | {'bucket':'b','key':'k','size':1,'etag':'e','storageClass':'COLD','locatio
 delete | {'bucket':'b','key':'k','ifMatch':'e'} | write {bucket:'b' delete {key:'k' if_match:'e'}}
 rename | {'bucket':'b','key':'k','to':'t','ifAbsent':true} | write {bucket:'b' rename {key:'k' to:'t' if_absent:true}}
 batch | {'bucket':'b','ops':[{'op':'put','key':'k','size':1,'etag':'e'},{'op':'delete','key':'d'}]} | write {bucket:'b' batch {ops {put {record {key:'k' size:1 etag:'e'}}} ops {delete {key:'d'}}}}
+rename | {'bucket':'b','key':'k','to':'t','ifMatch':'s','ifTargetMatch':'e','ifTargetVersion':4,'keepModified':true} | write {bucket:'b' rename {key:'k' to:'t' if_match:'s' if_target_match:'e' if_target_version:4 keep_modified:true}}
+patch | {'bucket':'b','key':'k','attributes':'YQ==','ifMatch':'e','ifVersion':3} | write {bucket:'b' patch {key:'k' attributes:'a' if_match:'e' if_version:3}}
+batch | {'bucket':'b','ops':[{'op':'check','bucket':'c','key':'k','ifExists':true},{'op':'delete','key':'d','ifExists':true}]} | write {bucket:'b' batch {ops {bucket:'c' check {key:'k' if_exists:true}} ops {delete {key:'d' if_exists:true}}}}
 stat | {'bucket':'b','key':'\\ud83d\\ude00'} | stat {bucket:'b' key:'😀'}
 stat | {'bucket':'b','key':'k','maxStalenessMs':0,'minIndex':9} | stat {bucket:'b' key:'k'} max_staleness_ms:0 min_index:9
 stat-many | {'bucket':'b','keys':['x','y']} | stat_many {bucket:'b' keys:['x','y']}

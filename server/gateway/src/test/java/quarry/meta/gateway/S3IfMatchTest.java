@@ -21,8 +21,13 @@ import software.amazon.awssdk.http.SdkHttpMethod;
 /** Writes whose If-Match is not one strong etag, while another writer changes the object. */
 class S3IfMatchTest extends S3Fixture {
   private static final Request STAT = request("stat {bucket:'logs' key:'k'}");
+  private static final Request DELETE_IF_EXISTS =
+      request("write {bucket:'logs' delete {key:'k' if_exists:true}}");
 
-  /** The object takes the next of these etags just after each stat, until it has the last. */
+  /**
+   * The object takes the next of these etags just after each stat, until it has the last. The
+   * cluster is below format level 3.
+   */
   private void changesThrough(String... etags) {
     Queue<String> left = new ArrayDeque<>(List.of(etags));
     node.script(
@@ -30,6 +35,10 @@ class S3IfMatchTest extends S3Fixture {
           if (request.hasStat()) {
             String etag = left.size() > 1 ? left.remove() : left.element();
             return Replies.ok(INDEX, ObjectRecord.newBuilder().setEtag(etag).build());
+          }
+          if (request.getWrite().getDelete().getIfExists()
+              || request.getWrite().getPut().getIfExists()) {
+            return Replies.error(ErrorCode.UPGRADE_REQUIRED, "");
           }
           String required =
               request.getWrite().hasPut()
@@ -65,10 +74,13 @@ class S3IfMatchTest extends S3Fixture {
   void aConditionThatHoldsThroughoutSurvivesARace(String ifMatch) {
     changesThrough("a", "b");
     delete(ifMatch);
-    assertThat(node.requests).containsExactly(STAT, deleteOf("a"), STAT, deleteOf("b"));
+    int refused = ifMatch.equals("*") ? 1 : 0;
+    assertThat(node.requests)
+        .hasSize(refused + 4)
+        .endsWith(STAT, deleteOf("a"), STAT, deleteOf("b"));
     assertThat(node.ageNanos)
         .as("the time that the rounds have used up")
-        .hasSize(2)
+        .hasSize(refused + 2)
         .isSorted()
         .doesNotHaveDuplicates()
         .allMatch(nanos -> nanos > 0);
@@ -85,7 +97,7 @@ class S3IfMatchTest extends S3Fixture {
   void aPutRequiresTheEtagThatWasFound() {
     changesThrough("");
     s3.putObject(r -> r.bucket(BUCKET).key("k").ifMatch("*"), RequestBody.empty());
-    assertThat(node.requests).hasSize(2);
+    assertThat(node.requests).hasSize(3);
     assertThat(node.requests.getLast().getWrite().getPut().hasIfMatch()).isTrue();
   }
 
@@ -103,13 +115,13 @@ class S3IfMatchTest extends S3Fixture {
     assertError(() -> delete("W/\"a\""), 412, "PreconditionFailed");
     node.refuse(ErrorCode.NO_SUCH_KEY);
     assertRefusedWithoutId(SdkHttpMethod.DELETE, "*", 404, "NoSuchKey");
-    assertThat(node.requests).containsExactly(STAT, STAT);
+    assertThat(node.requests).containsExactly(STAT, DELETE_IF_EXISTS);
   }
 
   @Test
   void anEndlessRaceIsAConflict() {
     changesThrough("a", "b", "c", "d", "e", "f");
     assertError(() -> delete("*"), 409, "ConditionalRequestConflict");
-    assertThat(node.requests).hasSize(10);
+    assertThat(node.requests).hasSize(11);
   }
 }

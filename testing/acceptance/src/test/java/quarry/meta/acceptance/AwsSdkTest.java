@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -30,6 +33,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -96,6 +100,30 @@ class AwsSdkTest {
     assertThat(s3.listObjectsV2(r -> r.bucket(bucket)).contents())
         .extracting(S3Object::size)
         .containsExactly(4L);
+  }
+
+  @Test
+  void writersThatNeedOnlyTheKeyToExistDoNotRace() {
+    assertThatThrownBy(
+            () -> s3.putObject(r -> r.bucket(bucket).key("k").ifMatch("*"), RequestBody.empty()))
+        .isInstanceOf(NoSuchKeyException.class);
+    client.put(bucket, PutOp.of("k", 1, "e"));
+
+    try (ExecutorService writers = Executors.newFixedThreadPool(16)) {
+      IntStream.range(0, 160)
+          .mapToObj(
+              i ->
+                  CompletableFuture.runAsync(
+                      () ->
+                          s3.putObject(
+                              r -> r.bucket(bucket).key("k").ifMatch("*"),
+                              RequestBody.fromString("v" + i)),
+                      writers))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+
+    assertThat(s3.getObjectAsBytes(r -> r.bucket(bucket).key("k")).asUtf8String()).startsWith("v");
   }
 
   @Test

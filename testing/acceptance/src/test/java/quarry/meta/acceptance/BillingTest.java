@@ -161,7 +161,8 @@ class BillingTest {
         replace(bucket, key, last, tier, size);
       }
     }
-    for (ChangeStream stream = client.changesAfter(start).withObjectModel(); stream.cursor().index() < last; ) {
+    for (ChangeStream stream = client.changesAfter(start).withObjectModel();
+        stream.cursor().index() < last; ) {
       stream.next(Duration.ofSeconds(1)).forEach(e -> timesMs.put(e.getIndex(), e.getTimeMs()));
     }
   }

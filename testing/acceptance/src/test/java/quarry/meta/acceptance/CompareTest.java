@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.RenameOp;
 
 /** A comparison clears a bucket's mark for a real difference, and for nothing else. */
 @ExtendWith(SharedCluster.Extension.class)
@@ -56,6 +57,16 @@ class CompareTest {
     assertThat(run.out()).contains("1 the same, 6 changed since the inventory, 0 different");
     assertThat(run.code()).isZero();
     assertThat(isComplete(bucket)).isTrue();
+  }
+
+  @Test
+  void norIsARenameThatKeptAnOldTime() throws IOException {
+    client.put(bucket, PutOp.of("moved", 1, "e").modified(LONG_AGO));
+    Instant asOf = beginInventory();
+    client.rename(bucket, RenameOp.of("moved", "target").keepModified());
+
+    assertThat(compare(asOf, "key,size,etag\nmoved,1,e\n").out())
+        .contains("0 the same, 2 changed since the inventory, 0 different");
   }
 
   @Test

@@ -24,6 +24,7 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.client.RenameOp;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
@@ -73,6 +74,18 @@ class MigrationTest {
     assertThat(keys()).containsExactly("kept", "target");
     assertThat(load(file, "--revive").code()).isZero();
     assertThat(keys()).hasSize(4);
+  }
+
+  @Test
+  void aRowDoesNotReplaceWhatARenameHasSinceBroughtWithAnOlderTime() throws IOException {
+    client.put(bucket, PutOp.of("old", 7, "moved").modified(JANUARY.minusSeconds(3600)));
+    Instant since = client.migrations().begin(bucket);
+    client.rename(bucket, RenameOp.of("old", "a").keepModified());
+
+    Cli.Run run = load(csv("a,5,e," + JANUARY + ",,"), "--as-of", since);
+
+    assertThat(run.out()).contains("1 superseded");
+    assertThat(client.stat(bucket, "a").object().orElseThrow().etag()).isEqualTo("moved");
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.archive.Archive;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
@@ -79,6 +80,8 @@ class ObjectModelCopiesTest {
         .isEqualTo(rows.stream().filter(row -> row.contains("over-quota")).toList());
     assertThat(rows).anyMatch(row -> row.matches("\\{\"bucket\":\"plain\",\"createdMs\":\\d+}"));
 
+    assertThat(rows).filteredOn(row -> row.contains("attributesBase64")).hasSize(2);
+
     checkRestore("from-backup", source, dir.resolve("all.qmb"));
     checkRestore("from-archive", source, "--archive", archive);
     run("imported", this::checkImport);
@@ -88,7 +91,12 @@ class ObjectModelCopiesTest {
     client.createBucket("plain");
     client.createBucket("over-quota", BucketUpdate.of().owner("first").setting("policy", POLICY));
     client.put("over-quota", PutOp.of("a", 100, "e"));
-    client.put("over-quota", PutOp.of("b", 100, "e"));
+    client.put("over-quota", PutOp.of("b", 100, "e").attributes(ByteString.copyFromUtf8("old")));
+    client.batch(
+        "over-quota",
+        List.of(
+            PatchOp.of("b", POLICY.substring(0, 4096)),
+            PutOp.of("c", 1, "e").attributes(ByteString.copyFromUtf8("tags")).in("plain")));
     client.updateBucket(
         "over-quota", BucketUpdate.of().owner("=sécond").quotaBytes(50).quotaObjects(0));
     client.createBucket("reused", BucketUpdate.of().owner("gone").setting("policy", POLICY));
@@ -106,6 +114,8 @@ class ObjectModelCopiesTest {
         name,
         (client, cli) -> {
           assertThat(describeAll(client)).isEqualTo(source);
+          cli.ok("export", dir.resolve(name + ".jsonl"));
+          assertThat(rowsOf(name + ".jsonl")).isEqualTo(rowsOf("live.jsonl"));
           assertThat(cli.run("put", "over-quota/c", "--size", 1, "--etag", "e").code())
               .isEqualTo(4);
         });
@@ -119,10 +129,13 @@ class ObjectModelCopiesTest {
     assertThat(rowsOf("again.jsonl")).isEqualTo(rowsOf("live.jsonl"));
 
     client.updateBucket("over-quota", BucketUpdate.of().noQuotaBytes().noQuotaObjects());
+    client.patch("plain", PatchOp.of("c", ByteString.copyFromUtf8("later")));
     Cli.Run older = cli.run("import", file);
 
     assertThat(older.code()).isEqualTo(4);
-    assertThat(older.err()).contains("another owner, quota or setting");
+    assertThat(older.err()).contains("another owner, quota or setting", "other attributes");
+    assertThat(client.stat("plain", "c").object().orElseThrow().attributes().toStringUtf8())
+        .isEqualTo("later");
     assertThat(client.describeBucket("over-quota").value().quotaBytes()).isEmpty();
   }
 

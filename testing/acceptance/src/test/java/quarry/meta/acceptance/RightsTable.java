@@ -117,7 +117,7 @@ final class RightsTable {
           write("update_bucket {owner: ''}", ""),
           write("update_bucket {quota_bytes: -1}", ""),
           write("create_bucket {initial {quota_objects: -1}}", ""),
-          write("patch {key: 'x'}", ""),
+          write("patch {key: 'x'}", "patch {'bucket': 'BUCKET', 'key': 'x', 'attributes': ''}"),
           new Row(
               Role.WRITE,
               "write {bucket: '" + OWN + "' batch {ops {bucket: 'BUCKET' delete {key: 'x'}}}}",

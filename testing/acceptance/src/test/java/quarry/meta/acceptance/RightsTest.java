@@ -8,6 +8,7 @@ import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +91,35 @@ class RightsTest {
         }
       }
     }
+  }
+
+  @Test
+  void aBatchNeedsRightsOnBothEndsOverJsonAndOnTheCommandLine(@TempDir Path dir) throws Exception {
+    cluster.credentials(
+        "add", "two-buckets", "--role=write", "--bucket=shared", "--bucket=acme-data");
+    String token = cluster.token("two-buckets");
+    String check = "[{\"op\":\"check\",\"bucket\":\"%s\",\"key\":\"none\",\"ifAbsent\":true}]";
+    for (String own : List.of("shared", "hidden")) {
+      for (String other : List.of("acme-data", "hidden", "missing")) {
+        boolean isAllowed = own.equals("shared") && other.equals("acme-data");
+        String body = "{\"bucket\":\"%s\",\"ops\":%s}".formatted(own, check.formatted(other));
+        Path ops = Files.writeString(dir.resolve("ops.json"), check.formatted(other));
+
+        assertThat(cluster.post("batch", body, token).statusCode())
+            .as(body)
+            .isEqualTo(isAllowed ? 200 : 403);
+        assertThat(cluster.as("two-buckets", "batch", own, ops).code())
+            .as(body)
+            .isEqualTo(isAllowed ? 0 : 7);
+      }
+    }
+    assertThat(cluster.as("two-buckets", "update-bucket", "shared", "--owner", "x").code())
+        .isEqualTo(7);
+    assertThat(
+            cluster
+                .post("update-bucket", "{\"bucket\":\"shared\",\"quotaBytes\":-1}", token)
+                .statusCode())
+        .isEqualTo(403);
   }
 
   /** A token is at most a writer's, even an admin's. Nodes have none. */

@@ -129,6 +129,9 @@ final class ExportFormat {
       }
       out.writeEndObject();
     }
+    if (!record.getAttributes().isEmpty()) {
+      out.writeBinaryField("attributesBase64", record.getAttributes().toByteArray());
+    }
     if (record.hasBody()) {
       out.writeBinaryField("body", record.getBody().toByteArray());
     }

@@ -21,6 +21,8 @@ enum ImportColumn {
   LOCATION("location"),
   CONTENT_TYPE("contenttype"),
   USER_METADATA("usermetadata"),
+  /** Not plain "attributes", which a file from elsewhere may well have with another meaning. */
+  ATTRIBUTES("attributesbase64"),
   BODY("body"),
   IS_LATEST("islatest"),
   IS_DELETE_MARKER("isdeletemarker");

@@ -85,13 +85,17 @@ final class ImportWriter {
       return send(bucket, unread, round);
     }
     List<String> names = keys.stream().map(key -> key.key().toStringUtf8()).toList();
+    // In this order, a record that a rename brought is seen with that rename's tombstone.
     return cluster
         .statMany(bucket, names)
-        .thenCombine(
-            deletes.read(bucket, names),
-            (found, deleted) ->
-                new Plan(bucket, deletes, deleted.getTracking())
-                    .against(keys, found.value(), deleted.getTombstonesList()))
+        .thenCompose(
+            found ->
+                deletes
+                    .read(bucket, names)
+                    .thenApply(
+                        deleted ->
+                            new Plan(bucket, deletes, deleted.getTracking())
+                                .against(keys, found.value(), deleted.getTombstonesList())))
         .thenCompose(plan -> send(bucket, plan, round));
   }
 

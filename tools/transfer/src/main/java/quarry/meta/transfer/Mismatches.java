@@ -3,9 +3,11 @@ package quarry.meta.transfer;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
  * Tells real differences from those that later writes explain. It collects as many as its memory
@@ -35,14 +37,13 @@ final class Mismatches {
   void add(BucketComparison counts, ByteString key, Mismatch mismatch) {
     if (mismatch.listed() == null && mismatch.isRecent()) {
       counts.changed++;
-    } else if (mismatch.listed() == null) {
-      // The log is no excuse for an old record: an import may have just brought back a deleted key.
-      countDifferent(counts, key, mismatch);
     } else {
+      ObjectRecord listed =
+          Objects.requireNonNullElse(mismatch.listed(), ObjectRecord.getDefaultInstance());
       pending.put(new Name(counts.bucket(), key), new Pending(counts, mismatch));
       bytes +=
-          mismatch.listed().getSerializedSize()
-              + OVERHEAD_BYTES * (1L + mismatch.listed().getUserMetadataCount());
+          Math.max(key.size(), listed.getSerializedSize())
+              + OVERHEAD_BYTES * (1L + listed.getUserMetadataCount());
       if (bytes > MAX_BYTES) {
         settle();
       }
@@ -69,6 +70,14 @@ final class Mismatches {
             || (change.hasAfter() && found.mismatch.isExplainedBy(change.getAfter())))) {
       pending.remove(name);
       found.counts.changed++;
+    }
+    // A rename may keep an old time. No put excuses an old record that the inventory lacks, since
+    // an import may have just brought back a deleted key.
+    Name target = new Name(change.getBucket(), change.getMovedTo());
+    Pending moved = pending.get(target);
+    if (moved != null && moved.mismatch.listed() == null) {
+      pending.remove(target);
+      moved.counts.changed++;
     }
   }
 

@@ -72,18 +72,20 @@ final class Plan {
   Plan against(List<KeyRows> keys, List<Optional<ObjectInfo>> found, List<Tombstone> tombstones) {
     for (int i = 0; i < keys.size(); i++) {
       KeyRows key = keys.get(i);
+      Tombstone tombstone =
+          tombstones.isEmpty() ? Tombstone.getDefaultInstance() : tombstones.get(i);
       if (found.get(i).isPresent()) {
-        settleStored(key.asFound(), found.get(i).get().record());
+        settleStored(key.asFound(), found.get(i).get().record(), tombstone);
       } else if (key.found()) {
         settled.superseded(key.rows().size()); // By a delete, made while the import ran.
       } else {
-        settleFree(key, tombstones.isEmpty() ? Tombstone.getDefaultInstance() : tombstones.get(i));
+        settleFree(key, tombstone);
       }
     }
     return this;
   }
 
-  private void settleStored(KeyRows key, ObjectRecord present) {
+  private void settleStored(KeyRows key, ObjectRecord present, Tombstone tombstone) {
     KeyState stored = KeyState.stored(key.key(), present);
     Settlement settlement = Settlement.over(stored, key, veto);
     Settlement.Winner winner = settlement.winner();
@@ -94,6 +96,8 @@ final class Plan {
     KeyState state = winner.state();
     if (state.equals(stored)) {
       leave(settlement).unchanged();
+    } else if (deletes.foreign.precedesArrival(winner.row(), stored, tombstone)) {
+      leave(settlement).superseded(1);
     } else if (state.deleted()) {
       add(key, settlement, delete(state).ifVersion(present.getVersion())).stored(state);
     } else if (RowOutcome.Age.of(state, stored) == RowOutcome.Age.NEWER

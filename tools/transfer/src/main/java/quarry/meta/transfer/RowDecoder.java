@@ -94,6 +94,7 @@ final class RowDecoder {
         .setSize(number(row, ImportColumn.SIZE, "size"))
         .setEtag(etag(row))
         .setContentType(row.text(ImportColumn.CONTENT_TYPE))
+        .setAttributes(base64(row, ImportColumn.ATTRIBUTES, "attributesBase64"))
         .setLocation(base64(row, ImportColumn.LOCATION, "location"));
     String storageClass = row.text(ImportColumn.STORAGE_CLASS);
     // An export leaves the standard class out. Elsewhere, a row without a class does not know it.

@@ -94,6 +94,10 @@ sealed interface RowOutcome {
       return new Unsettled("the row gives the same object another location");
     } else if (age == Age.UNKNOWN && !row.record().getEtag().equals(before.getEtag())) {
       return new Unsettled("neither an etag nor a time shows that the row is of the same object");
+    } else if (!after.getAttributes().equals(before.getAttributes())
+        && (age != Age.NEWER || !before.getAttributes().isEmpty())) {
+      // A patch keeps the time, so even a newer row may be from before it.
+      return new Unsettled("the row gives the same object other attributes");
     } else if (age != Age.NEWER && !after.equals(withClass(before, after.getStorageClass()))) {
       return unproven("the row has other metadata, another content type or another body", age);
     }

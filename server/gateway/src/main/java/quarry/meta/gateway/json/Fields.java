@@ -72,6 +72,10 @@ final class Fields {
     return ByteString.copyFromUtf8(textOrEmpty(name));
   }
 
+  ByteString base64(String name) {
+    return decode(text(name), name);
+  }
+
   ByteString base64OrEmpty(String name) {
     return decode(textOrEmpty(name), name);
   }

@@ -277,6 +277,7 @@ final class JsonReplyWriter {
       }
       out.writeEndObject();
     }
+    binaryUnlessEmpty("attributes", record.getAttributes());
     if (record.hasBody()) {
       out.writeBinaryField("body", record.getBody().toByteArray());
     }

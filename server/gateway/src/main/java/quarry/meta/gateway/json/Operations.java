@@ -26,6 +26,7 @@ final class Operations {
     objectWrite("put", (in, out) -> out.setPut(WriteRequests.put(in)));
     objectWrite("delete", (in, out) -> out.setDelete(WriteRequests.delete(in)));
     objectWrite("rename", (in, out) -> out.setRename(WriteRequests.rename(in)));
+    write("patch", (in, out) -> out.setPatch(WriteRequests.patch(in)));
     objectWrite("batch", (in, out) -> out.setBatch(WriteRequests.batch(in)));
 
     read("stat", (in, out) -> out.setStat(ReadRequests.stat(in)));

@@ -1,12 +1,16 @@
 package quarry.meta.gateway.json;
 
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Check;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Patch;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.UpdateBucket;
@@ -49,14 +53,22 @@ final class WriteRequests {
   }
 
   static Put put(Fields in) {
-    Put.Builder put = Put.newBuilder().setRecord(record(in)).setIfAbsent(in.flag("ifAbsent"));
+    Put.Builder put =
+        Put.newBuilder()
+            .setRecord(record(in))
+            .setIfAbsent(in.flag("ifAbsent"))
+            .setIfExists(in.flag("ifExists"));
+    conditions(in, put::setIfMatch, put::setIfVersion);
+    return put.setKeepModified(in.has("modifiedMs")).build();
+  }
+
+  private static void conditions(Fields in, Consumer<String> ifMatch, LongConsumer ifVersion) {
     if (in.has("ifMatch")) {
-      put.setIfMatch(in.text("ifMatch"));
+      ifMatch.accept(in.text("ifMatch"));
     }
     if (in.has("ifVersion")) {
-      put.setIfVersion(in.number("ifVersion"));
+      ifVersion.accept(in.number("ifVersion"));
     }
-    return put.setKeepModified(in.has("modifiedMs")).build();
   }
 
   private static ObjectRecord record(Fields in) {
@@ -68,7 +80,8 @@ final class WriteRequests {
             .setStorageClass(in.textOrEmpty("storageClass"))
             .setContentType(in.textOrEmpty("contentType"))
             .setModifiedMs(in.numberOrZero("modifiedMs"))
-            .setLocation(in.base64OrEmpty("location"));
+            .setLocation(in.base64OrEmpty("location"))
+            .setAttributes(in.base64OrEmpty("attributes"));
     in.textMapOrEmpty("userMetadata")
         .forEach(
             (name, value) ->
@@ -80,13 +93,9 @@ final class WriteRequests {
   }
 
   static Delete delete(Fields in) {
-    Delete.Builder delete = Delete.newBuilder().setKey(in.utf8("key"));
-    if (in.has("ifMatch")) {
-      delete.setIfMatch(in.text("ifMatch"));
-    }
-    if (in.has("ifVersion")) {
-      delete.setIfVersion(in.number("ifVersion"));
-    }
+    Delete.Builder delete =
+        Delete.newBuilder().setKey(in.utf8("key")).setIfExists(in.flag("ifExists"));
+    conditions(in, delete::setIfMatch, delete::setIfVersion);
     return delete.build();
   }
 
@@ -95,11 +104,34 @@ final class WriteRequests {
         Rename.newBuilder()
             .setKey(in.utf8("key"))
             .setTo(in.utf8("to"))
-            .setIfAbsent(in.flag("ifAbsent"));
-    if (in.has("ifVersion")) {
-      rename.setIfVersion(in.number("ifVersion"));
+            .setIfAbsent(in.flag("ifAbsent"))
+            .setKeepModified(in.flag("keepModified"));
+    conditions(in, rename::setIfMatch, rename::setIfVersion);
+    if (in.has("ifTargetMatch")) {
+      rename.setIfTargetMatch(in.text("ifTargetMatch"));
+    }
+    if (in.has("ifTargetVersion")) {
+      rename.setIfTargetVersion(in.number("ifTargetVersion"));
     }
     return rename.build();
+  }
+
+  /** The attributes are required, so that leaving them out does not remove them. */
+  static Patch patch(Fields in) {
+    Patch.Builder patch =
+        Patch.newBuilder().setKey(in.utf8("key")).setAttributes(in.base64("attributes"));
+    conditions(in, patch::setIfMatch, patch::setIfVersion);
+    return patch.build();
+  }
+
+  private static Check check(Fields in) {
+    Check.Builder check =
+        Check.newBuilder()
+            .setKey(in.utf8("key"))
+            .setIfAbsent(in.flag("ifAbsent"))
+            .setIfExists(in.flag("ifExists"));
+    conditions(in, check::setIfMatch, check::setIfVersion);
+    return check.build();
   }
 
   static Batch batch(Fields in) {
@@ -107,11 +139,17 @@ final class WriteRequests {
   }
 
   private static BatchOp batchOp(Fields in) {
-    return switch (in.text("op")) {
-      case "put" -> BatchOp.newBuilder().setPut(put(in)).build();
-      case "delete" -> BatchOp.newBuilder().setDelete(delete(in)).build();
-      case "rename" -> BatchOp.newBuilder().setRename(rename(in)).build();
-      default -> throw Fields.wrong(in.name("op"), "\"put\", \"delete\" or \"rename\"");
-    };
+    BatchOp.Builder op = BatchOp.newBuilder();
+    switch (in.text("op")) {
+      case "put" -> op.setPut(put(in));
+      case "delete" -> op.setDelete(delete(in));
+      case "rename" -> op.setRename(rename(in));
+      case "patch" -> op.setPatch(patch(in));
+      case "check" -> op.setCheck(check(in));
+      default ->
+          throw Fields.wrong(
+              in.name("op"), "\"put\", \"delete\", \"rename\", \"patch\" or \"check\"");
+    }
+    return (in.has("bucket") ? op.setBucket(in.text("bucket")) : op).build();
   }
 }

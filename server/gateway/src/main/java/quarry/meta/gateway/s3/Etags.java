@@ -12,7 +12,7 @@ final class Etags {
   private static final Pattern TAG =
       Pattern.compile("\\G[ \t,]*+(W/(?=\"))?(?:\"(.*?)\"[ \t]*+|([^,]++))(?:,|$)");
 
-  private static final String ANY = "*";
+  static final String ANY = "*";
 
   private record Tag(String etag, boolean weak) {}
 

@@ -139,18 +139,42 @@ final class S3Writes {
   private void submitIfMatch(ConditionalWrite write, Response onSuccess) {
     String header = request.get(RequestField.IF_MATCH);
     String etag = header == null ? null : Etags.single(header);
-    if (header != null && etag == null) {
-      identify(write.requiring(null));
-      compareAndWrite(header, write, onSuccess);
-    } else {
+    if (header == null || etag != null) {
       submit(write.requiring(etag), onSuccess);
+      return;
+    }
+    identify(write.requiring(null));
+    if (header.equals(Etags.ANY)) {
+      writeIfExists(write, onSuccess);
+    } else {
+      compareAndWrite(header, write, onSuccess);
     }
   }
 
+  /** From format level 3 the leader tests this itself, so no other write can make it fail. */
+  private void writeIfExists(ConditionalWrite write, Response onSuccess) {
+    Write.Builder any = write.requiring(null);
+    if (any.hasPut()) {
+      any.getPutBuilder().setIfExists(true);
+    } else {
+      any.getDeleteBuilder().setIfExists(true);
+    }
+    call.ask(
+        toRequest(any, false),
+        _ -> call.respond(onSuccess),
+        refusal -> {
+          if (refusal.getError() != ErrorCode.UPGRADE_REQUIRED) {
+            return false;
+          }
+          compareAndWrite(Etags.ANY, write, onSuccess);
+          return true;
+        });
+  }
+
   /**
-   * The leader compares with one etag. So {@code *} or a list is judged by a stat, and the write
-   * requires the etag that was found. If that has changed, the new one may pass too. All the rounds
-   * share the time of one write.
+   * The leader compares with one etag. So a list, or {@code *} below format level 3, is judged by a
+   * stat, and the write requires the etag that was found. If that has changed, the new one may pass
+   * too. All the rounds share the time of one write.
    */
   private void compareAndWrite(String header, ConditionalWrite write, Response onSuccess) {
     if (++attempts > MAX_ATTEMPTS) {

@@ -55,6 +55,10 @@ final class RenameChange implements ObjectChange {
       txn.move(source, target, Records.restamp(record, version, timeMs));
       if (!source.equals(target)) {
         deletes.onKeyDeleted(txn, rename.getKey(), version);
+        if (rename.getKeepModified()) {
+          // The object's time does not show an import that the target's earlier object is gone.
+          deletes.onKeyDeleted(txn, rename.getTo(), version);
+        }
       }
     }
     return error;
