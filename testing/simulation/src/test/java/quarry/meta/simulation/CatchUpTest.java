@@ -48,7 +48,9 @@ class CatchUpTest {
     Machine listener = story.cluster.machine("l1");
     IntStream.range(0, 20).forEach(_ -> story.write());
     story.read(listener);
-    story.world.runFor(3 * SECONDS); // Until it has something to lose on its disk.
+    // A listener does not sync its log, so only a flush makes sure that it has something to lose.
+    node(listener).flush();
+    story.world.runFor(3 * SECONDS);
     listener.kill();
     IntStream.range(0, 5).forEach(_ -> story.write());
     long missed = story.committed();

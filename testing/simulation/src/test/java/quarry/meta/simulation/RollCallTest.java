@@ -172,6 +172,9 @@ class RollCallTest {
       story.write();
     }
     story.write();
+    // A crash could undo a trim that is not synced, and the whole log would then rebuild the store.
+    long written = story.committed();
+    story.await(() -> victims.stream().allMatch(victim -> victim.disk().lastIndex() >= written));
     victims.forEach(Machine::kill);
     victims.forEach(victim -> victim.disk().damageState());
     victims.forEach(Machine::start);
