@@ -65,3 +65,11 @@ The cluster was still warming up: the same plain put took 12.5 ms in the first r
 | `bill` of 20,002 buckets in six periods: by bucket; by owner | 1.5 to 1.6 s | 1.6 to 1.7 s |
 
 The largest gap is the import's, which reads and updates each bucket once more. It was left.
+
+## Do the tests notice?
+
+| Fault | Tests that failed |
+|---|---|
+| A rewind does not undo owners | `OwnerBillTest`, `SeededPeriodsTest` |
+| The search takes today's owners for the earlier ones | The same |
+| A former owner's accounts go on accruing | `OwnerBillTest`, and the simulator, first at seed 62. Its first 20 seeds passed |

@@ -1,5 +1,7 @@
 package quarry.meta.simulation.check;
 
+import quarry.meta.ledgerview.mirror.ViewRow;
+import quarry.meta.protocol.wire.ObjectRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,9 @@ public final class ExactPeriods {
     Map<Object, Long> owed = integral(period, index);
     Map<Object, Long> billed = new HashMap<>();
     usage.rows().forEach(row -> billed.put(row.key().getFirst(), (Long) row.values().getFirst()));
+    for (ViewRow row : usage.ownerRows()) {
+      billed.put(List.of(row.key().getFirst(), row.key().getLast()), (Long) row.values().getFirst());
+    }
     Violation.unless(
         period.complete()
             ? billed.equals(owed) && history.step(period.lastIndex()).timeMs() < period.endMs()
@@ -67,7 +72,7 @@ public final class ExactPeriods {
         () -> period + " has " + billed + " and not " + owed);
   }
 
-  /** By bucket. What exists at an index is held until the time of the next. */
+  /** By bucket, and also by bucket and owner. What exists at an index is held until the time of the next. */
   private Map<Object, Long> integral(ClosedPeriod period, long index) {
     Map<Object, Long> owed = new HashMap<>();
     for (long at = index - 1; at >= 0 && history.step(at + 1).timeMs() > period.startMs(); at--) {
@@ -76,10 +81,13 @@ public final class ExactPeriods {
               - Math.max(history.step(at).timeMs(), period.startMs());
       History.Contents contents = history.contentsAt(at);
       for (String bucket : heldMs > 0 ? contents.buckets() : Set.<String>of()) {
-        contents
-            .in(bucket)
-            .values()
-            .forEach(o -> owed.merge(bucket, o.getSize() * heldMs, Long::sum));
+        String owner = contents.config(bucket).getOwner();
+        for (ObjectRecord object : contents.in(bucket).values()) {
+          owed.merge(bucket, object.getSize() * heldMs, Long::sum);
+          if (!owner.isEmpty() && object.getSize() > 0) {
+            owed.merge(List.of(bucket, owner), object.getSize() * heldMs, Long::sum);
+          }
+        }
       }
     }
     return owed;
