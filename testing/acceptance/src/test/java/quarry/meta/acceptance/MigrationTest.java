@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
@@ -85,6 +86,19 @@ class MigrationTest {
     Cli.Run run = load(csv("a,5,e," + JANUARY + ",,"), "--as-of", since);
 
     assertThat(run.out()).contains("1 superseded");
+    assertThat(client.stat(bucket, "a").object().orElseThrow().etag()).isEqualTo("moved");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-replaces-a-renamed-object.md",
+      withExceptions = AssertionError.class)
+  void norDoesItOutsideAMigration() throws IOException {
+    client.put(bucket, PutOp.of("old", 7, "moved").modified(JANUARY.minusSeconds(3600)));
+    client.rename(bucket, RenameOp.of("old", "a").keepModified());
+
+    load(csv("a,5,e," + JANUARY + ",,"));
+
     assertThat(client.stat(bucket, "a").object().orElseThrow().etag()).isEqualTo("moved");
   }
 

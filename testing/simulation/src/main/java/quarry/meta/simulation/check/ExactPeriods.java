@@ -1,7 +1,5 @@
 package quarry.meta.simulation.check;
 
-import quarry.meta.ledgerview.mirror.ViewRow;
-import quarry.meta.protocol.wire.ObjectRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +7,8 @@ import java.util.Set;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.billing.PeriodUsage;
+import quarry.meta.ledgerview.mirror.ViewRow;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.simulation.world.Violation;
 
 /**
@@ -61,7 +61,8 @@ public final class ExactPeriods {
     Map<Object, Long> billed = new HashMap<>();
     usage.rows().forEach(row -> billed.put(row.key().getFirst(), (Long) row.values().getFirst()));
     for (ViewRow row : usage.ownerRows()) {
-      billed.put(List.of(row.key().getFirst(), row.key().getLast()), (Long) row.values().getFirst());
+      billed.put(
+          List.of(row.key().getFirst(), row.key().getLast()), (Long) row.values().getFirst());
     }
     Violation.unless(
         period.complete()
@@ -72,7 +73,10 @@ public final class ExactPeriods {
         () -> period + " has " + billed + " and not " + owed);
   }
 
-  /** By bucket, and also by bucket and owner. What exists at an index is held until the time of the next. */
+  /**
+   * By bucket, and also by bucket and owner. What exists at an index is held until the time of the
+   * next.
+   */
   private Map<Object, Long> integral(ClosedPeriod period, long index) {
     Map<Object, Long> owed = new HashMap<>();
     for (long at = index - 1; at >= 0 && history.step(at + 1).timeMs() > period.startMs(); at--) {
