@@ -15,6 +15,10 @@ final class BufferEntries extends Entries {
   private final KeyOrder.Slice slice = new KeyOrder.Slice();
   private final int[] versions = new int[Nodes.CAPACITY];
   private final ByteWriter loaded = new ByteWriter(0);
+
+  /** Whether it leaves out most of the deletes that hide nothing, without visiting them. */
+  private final boolean skipsVoid;
+
   private RowArena arena;
   private KeyOrder order;
   private int end;
@@ -26,23 +30,29 @@ final class BufferEntries extends Entries {
   @SuppressWarnings("unused")
   private int touched;
 
-  BufferEntries(RowArena arena, KeyOrder order, int end, byte @Nullable [] to) {
+  BufferEntries(RowArena arena, KeyOrder order, int end, byte @Nullable [] to, boolean skipsVoid) {
     super(to);
+    this.skipsVoid = skipsVoid;
     this.arena = arena;
     this.order = order;
     this.end = end;
   }
 
-  /** Starts again, perhaps in another buffer. */
-  BufferEntries reset(RowArena nextArena, KeyOrder nextOrder, int nextEnd, ByteWriter nextTo) {
+  /** Turns to another snapshot, perhaps of another buffer. */
+  void reset(RowArena nextArena, KeyOrder nextOrder, int nextEnd) {
     if (!nextOrder.equals(order)) {
       arena = nextArena;
       order = nextOrder;
     }
     end = nextEnd;
+  }
+
+  /** As a first {@link #seek}, whose slice has been found already. */
+  boolean begin(KeyOrder.Slice first, ByteWriter nextTo) {
     endAt(nextTo);
-    slice.count = 0;
-    return this;
+    slice.copy(first);
+    enterSlice();
+    return settle(FIRST_FETCHED);
   }
 
   @Override
@@ -100,15 +110,10 @@ final class BufferEntries extends Entries {
    * Neighbours in key order lie far apart in memory, and an overwritten value apart from its key.
    */
   private void fetch(int upTo) {
-    int sum = 0;
     for (int i = position; i < upTo; i++) {
-      sum += arena.touch(keyAt(i));
+      versions[i] = keyAt(i);
     }
-    for (int i = position; i < upTo; i++) {
-      versions[i] = arena.versionBelow(keyAt(i), end);
-      sum += arena.touchKey(Math.max(0, versions[i]));
-    }
-    touched = sum;
+    touched = arena.touchWithVersions(versions, position, upTo, end);
     fetched = upTo;
   }
 
@@ -139,6 +144,19 @@ final class BufferEntries extends Entries {
         slice.next = 0;
       }
     }
+    if (skipsVoid) {
+      dropVoid();
+    }
+  }
+
+  /** Keeps one if a whole leaf is void, so that a walk still notices a long stretch of deletes. */
+  private void dropVoid() {
+    int kept = 0;
+    for (int i = 0; i < slice.count; i++) {
+      slice.entries[kept] = slice.entries[i];
+      kept += slice.isVoid(kept, end) ? 0 : 1;
+    }
+    slice.count = kept == 0 && slice.next != 0 ? Math.min(1, slice.count) : kept;
   }
 
   private int keyAt(int at) {

@@ -24,6 +24,7 @@ import quarry.meta.namespace.store.buffer.RowArena;
 final class KeyOrder {
   private static final List<Prior> PRIORS = List.of(Prior.values());
   private static final int BATCH = RowArena.FETCHED_TOGETHER;
+  private static final long VOID = Nodes.OWNERS_BIT | PRIORS.indexOf(Prior.ABSENT);
 
   /** Some entries of one leaf. */
   static final class Slice {
@@ -32,6 +33,25 @@ final class KeyOrder {
 
     /** The leaf that has the keys after them, but for any that were added later; or 0. */
     int next;
+
+    /** When the leaf last changed. See {@link #writtenAt}. */
+    int writtenAt;
+
+    // Where a search of several stands.
+    private int node;
+    private int nearest;
+
+    void copy(Slice other) {
+      System.arraycopy(other.entries, 0, entries, 0, other.count);
+      count = other.count;
+      next = other.next;
+      writtenAt = other.writtenAt;
+    }
+
+    /** Whether a view is sure to find a key deleted, and absent from the layers below too. */
+    boolean isVoid(int position, int viewEnd) {
+      return (entries[position] & (Nodes.OWNERS_BIT | 3)) == VOID && writtenAt <= viewEnd;
+    }
   }
 
   private final RowArena arena;
@@ -145,6 +165,49 @@ final class KeyOrder {
     }
   }
 
+  /**
+   * As {@link #copyFrom} for several keys, which go down the tree in step. The caller stores the
+   * result, or the compiler would drop the loads that let their waits overlap.
+   */
+  long copyFromEach(ByteWriter[] firsts, Slice[] into, int count) {
+    long stamp = lock.readLock();
+    try {
+      long sum = descendEach(firsts, into, count);
+      for (int i = 0; i < count; i++) {
+        into[i].nearest = nodes.nearest(into[i].node, firsts[i].array(), firsts[i].size());
+      }
+      for (int i = 0; i < count; i++) {
+        sum +=
+            arena.touch(Nodes.keyOf(nodes.get(into[i].node, into[i].nearest)))
+                + writtenAt[into[i].node];
+      }
+      for (int i = 0; i < count; i++) {
+        Slice slice = into[i];
+        int floor = nodes.floor(slice.node, slice.nearest, firsts[i].array(), firsts[i].size());
+        copy(slice.node, Nodes.ceilingOf(floor), slice);
+      }
+      return sum;
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  private long descendEach(ByteWriter[] firsts, Slice[] into, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      into[i].node = root;
+    }
+    for (int level = height; level > 0; level--) {
+      for (int i = 0; i < count; i++) {
+        into[i].node = branches.childFor(into[i].node, firsts[i].array(), firsts[i].size());
+      }
+      for (int i = 0; level <= 2 && i < count; i++) {
+        sum += level == 1 ? nodes.touch(into[i].node) : branches.touch(into[i].node);
+      }
+    }
+    return sum;
+  }
+
   void copyNext(Slice slice) {
     long stamp = lock.readLock();
     try {
@@ -249,11 +312,11 @@ final class KeyOrder {
   private void copy(int leaf, int position, Slice into) {
     into.count = nodes.copy(leaf, position, into.entries);
     into.next = nodes.next(leaf);
+    into.writtenAt = writtenAt[leaf];
   }
 
   private int ceiling(int leaf, byte[] key, int length) {
-    int floor = nodes.floor(leaf, key, length);
-    return Nodes.positionOf(floor) + (Nodes.isEqual(floor) ? 0 : 1);
+    return Nodes.ceilingOf(nodes.floor(leaf, key, length));
   }
 
   private int descend(byte[] key, int length, int toLevel) {

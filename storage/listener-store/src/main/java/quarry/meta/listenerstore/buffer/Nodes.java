@@ -53,6 +53,11 @@ final class Nodes {
     return floor & 0xFF;
   }
 
+  /** Returns the position of the first entry at or above that key. */
+  static int ceilingOf(int floor) {
+    return positionOf(floor) + (isEqual(floor) ? 0 : 1);
+  }
+
   static boolean isEqual(int floor) {
     return (floor & IS_EQUAL) != 0;
   }

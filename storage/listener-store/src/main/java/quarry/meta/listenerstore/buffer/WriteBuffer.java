@@ -157,20 +157,20 @@ public final class WriteBuffer {
     }
 
     @Override
-    public int prefetch(long[] hashes, int count) {
-      return known.prefetch(hashes, count, end) + known.prefetchValues(hashes, count, end);
+    public int prefetch(long[] hashes, int count, int[] scratch) {
+      return known.prefetchValues(hashes, count, end, scratch);
     }
 
     @Override
     public Entries entries(byte @Nullable [] to, RunPages pages) {
-      return new BufferEntries(arena, order, end, to);
+      return new BufferEntries(arena, order, end, to, false);
     }
 
     @Override
-    public Entries reuse(@Nullable Entries earlier, ByteWriter to) {
-      BufferEntries entries =
-          earlier instanceof BufferEntries own ? own : new BufferEntries(arena, order, end, null);
-      return entries.reset(arena, order, end, to);
+    public Walks reuse(@Nullable Walks earlier) {
+      return earlier instanceof BufferWalks own
+          ? own.reset(arena, order, end)
+          : new BufferWalks(arena, order, end);
     }
 
     @Override

@@ -8,13 +8,14 @@ package quarry.meta.listenerstore.page;
  * <p>Pages are named by {@link #startOf}, and one that is not in the pool is ignored.
  */
 public final class Prefetch {
-  private static final int LINE_BYTES = 64;
+  public static final int LINE_BYTES = 64;
+  public static final int PAGE_LINES = PageFormat.SIZE / LINE_BYTES;
 
   /** Half of a processor's first cache. */
   private static final int MAX_LINES = 384;
 
   private final PagePool pool;
-  private final long[] lines = new long[MAX_LINES + PageFormat.SIZE / LINE_BYTES + 1];
+  private final long[] lines = new long[MAX_LINES + PAGE_LINES + 1];
   private int count;
 
   /** Keeps the compiler from dropping the loads. */

@@ -2,6 +2,7 @@ package quarry.meta.listenerstore.run;
 
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.store.ListBounds;
 
 /** A layer that lies in the heap, with what a batch of reads needs of it. */
 public interface Buffered extends Layer {
@@ -11,8 +12,10 @@ public interface Buffered extends Layer {
   /**
    * Starts to bring what {@link #get} will read into the processor's cache. The caller stores the
    * result, or the compiler would drop the loads.
+   *
+   * @param scratch has room for a number for each hash
    */
-  int prefetch(long[] hashes, int count);
+  int prefetch(long[] hashes, int count, int[] scratch);
 
   /** Returns false if it has no key in the folder with this {@link KeyHash}. */
   boolean mayHoldFolder(long hash);
@@ -29,6 +32,31 @@ public interface Buffered extends Layer {
   /** Whether it is sure to hold in some parts just what this buffer held at an earlier moment. */
   boolean isUnchangedSince(long moment, int[] parts);
 
-  /** As {@link #entries}, but uses again what an earlier call on any such layer returned. */
-  Entries reuse(@Nullable Entries earlier, ByteWriter to);
+  /** Starts a round of lists. It uses again what an earlier call on any such layer returned. */
+  Walks reuse(@Nullable Walks earlier);
+
+  /**
+   * Walks a buffer for one round of lists after another. It may leave out deletes that hide
+   * nothing.
+   */
+  interface Walks {
+    /** The most lists in a round. */
+    int MAX_LISTS = 16;
+
+    /**
+     * Adds a list. They are numbered from 0.
+     *
+     * @param most about how many keys it will take
+     */
+    void add(ListBounds bounds, int most);
+
+    /** Finds where all of the lists start, so that their waits for memory overlap. */
+    void find();
+
+    /** Serves all of its lists in turn. */
+    Entries entries();
+
+    /** Moves the entries to a list's first, and returns whether it has one. */
+    boolean begin(int list, ByteWriter to);
+  }
 }

@@ -10,11 +10,12 @@ import quarry.meta.namespace.store.ReadBatch;
  * Lookups}, the waits for memory overlap.
  */
 final class FolderStarts {
-  private static final int CAPACITY = LayerReader.MAX_READS;
+  private static final int CAPACITY = Buffered.Walks.MAX_LISTS;
   private static final int OTHER_LIST = -1;
 
   private final ResidentPages pages;
   private final Prefetch prefetch;
+  private final HashLines hashLines;
 
   // For each list.
   private final long[] hashes = new long[CAPACITY];
@@ -23,8 +24,10 @@ final class FolderStarts {
   /** For each list and level, what {@link Run#guessPlace} said. */
   private final int[] places = new int[CAPACITY * RunSet.LEVELS];
 
-  // For each place that was named: its position in that array, its page, and the page after.
+  // For each place that was named: its position in that array, its run, its page, and the page
+  // after.
   private final int[] named = new int[places.length];
+  private final int[] cells = new int[places.length];
   private final long[] pageStarts = new long[places.length];
   private final long[] nextStarts = new long[places.length];
   private final int[] rowsInNext = new int[places.length];
@@ -33,6 +36,7 @@ final class FolderStarts {
   FolderStarts(ResidentPages pages, Prefetch prefetch) {
     this.pages = pages;
     this.prefetch = prefetch;
+    this.hashLines = new HashLines(prefetch);
   }
 
   /** Takes the numbers of some lists. The other methods take positions in that array. */
@@ -45,23 +49,26 @@ final class FolderStarts {
       if (batch.startAfterLength(lists[i]) == 0 && keys[at + length - 1] == PageFormat.SLASH) {
         hashes[i] = KeyHash.ofFolder(keys, at, length);
         slices[i] = runs.sliceOf(keys, at, length);
-        runs.wantHashLines(slices[i], hashes[i], prefetch);
       }
     }
-    prefetch.fetch();
+    hashLines.fetch(runs, hashes, slices, size);
     count = 0;
     for (int i = 0; i < size; i++) {
       for (int level = 0; level < runs.levels.length; level++) {
         places[i * RunSet.LEVELS + level] = guess(i, level, runs);
       }
     }
-    prefetch.fetch();
+    fetchHeads(runs);
     fetchRows(batch, lists);
   }
 
-  /** Returns false if a buffer is sure to have nothing for a list. */
-  boolean mayMeet(int i, Buffered buffer) {
-    return slices[i] == OTHER_LIST || buffer.mayHoldFolder(hashes[i]);
+  /** Returns a bit for each of so many lists, unless a buffer is sure to have nothing for it. */
+  int mayMeet(int size, Buffered buffer) {
+    int bits = 0;
+    for (int i = 0; i < size; i++) {
+      bits |= (slices[i] == OTHER_LIST || buffer.mayHoldFolder(hashes[i]) ? 1 : 0) << i;
+    }
+    return bits;
   }
 
   /** Returns a row's place, {@link HashIndex#ABSENT} or {@link Run#NO_GUESS}. */
@@ -86,13 +93,22 @@ final class FolderStarts {
     int place =
         run.summary().namesFolders() ? run.guessPlace(hashes[i], pages, false) : Run.NO_GUESS;
     if (place >= 0) {
-      int number = place >>> HashIndex.ROW_BITS;
       named[count] = i * RunSet.LEVELS + level;
-      pageStarts[count] = Prefetch.startOf(run.table(), number);
-      nextStarts[count] = Prefetch.startOf(run.table(), number + 1);
-      prefetch.wantHead(pageStarts[count++]);
+      cells[count++] = runs.cell(slices[i], level);
     }
     return place;
+  }
+
+  private void fetchHeads(RunMap runs) {
+    for (int n = 0; n < count; n++) {
+      int number = places[named[n]] >>> HashIndex.ROW_BITS;
+      pageStarts[n] = Prefetch.startOf(runs.table(cells[n]), number);
+      nextStarts[n] = Prefetch.startOf(runs.table(cells[n]), number + 1);
+    }
+    for (int n = 0; n < count; n++) {
+      prefetch.wantHead(pageStarts[n]);
+    }
+    prefetch.fetch();
   }
 
   private void fetchRows(ReadBatch batch, int[] lists) {

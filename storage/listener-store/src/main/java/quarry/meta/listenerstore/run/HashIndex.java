@@ -121,14 +121,18 @@ final class HashIndex {
     return (((fraction * BUCKETS) >>> 24) + 1) * BUCKET_BYTES;
   }
 
-  /** Returns {@link #ABSENT}, or a place that is right unless another hash has the same bits. */
-  static int find(Page page, long hash, int pages, int mask) {
-    int place = probe(page, hash, pages, mask);
+  /**
+   * Returns {@link #ABSENT}, or a place that is right unless another hash has the same bits.
+   *
+   * @param wrong a place to pass over, or {@link #ABSENT}
+   */
+  static int find(Page page, long hash, int pages, int mask, int wrong) {
+    int place = probe(page, hash, pages, mask, wrong);
     page.verify();
     return place;
   }
 
-  private static int probe(Page page, long hash, int pages, int mask) {
+  private static int probe(Page page, long hash, int pages, int mask, int wrong) {
     long tags = tagOf(hash) * Words.ONES;
     int bucket = offsetOf(hash, pages);
     int start = bucket;
@@ -139,17 +143,24 @@ final class HashIndex {
       for (long same = low >>> 7 | high << 8 >>> 14; same != 0; same &= same - 1) {
         int bit = Long.numberOfTrailingZeros(same);
         int slot = (bit >>> 3) + (bit & 1) * Long.BYTES;
-        int place = (int) page.peekWord(bucket + PLACES + slot * PLACE_BYTES);
-        if (((place ^ checkOf(hash)) & PLACE_MASK & ~mask) == 0) {
+        int place = peek(page, bucket + PLACES + slot * PLACE_BYTES, PLACE_BYTES);
+        if (((place ^ checkOf(hash)) & ~mask) == 0 && (place & mask) != wrong) {
           return place & mask;
         }
       }
-      if ((page.peekWord(bucket + PASSED) & passedBit(hash)) == 0) {
+      if ((peek(page, bucket + PASSED, Character.BYTES) & passedBit(hash)) == 0) {
         break;
       }
       bucket = after(bucket);
     } while (bucket != start);
     return ABSENT;
+  }
+
+  /**
+   * Reads the word that ends with a field. One that began with it could reach into another line.
+   */
+  private static int peek(Page page, int at, int bytes) {
+    return (int) (page.peekWord(at + bytes - Long.BYTES) >>> (Long.SIZE - bytes * Byte.SIZE));
   }
 
   private static boolean insert(byte[] bytes, int pages, long entry, int mask) {

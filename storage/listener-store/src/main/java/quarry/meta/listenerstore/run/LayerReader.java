@@ -13,12 +13,13 @@ import quarry.meta.protocol.rows.Words;
 /** Does the work of a {@link BatchReader} from the pool alone, and allocates nothing. */
 public final class LayerReader {
   /** Enough to keep the memory busy, and few enough that what they fetch stays in the cache. */
-  static final int MAX_READS = 64;
+  static final int MAX_READS = 128;
 
   private final ResidentPages pages;
   private final Lookups lookups;
   private final Listings listings;
   private final ByteWriter bucketKeys = new ByteWriter(0);
+  private final int[] asking = new int[MAX_READS];
   private final BatchAnswers buckets = new BatchAnswers(MAX_READS, Integer.MAX_VALUE);
 
   public LayerReader(PagePool pool, SparePages spare) {
@@ -54,12 +55,12 @@ public final class LayerReader {
       Layers layers, ReadBatch batch, int from, int to, BatchAnswers answers) {
     lookups.clear();
     bucketKeys.clear();
-    long asked = 0;
+    int asked = 0;
     for (int read = from; read < to; read++) {
       if (answers.outcome(read) == Outcome.ABSENT && batch.kind(read) != ReadBatch.Kind.ROW) {
         int at = bucketKeys.size();
-        lookups.add(read - from, at, batch.writeBucketKey(read, bucketKeys).size() - at);
-        asked |= 1L << (read - from);
+        lookups.add(asked, at, batch.writeBucketKey(read, bucketKeys).size() - at);
+        asking[asked++] = read;
       }
     }
     if (asked == 0) {
@@ -67,11 +68,10 @@ public final class LayerReader {
     }
     buckets.out().clear();
     lookups.answer(bucketKeys.room(Words.SLACK), layers.buffers(), layers.runs().map, buckets);
-    for (; asked != 0; asked &= asked - 1) {
-      int i = Long.numberOfTrailingZeros(asked);
+    for (int i = 0; i < asked; i++) {
       Outcome outcome = buckets.outcome(i);
       if (outcome != Outcome.FOUND) {
-        answers.set(from + i, outcome == Outcome.ABSENT ? Outcome.NO_SUCH_BUCKET : outcome);
+        answers.set(asking[i], outcome == Outcome.ABSENT ? Outcome.NO_SUCH_BUCKET : outcome);
       }
     }
   }

@@ -1,5 +1,7 @@
 package quarry.meta.listenerstore.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,17 +34,30 @@ final class Listings {
   /** A page of fewer steps is merged about as fast as it is kept and found again. */
   private static final int KEPT_FROM_STEPS = 16;
 
+  /** So many lists find their starts together. */
+  private static final int ROUND = Buffered.Walks.MAX_LISTS;
+
   private final ResidentPages pages;
   private final MergedPages kept;
-  private final int[] found = new int[LayerReader.MAX_READS];
+
   private final FolderStarts starts;
   private final ListBounds bounds = new ListBounds();
   private final EntryWriter entries = new EntryWriter();
   private final MergedEntries merged;
   private final LevelEntries[] levels = new LevelEntries[RunSet.LEVELS];
   private final ByteWriter lastKey = new ByteWriter(0);
-  private final int[] lists = new int[LayerReader.MAX_READS];
-  private @Nullable Entries[] buffered = {};
+
+  // Of the round in hand: the lists that are merged, and the others with their kept pages.
+  private final int[] lists = new int[ROUND];
+  private final int[] keptLists = new int[ROUND];
+  private final int[] keptPages = new int[ROUND];
+  private int count;
+  private int keptCount;
+
+  // For each buffer: its walks, and a bit for each list that has one.
+  private Buffered.@Nullable Walks[] walks = {};
+  private int[] walked = {};
+
   private int steps;
 
   // Of the list in hand.
@@ -60,33 +75,79 @@ final class Listings {
 
   /** Answers the lists among some reads, and returns the first that it left, or {@code to}. */
   int answer(Layers layers, ReadBatch batch, int from, int to, BatchAnswers answers) {
-    int count = 0;
     kept.beginCall();
-    for (int read = from; read < to; read++) {
-      if (batch.kind(read) == ReadBatch.Kind.LIST) {
-        Buffered[] buffers = layers.buffers();
-        found[read - from] =
-            buffers.length == 0 ? MergedPages.NONE : kept.find(batch, read, buffers[0]);
-        if (found[read - from] == MergedPages.NONE) {
-          lists[count++] = read;
+    steps = 0;
+    for (int read = from; read < to; ) {
+      int end = gather(layers.buffers(), batch, read, to);
+      starts.find(batch, lists, count, layers.runs().map);
+      findInBuffers(layers.buffers(), batch);
+      for (int i = 0, k = 0; i < count || k < keptCount; ) {
+        boolean isKept = i == count || (k < keptCount && keptLists[k] < lists[i]);
+        int list = isKept ? keptLists[k] : lists[i];
+        if (list > from && hasDoneEnough(answers)) {
+          return list;
+        } else if (isKept) {
+          kept.answer(keptPages[k++], list, answers);
+        } else {
+          answerOne(i++, layers, batch, answers);
         }
       }
+      if (hasDoneEnough(answers)) {
+        return end;
+      }
+      read = end;
     }
-    starts.find(batch, lists, count, layers.runs().map);
-    steps = 0;
-    for (int read = from, i = 0; read < to; read++) {
+    return to;
+  }
+
+  private boolean hasDoneEnough(BatchAnswers answers) {
+    return answers.hasEnough() || steps >= STEPS_PER_CALL;
+  }
+
+  /**
+   * Chooses a round's lists, and returns the read after the last. A long one ends the round, since
+   * it may end the call, and would push what was fetched for later ones out of the cache.
+   */
+  private int gather(Buffered[] buffers, ReadBatch batch, int from, int to) {
+    count = 0;
+    keptCount = 0;
+    for (int read = from; read < to; read++) {
       if (batch.kind(read) != ReadBatch.Kind.LIST) {
         continue;
       }
-      if (read > from && (answers.hasEnough() || steps >= STEPS_PER_CALL)) {
-        return read;
-      } else if (found[read - from] == MergedPages.NONE) {
-        answerOne(i++, layers, batch, answers);
+      int page = buffers.length == 0 ? MergedPages.NONE : kept.find(batch, read, buffers[0]);
+      if (page == MergedPages.NONE) {
+        lists[count++] = read;
       } else {
-        kept.answer(found[read - from], read, answers);
+        keptLists[keptCount] = read;
+        keptPages[keptCount++] = page;
+      }
+      boolean isLong = batch.delimiterLength(read) == 0 && batch.maxKeys(read) >= WHOLE_PAGES_FROM;
+      if (isLong || count == ROUND || keptCount == ROUND) {
+        return read + 1;
       }
     }
     return to;
+  }
+
+  private void findInBuffers(Buffered[] buffers, ReadBatch batch) {
+    if (walks.length < buffers.length) {
+      walks = Arrays.copyOf(walks, buffers.length);
+      walked = new int[buffers.length];
+    }
+    for (int b = 0; b < buffers.length; b++) {
+      Buffered.Walks buffer = buffers[b].reuse(walks[b]);
+      if (walks[b] == null) {
+        walks[b] = buffer;
+      }
+      walked[b] = starts.mayMeet(count, buffers[b]);
+      for (int bits = walked[b]; bits != 0; bits &= bits - 1) {
+        int list = lists[Integer.numberOfTrailingZeros(bits)];
+        bounds.reset(batch, list);
+        buffer.add(bounds, batch.maxKeys(list));
+      }
+      buffer.find();
+    }
   }
 
   private void answerOne(int i, Layers layers, ReadBatch batch, BatchAnswers answers) {
@@ -138,17 +199,13 @@ final class Listings {
     int length = bounds.from.size();
     Buffered[] buffers = layers.buffers();
     RunMap runs = layers.runs().map;
-    if (buffered.length < buffers.length) {
-      buffered = Arrays.copyOf(buffered, buffers.length);
-    }
+
     merged.clear();
     for (int b = 0; b < buffers.length; b++) {
-      if (starts.mayMeet(i, buffers[b])) {
-        Entries buffer = buffers[b].reuse(buffered[b], bounds.to);
-        if (buffered[b] == null) {
-          buffered[b] = buffer;
-        }
-        merged.add(b, buffer, buffer.seek(from, length));
+      if ((walked[b] >>> i & 1) != 0) {
+        Buffered.Walks buffer = requireNonNull(walks[b]);
+        int number = Integer.bitCount(walked[b] & ((1 << i) - 1));
+        merged.add(b, buffer.entries(), buffer.begin(number, bounds.to));
       }
     }
     for (int l = 0; l < runs.levels.length; l++) {

@@ -17,6 +17,7 @@ final class Lookups {
 
   private final ResidentPages pages;
   private final Prefetch prefetch;
+  private final HashLines hashLines;
   private final ByteWriter key = new ByteWriter(0);
 
   // For each key.
@@ -33,6 +34,8 @@ final class Lookups {
   /** The keys for which a hash index has named a row. */
   private final int[] guessed = new int[CAPACITY];
 
+  private final int[] addresses = new int[CAPACITY];
+
   private final PageSearches searches;
 
   /** The key of each of those searches. */
@@ -44,6 +47,7 @@ final class Lookups {
   Lookups(ResidentPages pages, Prefetch prefetch) {
     this.pages = pages;
     this.prefetch = prefetch;
+    this.hashLines = new HashLines(prefetch);
     this.searches = new PageSearches(pages, prefetch);
   }
 
@@ -61,15 +65,15 @@ final class Lookups {
   /** Answers each read with its key's value, or as absent or deferred. */
   void answer(byte[] keys, Buffered[] buffers, RunMap runs, BatchAnswers answers) {
     hashAll(keys);
-    sliceAll(keys, runs);
-    fetchHashLines(runs);
     for (Buffered buffer : buffers) {
-      touched = buffer.prefetch(hashes, count);
+      askBuffer(keys, buffer, answers);
     }
+    sliceAll(keys, runs);
+    hashLines.fetch(runs, hashes, slices, count);
     searches.clear();
     int left = 0;
     for (int i = 0; i < count; i++) {
-      if (!askBuffers(i, keys, buffers, answers) && guess(i, keys, runs, answers)) {
+      if (guess(i, keys, runs, answers)) {
         guessed[left++] = i;
       }
     }
@@ -118,23 +122,23 @@ final class Lookups {
     }
   }
 
-  private void fetchHashLines(RunMap runs) {
+  /** Settles the keys that it has, and keeps only the others. */
+  private void askBuffer(byte[] keys, Buffered buffer, BatchAnswers answers) {
+    touched = buffer.prefetch(hashes, count, addresses);
+    int left = 0;
     for (int i = 0; i < count; i++) {
-      runs.wantHashLines(slices[i], hashes[i], prefetch);
-    }
-    prefetch.fetch();
-  }
-
-  private boolean askBuffers(int i, byte[] keys, Buffered[] buffers, BatchAnswers answers) {
-    int start = answers.out().size();
-    for (Buffered buffer : buffers) {
+      int start = answers.out().size();
       Found found = buffer.get(keys, starts[i], lengths[i], hashes[i], answers.out());
       if (found != Found.NOTHING) {
         settle(i, found, start, answers);
-        return true;
+      } else {
+        reads[left] = reads[i];
+        starts[left] = starts[i];
+        lengths[left] = lengths[i];
+        hashes[left++] = hashes[i];
       }
     }
-    return false;
+    count = left;
   }
 
   /** Returns true if a hash index names a row. Otherwise the key has been settled. */
@@ -160,7 +164,9 @@ final class Lookups {
   private void fetchHeads(RunMap runs, int left) {
     for (int n = 0; n < left; n++) {
       int i = guessed[n];
-      pageStarts[n] = Prefetch.startOf(runOf(i, runs).table(), places[i] >>> HashIndex.ROW_BITS);
+      pageStarts[n] =
+          Prefetch.startOf(
+              runs.table(runs.cell(slices[i], levels[i])), places[i] >>> HashIndex.ROW_BITS);
     }
     for (int n = 0; n < left; n++) {
       prefetch.wantHead(pageStarts[n]);

@@ -19,6 +19,7 @@ final class MergedPages {
   private static final int SHARE = 128;
 
   private static final int BYTES_PER_SLOT = 2048;
+  private static final long SCATTER = 0x9E3779B97F4A7C15L;
 
   /** A range of more parts is written to too often. */
   private static final int MAX_PARTS = 31;
@@ -28,7 +29,6 @@ final class MergedPages {
 
   /** A list that has been seen. In the ring lie its terms, its entries and its last name. */
   private static final class Slot {
-    long hash;
     long position = NONE;
     long shape;
     int termBytes;
@@ -46,6 +46,9 @@ final class MergedPages {
   private final byte[] ring;
   private final Slot[] slots;
 
+  /** Of each slot's list. Most lists are in none, and then need not wait for one to be loaded. */
+  private final long[] hashes;
+
   // Positions count every byte that has gone into the ring.
   private long head;
   private long limit;
@@ -56,6 +59,7 @@ final class MergedPages {
     ring = new byte[Math.clamp(memory / SHARE, BYTES_PER_SLOT, MAX_BYTES)];
     slots = new Slot[ring.length / BYTES_PER_SLOT];
     Arrays.setAll(slots, _ -> new Slot());
+    hashes = new long[slots.length];
   }
 
   void beginCall() {
@@ -66,8 +70,11 @@ final class MergedPages {
   /** Returns the number of a list's page as it is in a view with this newest buffer, or NONE. */
   int find(ReadBatch batch, int list, Buffered newest) {
     long hash = hashOf(batch, list);
+    if (hashes[numberOf(hash)] != hash) {
+      return NONE;
+    }
     Slot slot = slots[numberOf(hash)];
-    if (slot.hash != hash || slot.position < Math.max(0, limit - ring.length)) {
+    if (slot.position < Math.max(0, limit - ring.length)) {
       return NONE;
     }
     int at = offsetOf(slot.position);
@@ -108,8 +115,8 @@ final class MergedPages {
     if (slot.foundIn == calls || position + bytes > limit) {
       return;
     }
-    boolean wasSeen = slot.hash == hash;
-    slot.hash = hash;
+    boolean wasSeen = hashes[numberOf(hash)] == hash;
+    hashes[numberOf(hash)] = hash;
     slot.position = NONE;
     if (wasSeen && newest.partsOf(range.from, range.to, slot.parts)) {
       int at = offsetOf(position);
@@ -143,7 +150,8 @@ final class MergedPages {
   }
 
   private int numberOf(long hash) {
-    return Math.floorMod(Long.hashCode(hash), slots.length);
+    return (int)
+        (Integer.toUnsignedLong(Long.hashCode(hash * SCATTER)) * slots.length >>> Integer.SIZE);
   }
 
   private int offsetOf(long position) {

@@ -123,6 +123,10 @@ public final class Run {
     // The base's hash index is too large to be worth a read of the disk.
     int place = guessPlace(hash, pages, !summary.isBase());
     Found found = place < 0 ? Found.NOTHING : readAt(place, key, 0, length, pages, out);
+    if (found == Found.NOTHING && place >= 0 && !pages.isIncomplete()) {
+      place = guessPlace(hash, pages, !summary.isBase(), place);
+      found = place < 0 ? Found.NOTHING : readAt(place, key, 0, length, pages, out);
+    }
     if (found != Found.NOTHING || place == HashIndex.ABSENT || pages.isIncomplete()) {
       return found;
     }
@@ -257,11 +261,10 @@ public final class Run {
     return count == 0 ? -1 : summary.indexAt() + count - 1;
   }
 
-  void wantHashLine(long hash, Prefetch prefetch) {
-    if (hashPages > 0) {
-      long page = Prefetch.startOf(table, hashPageOf(hash));
-      prefetch.wantLine(page, HashIndex.offsetOf(hash, hashPages));
-    }
+  /** Returns the line of its file at which a search of the hash index starts, if it has one. */
+  int hashLineOf(long hash) {
+    int number = hashPages > 0 ? hashPageOf(hash) : 0;
+    return number * Prefetch.PAGE_LINES + HashIndex.offsetOf(hash, hashPages) / Prefetch.LINE_BYTES;
   }
 
   private int hashPageOf(long hash) {
@@ -274,6 +277,10 @@ public final class Run {
    * @param fetch whether to ask for a page of the hash index that is not in memory
    */
   int guessPlace(long hash, RunPages pages, boolean fetch) {
+    return guessPlace(hash, pages, fetch, HashIndex.ABSENT);
+  }
+
+  private int guessPlace(long hash, RunPages pages, boolean fetch, int wrong) {
     Page page = pages.spare().scratch;
     int number = hashPageOf(hash);
     while (hashPages > 0 && (fetch || pages.holds(this, number))) {
@@ -281,7 +288,7 @@ public final class Run {
         break;
       }
       try {
-        int place = HashIndex.find(page, hash, hashPages, placeMask);
+        int place = HashIndex.find(page, hash, hashPages, placeMask, wrong);
         Objects.checkIndex((place >> HashIndex.ROW_BITS) + 1, summary.indexAt() + 1);
         return place;
       } catch (Page.EvictedException _) {

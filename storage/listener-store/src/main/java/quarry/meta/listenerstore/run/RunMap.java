@@ -1,11 +1,13 @@
 package quarry.meta.listenerstore.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.listenerstore.page.Prefetch;
+import quarry.meta.listenerstore.page.PagePool;
 
 /**
  * Cuts the keys into slices at the end of every run, so that one search finds a key's run in every
@@ -21,6 +23,9 @@ final class RunMap {
 
   private final @Nullable Run[] runs;
 
+  /** Those of the runs, a step nearer. */
+  private final PagePool.@Nullable Table[] tables;
+
   RunMap(List<Level> all) {
     levels = all.stream().filter(level -> !level.runs().isEmpty()).toArray(Level[]::new);
     NavigableSet<byte[]> sorted = new TreeSet<>(Arrays::compareUnsigned);
@@ -28,11 +33,14 @@ final class RunMap {
     ends = new SortedKeys(List.copyOf(sorted));
     positions = new int[(ends.size() + 1) * levels.length];
     runs = new Run[positions.length];
+    tables = new PagePool.Table[positions.length];
     for (int i = 0; i < positions.length; i++) {
       Level level = levels[i % levels.length];
       int slice = i / levels.length;
       positions[i] = slice == 0 ? 0 : level.positionOf(ends.get(slice - 1));
-      runs[i] = positions[i] < level.runs().size() ? level.runs().get(positions[i]) : null;
+      Run run = positions[i] < level.runs().size() ? level.runs().get(positions[i]) : null;
+      runs[i] = run;
+      tables[i] = run == null ? null : run.table();
     }
   }
 
@@ -41,21 +49,21 @@ final class RunMap {
   }
 
   int position(int slice, int level) {
-    return positions[slice * levels.length + level];
+    return positions[cell(slice, level)];
   }
 
   /** Returns the first run of a level that ends above a slice's keys. */
   @Nullable Run run(int slice, int level) {
-    return runs[slice * levels.length + level];
+    return runs[cell(slice, level)];
   }
 
-  /** Asks for the line of each level's hash index that a lookup in a slice will read. */
-  void wantHashLines(int slice, long hash, Prefetch prefetch) {
-    for (int level = 0; level < levels.length; level++) {
-      Run run = run(slice, level);
-      if (run != null) {
-        run.wantHashLine(hash, prefetch);
-      }
-    }
+  /** Numbers a slice's run in a level. */
+  int cell(int slice, int level) {
+    return slice * levels.length + level;
+  }
+
+  /** For a cell that has a run. */
+  PagePool.Table table(int cell) {
+    return requireNonNull(tables[cell]);
   }
 }

@@ -52,11 +52,7 @@ public final class KeyTable {
    * caller stores the result, or the compiler would drop the loads.
    */
   public int prefetch(long[] hashes, int count, int end) {
-    int mask = slots.length() - 1;
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += (int) slots.getOpaque(home(hashes[i]) & mask);
-    }
+    int sum = touchSlots(hashes, count);
     for (int i = 0; i < count; i++) {
       int key = likelyAddress(hashes[i], end);
       sum += key == RowArena.NONE ? 0 : arena.touch(key);
@@ -64,12 +60,22 @@ public final class KeyTable {
     return sum;
   }
 
-  /** Follows {@link #prefetch}, for a reader: an overwritten value lies apart from its key. */
-  public int prefetchValues(long[] hashes, int count, int end) {
+  /** As {@link #prefetch}, for a reader, which wants the values too. It overwrites the scratch. */
+  public int prefetchValues(long[] hashes, int count, int end, int[] scratch) {
+    int sum = touchSlots(hashes, count);
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      scratch[found] = likelyAddress(hashes[i], end);
+      found += scratch[found] == RowArena.NONE ? 0 : 1;
+    }
+    return sum + arena.touchWithVersions(scratch, 0, found, end);
+  }
+
+  private int touchSlots(long[] hashes, int count) {
+    int mask = slots.length() - 1;
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      int key = likelyAddress(hashes[i], end);
-      sum += key == RowArena.NONE ? 0 : arena.touch(arena.versionBelow(key, end));
+      sum += (int) slots.getOpaque(home(hashes[i]) & mask);
     }
     return sum;
   }

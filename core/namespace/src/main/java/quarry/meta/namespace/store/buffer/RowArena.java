@@ -111,6 +111,24 @@ public final class RowArena {
     return chunk[at] + chunk[Math.min(at + CACHE_LINE_BYTES, chunk.length - 1)];
   }
 
+  /**
+   * Touches some keys, and then their newest versions below an {@link #end}, which take their
+   * places in the array. Loops without a branch to mispredict let the most loads wait together.
+   */
+  public int touchWithVersions(int[] keys, int from, int to, int viewEnd) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += touch(keys[i]);
+    }
+    for (int i = from; i < to; i++) {
+      keys[i] = versionBelow(keys[i], viewEnd);
+    }
+    for (int i = from; i < to; i++) {
+      sum += touchKey(Math.max(0, keys[i]));
+    }
+    return sum;
+  }
+
   /** Returns where a key first differs from another, or -1. */
   public int mismatch(int key, byte[] other, int length) {
     int start = start(key);
