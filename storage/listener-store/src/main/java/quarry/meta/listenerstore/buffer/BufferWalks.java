@@ -1,6 +1,6 @@
 package quarry.meta.listenerstore.buffer;
 
-import java.util.Arrays;
+
 import quarry.meta.listenerstore.run.Buffered;
 import quarry.meta.listenerstore.run.Entries;
 import quarry.meta.namespace.codec.ByteWriter;
@@ -11,12 +11,11 @@ import quarry.meta.namespace.store.buffer.RowArena;
 final class BufferWalks implements Buffered.Walks {
   private final BufferEntries entries;
 
+  private final LeafSearches searches = new LeafSearches(MAX_LISTS);
+
   // For each list.
-  private final ByteWriter[] firsts = new ByteWriter[MAX_LISTS];
-  private final KeyOrder.Slice[] slices = new KeyOrder.Slice[MAX_LISTS];
   private final int[] prefixLengths = new int[MAX_LISTS];
   private final int[] mostKeys = new int[MAX_LISTS];
-  private int count;
 
   private final int[] addresses = new int[MAX_LISTS * Nodes.CAPACITY];
   private RowArena arena;
@@ -24,15 +23,14 @@ final class BufferWalks implements Buffered.Walks {
   private int end;
 
   @SuppressWarnings("unused")
-  private long touched;
+  private int touched;
 
   BufferWalks(RowArena arena, KeyOrder order, int end) {
     this.arena = arena;
     this.order = order;
     this.end = end;
     entries = new BufferEntries(arena, order, end, null, true);
-    Arrays.setAll(firsts, _ -> new ByteWriter(0));
-    Arrays.setAll(slices, _ -> new KeyOrder.Slice());
+    
   }
 
   /** Starts a round in another snapshot, perhaps of another buffer. */
@@ -43,35 +41,32 @@ final class BufferWalks implements Buffered.Walks {
     }
     end = nextEnd;
     entries.reset(nextArena, nextOrder, nextEnd);
-    count = 0;
-    return this;
+    searches.clear(); return this;
   }
 
   @Override
   public void add(ListBounds bounds, int most) {
-    firsts[count].clear().raw(bounds.from.array(), 0, bounds.from.size());
-    prefixLengths[count] = bounds.prefixLength();
-    mostKeys[count++] = most;
+    prefixLengths[searches.size()] = bounds.prefixLength(); mostKeys[searches.size()] = most; searches.add(bounds.from);
   }
 
   @Override
   public void find() {
-    if (count == 0) {
+    if (searches.size() == 0) {
       return;
     }
-    touched = order.copyFromEach(firsts, slices, count);
+    order.copyFromEach(searches);
     int wanted = 0;
-    for (int list = 0; list < count; list++) {
+    for (int list = 0; list < searches.size(); list++) {
       wanted = wantKeys(list, wanted);
     }
-    touched += arena.touchWithVersions(addresses, 0, wanted, end);
+    touched = arena.touchWithVersions(addresses, 0, wanted, end);
   }
 
   /**
    * Notes a slice's first key, and those after it that the list may take. Returns the new total.
    */
   private int wantKeys(int list, int before) {
-    KeyOrder.Slice slice = slices[list];
+    KeyOrder.Slice slice = searches.slice(list);
     int wanted = before;
     for (int i = 0; i < slice.count && wanted - before <= mostKeys[list]; i++) {
       if (i > 0 && Nodes.sharedOf(slice.entries[i]) < prefixLengths[list]) {
@@ -90,6 +85,6 @@ final class BufferWalks implements Buffered.Walks {
 
   @Override
   public boolean begin(int list, ByteWriter to) {
-    return entries.begin(slices[list], to);
+    return entries.begin(searches.slice(list), to);
   }
 }

@@ -37,9 +37,7 @@ final class KeyOrder {
     /** When the leaf last changed. See {@link #writtenAt}. */
     int writtenAt;
 
-    // Where a search of several stands.
-    private int node;
-    private int nearest;
+    
 
     void copy(Slice other) {
       System.arraycopy(other.entries, 0, entries, 0, other.count);
@@ -56,7 +54,7 @@ final class KeyOrder {
 
   private final RowArena arena;
   private final FolderFilter folders;
-  private final Nodes nodes;
+  private final LeafHints hints; private final Nodes nodes;
   private final Branches branches;
   private final StampedLock lock = new StampedLock();
   private int root;
@@ -87,7 +85,7 @@ final class KeyOrder {
   @SuppressWarnings("unused")
   private long touched;
 
-  KeyOrder(RowArena arena, FolderFilter folders) {
+  KeyOrder(RowArena arena, FolderFilter folders, LeafHints hints) { this.hints = hints;
     this.arena = arena;
     this.folders = folders;
     this.nodes = new Nodes(arena);
@@ -165,47 +163,17 @@ final class KeyOrder {
     }
   }
 
-  /**
-   * As {@link #copyFrom} for several keys, which go down the tree in step. The caller stores the
-   * result, or the compiler would drop the loads that let their waits overlap.
-   */
-  long copyFromEach(ByteWriter[] firsts, Slice[] into, int count) {
+  /** As {@link #copyFrom}, for each of several keys. */
+  void copyFromEach(LeafSearches searches) {
     long stamp = lock.readLock();
     try {
-      long sum = descendEach(firsts, into, count);
-      for (int i = 0; i < count; i++) {
-        into[i].nearest = nodes.nearest(into[i].node, firsts[i].array(), firsts[i].size());
+      searches.run(nodes, branches, arena, hints, root, height);
+      for (int i = 0; i < searches.size(); i++) {
+        copy(searches.leaf(i), searches.position(i), searches.slice(i));
       }
-      for (int i = 0; i < count; i++) {
-        sum +=
-            arena.touch(Nodes.keyOf(nodes.get(into[i].node, into[i].nearest)))
-                + writtenAt[into[i].node];
-      }
-      for (int i = 0; i < count; i++) {
-        Slice slice = into[i];
-        int floor = nodes.floor(slice.node, slice.nearest, firsts[i].array(), firsts[i].size());
-        copy(slice.node, Nodes.ceilingOf(floor), slice);
-      }
-      return sum;
     } finally {
       lock.unlockRead(stamp);
     }
-  }
-
-  private long descendEach(ByteWriter[] firsts, Slice[] into, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      into[i].node = root;
-    }
-    for (int level = height; level > 0; level--) {
-      for (int i = 0; i < count; i++) {
-        into[i].node = branches.childFor(into[i].node, firsts[i].array(), firsts[i].size());
-      }
-      for (int i = 0; level <= 2 && i < count; i++) {
-        sum += level == 1 ? nodes.touch(into[i].node) : branches.touch(into[i].node);
-      }
-    }
-    return sum;
   }
 
   void copyNext(Slice slice) {

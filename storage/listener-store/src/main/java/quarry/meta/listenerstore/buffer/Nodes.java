@@ -133,9 +133,7 @@ final class Nodes {
     return nearest - start;
   }
 
-  /**
-   * Finds the place of a key that is not below the node's first, from what {@link #nearest} said.
-   */
+  /** Finds the place of a key, from what {@link #nearest} said. Below the node's first, that is 0. */
   int floor(int node, int nearest, byte[] key, int length) {
     int other = keyOf(get(node, nearest));
     int match = arena.mismatch(other, key, length);
@@ -158,6 +156,11 @@ final class Nodes {
 
   int floor(int node, byte[] key, int length) {
     return floor(node, nearest(node, key, length), key, length);
+  }
+
+  /** Whether a key with this {@link #floor} belongs in this node, and in no other of its level. */
+  boolean isSureToHold(int node, int floor) {
+    return positionOf(floor) > 0 && (ceilingOf(floor) <= size(node) || next(node) == 0);
   }
 
   /** Gives an empty node its first entry. */

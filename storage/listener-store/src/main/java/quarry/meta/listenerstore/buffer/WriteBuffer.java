@@ -40,7 +40,7 @@ public final class WriteBuffer {
   public WriteBuffer(Chunks chunks, long fullBytes, int expectedKeys) {
     folders = new FolderFilter(fullBytes);
     arena = new RowArena(chunks);
-    order = new KeyOrder(arena, folders);
+    order = new KeyOrder(arena, folders, new LeafHints(fullBytes));
     table = new KeyTable(arena, Math.max(MIN_KEYS, 2 * Integer.highestOneBit(expectedKeys)));
   }
 
