@@ -15,8 +15,8 @@ import quarry.meta.protocol.wire.Reply;
  * the loop.
  */
 final class LoopBatches {
-  /** With this many gathered, the first would soon leave the processor's cache. */
-  private static final int ENOUGH_READS = PlainReads.MAX_READS;
+  /** Enough to have several lists among them. More would only make the first replies wait. */
+  private static final int ENOUGH_READS = 3 * PlainReads.MAX_READS;
 
   private static final int MAX_READS = ENOUGH_READS + PlainReads.MAX_READS;
 

@@ -1,6 +1,5 @@
 package quarry.meta.listenerstore.buffer;
 
-
 import quarry.meta.listenerstore.run.Buffered;
 import quarry.meta.listenerstore.run.Entries;
 import quarry.meta.namespace.codec.ByteWriter;
@@ -30,7 +29,6 @@ final class BufferWalks implements Buffered.Walks {
     this.order = order;
     this.end = end;
     entries = new BufferEntries(arena, order, end, null, true);
-    
   }
 
   /** Starts a round in another snapshot, perhaps of another buffer. */
@@ -41,12 +39,15 @@ final class BufferWalks implements Buffered.Walks {
     }
     end = nextEnd;
     entries.reset(nextArena, nextOrder, nextEnd);
-    searches.clear(); return this;
+    searches.clear();
+    return this;
   }
 
   @Override
   public void add(ListBounds bounds, int most) {
-    prefixLengths[searches.size()] = bounds.prefixLength(); mostKeys[searches.size()] = most; searches.add(bounds.from);
+    prefixLengths[searches.size()] = bounds.prefixLength();
+    mostKeys[searches.size()] = most;
+    searches.add(bounds.from);
   }
 
   @Override

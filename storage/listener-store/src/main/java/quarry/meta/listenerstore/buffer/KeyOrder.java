@@ -37,8 +37,6 @@ final class KeyOrder {
     /** When the leaf last changed. See {@link #writtenAt}. */
     int writtenAt;
 
-    
-
     void copy(Slice other) {
       System.arraycopy(other.entries, 0, entries, 0, other.count);
       count = other.count;
@@ -54,7 +52,8 @@ final class KeyOrder {
 
   private final RowArena arena;
   private final FolderFilter folders;
-  private final LeafHints hints; private final Nodes nodes;
+  private final LeafHints hints;
+  private final Nodes nodes;
   private final Branches branches;
   private final StampedLock lock = new StampedLock();
   private int root;
@@ -85,7 +84,8 @@ final class KeyOrder {
   @SuppressWarnings("unused")
   private long touched;
 
-  KeyOrder(RowArena arena, FolderFilter folders, LeafHints hints) { this.hints = hints;
+  KeyOrder(RowArena arena, FolderFilter folders, LeafHints hints) {
+    this.hints = hints;
     this.arena = arena;
     this.folders = folders;
     this.nodes = new Nodes(arena);

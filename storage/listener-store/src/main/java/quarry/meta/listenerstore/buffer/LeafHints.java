@@ -21,7 +21,7 @@ final class LeafHints {
   int leafOf(long hash) {
     int hint = hints[slotOf(hash)];
     int differs = -((hint ^ tagOf(hash)) & 0xFF) >> 31;
-    return hint >>> Byte.SIZE | differs;
+    return (hint >>> Byte.SIZE) | differs;
   }
 
   void note(long hash, int leaf) {
@@ -33,6 +33,6 @@ final class LeafHints {
   }
 
   private static int tagOf(long hash) {
-    return (int) (hash >>> 24) & 0xFF | 1;
+    return ((int) (hash >>> 24) & 0xFF) | 1;
   }
 }

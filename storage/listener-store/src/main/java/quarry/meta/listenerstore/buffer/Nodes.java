@@ -133,7 +133,9 @@ final class Nodes {
     return nearest - start;
   }
 
-  /** Finds the place of a key, from what {@link #nearest} said. Below the node's first, that is 0. */
+  /**
+   * Finds the place of a key, from what {@link #nearest} said. Below the node's first, that is 0.
+   */
   int floor(int node, int nearest, byte[] key, int length) {
     int other = keyOf(get(node, nearest));
     int match = arena.mismatch(other, key, length);

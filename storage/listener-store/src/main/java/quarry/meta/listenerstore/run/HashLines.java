@@ -33,7 +33,7 @@ final class HashLines {
       pageStarts[n] = Prefetch.startOf(runs.table(cells[n]), lines[n] / Prefetch.PAGE_LINES);
     }
     for (int n = 0; n < count; n++) {
-      prefetch.wantLine(pageStarts[n], lines[n] * Prefetch.LINE_BYTES & (PageFormat.SIZE - 1));
+      prefetch.wantLine(pageStarts[n], (lines[n] * Prefetch.LINE_BYTES) & (PageFormat.SIZE - 1));
     }
     prefetch.fetch();
   }

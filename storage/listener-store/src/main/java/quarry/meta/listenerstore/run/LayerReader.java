@@ -13,7 +13,7 @@ import quarry.meta.protocol.rows.Words;
 /** Does the work of a {@link BatchReader} from the pool alone, and allocates nothing. */
 public final class LayerReader {
   /** Enough to keep the memory busy, and few enough that what they fetch stays in the cache. */
-  static final int MAX_READS = 128;
+  static final int MAX_READS = 256;
 
   private final ResidentPages pages;
   private final Lookups lookups;

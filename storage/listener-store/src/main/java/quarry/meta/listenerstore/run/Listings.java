@@ -202,7 +202,7 @@ final class Listings {
 
     merged.clear();
     for (int b = 0; b < buffers.length; b++) {
-      if ((walked[b] >>> i & 1) != 0) {
+      if (((walked[b] >>> i) & 1) != 0) {
         Buffered.Walks buffer = requireNonNull(walks[b]);
         int number = Integer.bitCount(walked[b] & ((1 << i) - 1));
         merged.add(b, buffer.entries(), buffer.begin(number, bounds.to));

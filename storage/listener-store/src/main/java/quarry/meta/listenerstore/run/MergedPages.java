@@ -150,8 +150,7 @@ final class MergedPages {
   }
 
   private int numberOf(long hash) {
-    return (int)
-        (Integer.toUnsignedLong(Long.hashCode(hash * SCATTER)) * slots.length >>> Integer.SIZE);
+    return (int) ((((hash * SCATTER) >>> Integer.SIZE) * slots.length) >>> Integer.SIZE);
   }
 
   private int offsetOf(long position) {
