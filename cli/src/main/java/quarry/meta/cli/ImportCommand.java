@@ -91,6 +91,10 @@ final class ImportCommand extends ClientCommand {
       }
     }
     output.print(() -> describe(report), () -> json(report));
+    return exitCode(report);
+  }
+
+  static int exitCode(ImportReport report) {
     if (report.bad() > 0) {
       return ExitCode.BAD_INPUT;
     }
@@ -128,7 +132,7 @@ final class ImportCommand extends ClientCommand {
         report.bad());
   }
 
-  private static ObjectNode json(ImportReport report) {
+  static ObjectNode json(ImportReport report) {
     return Output.object()
         .put("written", report.written())
         .put("unchanged", report.unchanged())

@@ -78,6 +78,7 @@ public final class Main {
     commands.put("backup", BackupCommand.class);
     commands.put("archive", ArchiveCommand.class);
     commands.put("restore", RestoreCommand.class);
+    commands.put("load", LoadCommand.class);
     commands.put("ledgerview", LedgerviewCommand.class);
     return commands;
   }

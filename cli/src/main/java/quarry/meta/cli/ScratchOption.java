@@ -11,7 +11,7 @@ final class ScratchOption {
       paramLabel = "DIR",
       defaultValue = "${sys:java.io.tmpdir}",
       description =
-          "Room for sorting changes, and for a backup or base on its way to or from a bucket."
+          "Room for sorting, and for a backup or base on its way to or from a bucket."
               + " Default: ${DEFAULT-VALUE}.")
   private Path folder;
 

@@ -3,14 +3,17 @@ package quarry.meta.namespace;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
@@ -22,9 +25,11 @@ import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.write.KnownClasses;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.StoredRow;
+import quarry.meta.protocol.wire.UpdateBucket;
 
 /**
  * Turns distinct records into the rows of a new store, keeping their versions and times, and works
@@ -71,6 +76,31 @@ public final class Loader {
   public void add(Row data) {
     tally.add(data);
     putData(data);
+  }
+
+  /** Gives buckets their owners, quotas and settings, and ids from {@code firstId} up. */
+  public void addConfigs(SortedMap<String, UpdateBucket> configs, long firstId) {
+    List<Row> opaque = new ArrayList<>();
+    long id = firstId;
+    for (Map.Entry<String, UpdateBucket> each : configs.entrySet()) {
+      ByteString bucket = ByteString.copyFromUtf8(each.getKey());
+      BucketConfig.Builder config = BucketConfig.newBuilder().setId(id++).setVersion(1);
+      byte[] value = BucketConfigs.updated(config, each.getValue()).toByteArray();
+      add(new Row(BucketConfigs.key(bucket).bytes(), value));
+      Map<String, ByteString> given = new TreeMap<>(each.getValue().getSettingsMap());
+      given.values().removeIf(ByteString::isEmpty);
+      if (!given.isEmpty()) {
+        opaque.add(
+            new Row(
+                BucketConfigs.settingsKey(bucket).bytes(), BucketConfigs.encodeSettings(given)));
+      }
+    }
+    opaque.forEach(this::add);
+  }
+
+  /** Gives the object this version and time, whatever its record says. */
+  public void add(ByteString bucket, ObjectRecord object, long version, long modifiedMs) {
+    add(new Row(Keys.object(bucket, object.getKey()), Records.encode(object, version, modifiedMs)));
   }
 
   public void addSetting(String name, ByteString value) {

@@ -1,17 +1,8 @@
 package quarry.meta.sort;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,12 +12,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
-import net.jpountz.lz4.LZ4FrameInputStream;
-import net.jpountz.lz4.LZ4FrameOutputStream;
-import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
-import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +26,7 @@ public final class RowSorter implements Closeable {
   /** This many runs of one size are merged into one, which bounds open files and their buffers. */
   private static final int FAN_IN = 64;
 
+  private static final byte[] FIRST_KEY = {};
   private static final int ROW_OVERHEAD_BYTES = 72;
   private static final Comparator<Item> BY_KEY = (a, b) -> Arrays.compareUnsigned(a.key, b.key);
 
@@ -50,15 +37,12 @@ public final class RowSorter implements Closeable {
     @Nullable Item next() throws IOException;
   }
 
-  /** A sorted file, which has been through this many merges. */
-  private record Run(FileChannel file, int merges) {}
-
   private final Path scratch;
   private final long bufferBytes;
   private final BinaryOperator<byte[]> combine;
 
   /** Oldest first. Belongs to the spill while one is under way. */
-  private final List<Run> runs = new ArrayList<>();
+  private final List<SortedFile> runs = new ArrayList<>();
 
   private CompletableFuture<?> spill = CompletableFuture.completedFuture(true);
   private List<Item> buffer = new ArrayList<>();
@@ -91,9 +75,25 @@ public final class RowSorter implements Closeable {
   public Rows sorted() throws IOException {
     Rows newest = sort(buffer);
     Background.await(spill);
-    List<Rows> sources = read(runs);
+    List<Rows> sources = read(runs, FIRST_KEY);
     sources.add(newest);
     return merge(sources);
+  }
+
+  /** Writes out every row, and returns the files, which stay this sorter's. */
+  List<SortedFile> spillAll() throws IOException {
+    Background.await(spill);
+    spill(buffer);
+    buffer = new ArrayList<>();
+    bufferedBytes = 0;
+    return runs;
+  }
+
+  /**
+   * Returns the rows of any sorters' files from a key on, combined as this one would. Any thread.
+   */
+  Rows merge(List<SortedFile> files, byte[] from) throws IOException {
+    return merge(read(files, from));
   }
 
   private boolean spill(List<Item> full) throws IOException {
@@ -101,8 +101,8 @@ public final class RowSorter implements Closeable {
     while (runs.size() >= FAN_IN
         && runs.get(runs.size() - FAN_IN).merges == runs.getLast().merges) {
       int first = runs.size() - FAN_IN;
-      write(merge(read(runs.subList(first, runs.size()))), runs.getLast().merges + 1);
-      List<Run> merged = runs.subList(first, first + FAN_IN);
+      write(merge(read(runs.subList(first, runs.size()), FIRST_KEY)), runs.getLast().merges + 1);
+      List<SortedFile> merged = runs.subList(first, first + FAN_IN);
       close(merged);
       merged.clear();
     }
@@ -117,36 +117,14 @@ public final class RowSorter implements Closeable {
   }
 
   private void write(Rows rows, int merges) throws IOException {
-    Path path = Files.createTempFile(scratch, "quarry-meta-replay", null);
-    FileChannel file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
-    runs.add(new Run(file, merges));
-    try (OutputStream packed =
-        new LZ4FrameOutputStream(
-            CloseShieldOutputStream.wrap(Channels.newOutputStream(file)),
-            BLOCKSIZE.SIZE_64KB,
-            Bits.BLOCK_INDEPENDENCE,
-            Bits.BLOCK_CHECKSUM)) {
-      CodedOutputStream out = CodedOutputStream.newInstance(packed);
-      for (Item row; (row = rows.next()) != null; ) {
-        out.writeByteArrayNoTag(row.key);
-        out.writeByteArrayNoTag(row.value);
-      }
-      out.flush();
-    }
+    runs.add(new SortedFile(scratch, merges));
+    runs.getLast().write(rows);
   }
 
-  private static List<Rows> read(List<Run> runs) throws IOException {
+  private static List<Rows> read(List<SortedFile> runs, byte[] from) throws IOException {
     List<Rows> sources = new ArrayList<>();
-    for (Run run : runs) {
-      CodedInputStream in =
-          CodedInputStream.newInstance(
-              new LZ4FrameInputStream(Channels.newInputStream(run.file.position(0))));
-      sources.add(
-          () -> {
-            // It would refuse to read more than 2 GiB.
-            in.resetSizeCounter();
-            return in.isAtEnd() ? null : new Item(in.readByteArray(), in.readByteArray());
-          });
+    for (SortedFile run : runs) {
+      sources.add(run.read(from));
     }
     return sources;
   }
@@ -188,8 +166,8 @@ public final class RowSorter implements Closeable {
     }
   }
 
-  private static void close(List<Run> runs) throws IOException {
-    IOUtils.close(runs.stream().map(Run::file).toArray(Closeable[]::new));
+  private static void close(List<SortedFile> runs) throws IOException {
+    IOUtils.close(runs.toArray(Closeable[]::new));
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -142,6 +143,35 @@ class BackupWriterTest {
       second.finish();
     }
     assertThat(file).hasContent("2");
+  }
+
+  @Test
+  void aLoadInPartsRefusesEveryFlippedByteCutAndMissingFrame() throws IOException {
+    backUp("pin", _ -> {});
+    assertThat(new BackupLoad(file(), 1).check()).isEqualTo(BackupFile.verify(file()));
+    byte[] whole = Files.readAllBytes(file());
+    List<Long> cuts = Lz4Frames.cut(file(), 1);
+    assertThat(cuts).hasSize(RANGES + 3);
+
+    List<byte[]> damaged = new ArrayList<>();
+    for (int at = 0; at < whole.length; at += 3) {
+      // LZ4 ignores the top bit of the mark that ends a frame, which precedes its checksum.
+      int bit = cuts.contains(at + 1L + Integer.BYTES) ? 0 : at % 8;
+      damaged.add(whole.clone());
+      damaged.getLast()[at] ^= (byte) (1 << bit);
+      damaged.add(Arrays.copyOf(whole, at));
+    }
+    cuts.subList(0, cuts.size() - 1)
+        .forEach(cut -> damaged.add(Arrays.copyOf(whole, cut.intValue())));
+    ByteString bytes = ByteString.copyFrom(whole);
+    ByteString beforeFullRange = bytes.substring(0, cuts.get(2).intValue());
+    damaged.add(beforeFullRange.concat(bytes.substring(cuts.get(3).intValue())).toByteArray());
+    damaged.add(bytes.concat(bytes.substring(cuts.get(RANGES + 1).intValue())).toByteArray());
+    for (byte[] each : damaged) {
+      Files.write(file(), each);
+      assertThatThrownBy(() -> new BackupLoad(file(), 1).check())
+          .hasMessageContaining("is damaged");
+    }
   }
 
   private void cutShortAt(int failing) {

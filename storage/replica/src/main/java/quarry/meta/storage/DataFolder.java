@@ -188,7 +188,7 @@ final class DataFolder implements AutoCloseable {
   void claim() throws IOException {
     if (isUnfinished()) {
       throw new UnusableFolderException(
-          "the 'restore' or 'node --create' that began %s did not finish. Run it again"
+          "the 'restore', 'load' or 'node --create' that began %s did not finish. Run it again"
               .formatted(root));
     }
     forgetCreating();

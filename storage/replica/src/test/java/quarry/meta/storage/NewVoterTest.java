@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
-import quarry.meta.namespace.Loader;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.storage.log.Logs;
 import quarry.meta.storage.rocks.StoreOptions;
@@ -124,12 +124,11 @@ class NewVoterTest {
   }
 
   private void restore(long index, Disk disk) throws IOException {
-    byte[] state = StateMetadata.newBuilder().setPosition(position(index)).build().toByteArray();
-    ReplicaStorage.format(options(), store -> new Loader(store).finish(index, state), disk);
+    BulkLoad.run(List.of(options()), _ -> index, BulkLoad.Sharing.COPIES, disk);
   }
 
   private static Position position(long index) {
-    return Position.newBuilder().setIndex(index).setTerm(1).setHash(index).build();
+    return Position.newBuilder().setIndex(index).setTerm(1).build();
   }
 
   private void assertStartsAt(long index) throws IOException {

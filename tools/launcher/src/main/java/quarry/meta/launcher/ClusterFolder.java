@@ -75,7 +75,9 @@ final class ClusterFolder implements AutoCloseable {
   void createVoters(LocalCluster.VoterCreator creator) throws IOException {
     if (Presence.exists(dir.resolve(LOADING))) {
       throw new IOException(
-          "the 'restore' or 'bench create' that began " + dir + " did not finish. Run it again");
+          "the 'restore', 'load' or 'bench create' that began "
+              + dir
+              + " did not finish. Run it again");
     }
     for (int voter = 0; voter < shape.voters(); voter++) {
       creator.create(NodeConfig.read(config(shape.id(voter))));

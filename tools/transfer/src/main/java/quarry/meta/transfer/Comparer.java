@@ -85,9 +85,9 @@ public final class Comparer {
         }
         startBucket(options.bucket());
       }
-      for (rows.startAfter(0); rows.hasMore(); ) {
-        compareChunk(rows.next());
-        observer.onProgress((double) rows.taken() / rows.size(), rows.taken());
+      for (SortedKeys keys = rows.keys(); keys.hasMore(); ) {
+        compareChunk(keys.next());
+        observer.onProgress((double) keys.taken() / rows.size(), keys.taken());
       }
     }
     finishBucket();

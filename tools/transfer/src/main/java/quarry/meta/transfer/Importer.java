@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +19,7 @@ public final class Importer {
   /** Enough to show why a chunk had too many bad rows. They are all met again on resuming. */
   private static final int NOTICES_AT_STOP = 1000;
 
-  private final List<Input> inputs = new ArrayList<>();
+  private final List<Input> inputs;
   private final ImportChanges changes = new ImportChanges();
   private final ImportOptions options;
   private final Observer observer;
@@ -30,13 +28,7 @@ public final class Importer {
   public Importer(List<Path> files, ImportOptions options, Observer observer) throws IOException {
     this.options = options;
     this.observer = observer;
-    for (Path file : files) {
-      inputs.addAll(Input.resolve(file, options));
-    }
-    // Of two classes that one object has at the same time, the later file's wins.
-    if (inputs.stream().allMatch(input -> input.asOfMs() != 0)) {
-      inputs.sort(Comparator.comparingLong(Input::asOfMs));
-    }
+    this.inputs = Input.resolveAll(files, options);
   }
 
   /**
@@ -48,8 +40,8 @@ public final class Importer {
     try (SortedInput input = new SortedInput(scratch)) {
       InputReader.read(inputs, options, observer, input);
       ImportReport report = input.dropped();
-      for (input.startAfter(0); input.hasMore(); ) {
-        ImportCounts tally = settleAlone(input.next());
+      for (SortedKeys keys = input.keys(); keys.hasMore(); ) {
+        ImportCounts tally = settleAlone(keys.next());
         tally.notices().forEach(observer::onNotice);
         report = report.plus(tally.report());
       }
@@ -87,7 +79,6 @@ public final class Importer {
     }
     try (SortedInput input = new SortedInput(stateFolder)) {
       InputReader.read(inputs, options, observer, input);
-      input.startAfter(start.rows());
       ImportReport report = store(client, input, start, stateFile).plus(input.dropped());
       Files.deleteIfExists(stateFile);
       return report;
@@ -103,6 +94,8 @@ public final class Importer {
   private ImportReport store(
       QuarryClient client, SortedInput input, ResumePoint saved, Path stateFile)
       throws IOException {
+    SortedKeys keys = input.keys();
+    keys.skip(saved.rows());
     ResumePoint start =
         saved.equals(ResumePoint.START) ? ResumePoint.startAt(client.readIndex()) : saved;
     DeletedKeys deletes =
@@ -118,9 +111,9 @@ public final class Importer {
     buckets.notices().forEach(observer::onNotice);
     CompletableFuture<ResumePoint> stored = CompletableFuture.completedFuture(start);
     try (ExecutorService writing = Executors.newSingleThreadExecutor()) {
-      while (input.hasMore()) {
-        Chunk chunk = input.next();
-        long rows = input.taken();
+      while (keys.hasMore()) {
+        Chunk chunk = keys.next();
+        long rows = keys.taken();
         ResumePoint before = stored.join();
         observer.onProgress((double) before.rows() / input.size(), before.rows());
         stored =

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -20,6 +22,19 @@ import quarry.meta.protocol.Texts;
  * @param asOfMs when its source began to write it, or 0 if that is unknown
  */
 record Input(Path file, ImportOptions.Format format, List<String> schema, String md5, long asOfMs) {
+  /** Returns all files of rows, in the order in which they count. */
+  static List<Input> resolveAll(List<Path> files, ImportOptions options) throws IOException {
+    List<Input> inputs = new ArrayList<>();
+    for (Path file : files) {
+      inputs.addAll(resolve(file, options));
+    }
+    // Of two classes that one object has at the same time, the later file's wins.
+    if (inputs.stream().allMatch(input -> input.asOfMs() != 0)) {
+      inputs.sort(Comparator.comparingLong(Input::asOfMs));
+    }
+    return inputs;
+  }
+
   /** Returns the file, or for an inventory's manifest, the data files that it names. */
   static List<Input> resolve(Path file, ImportOptions options) throws IOException {
     if (!Presence.isRegularFile(file)) {

@@ -42,6 +42,17 @@ final class InputBucket {
     this.rowsExport = export;
   }
 
+  void addObject(ExportFormat.@Nullable Origin export) {
+    nameIn(export);
+    hasExportedObjects |= export != null;
+  }
+
+  void addObjectsOf(InputBucket other) {
+    exports.addAll(other.exports);
+    namedElsewhere |= other.namedElsewhere;
+    hasExportedObjects |= other.hasExportedObjects;
+  }
+
   void nameIn(ExportFormat.@Nullable Origin export) {
     if (export == null) {
       namedElsewhere = true;

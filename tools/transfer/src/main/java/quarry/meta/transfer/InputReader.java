@@ -4,6 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
+import quarry.meta.files.Parallel;
 
 /** Reads the inputs to their end, and reports each bad row as it is met. */
 final class InputReader {
@@ -11,42 +15,54 @@ final class InputReader {
 
   private final ImportOptions options;
   private final Observer observer;
-  private final RowGroups groups;
+  private final SortedInput target;
+  private final AtomicLong bytesSeen = new AtomicLong();
+  private final AtomicLong rowsSeen = new AtomicLong();
   private long totalBytes;
-  private long finishedBytes;
-  private long rowsSeen;
   private long badRows;
 
   private InputReader(ImportOptions options, Observer observer, SortedInput target) {
     this.options = options;
     this.observer = observer;
-    this.groups = new RowGroups(new RowDecoder(options), target, this::report);
+    this.target = target;
   }
 
+  /** Reads as many files at once as the target has lanes. */
   static void read(List<Input> inputs, ImportOptions options, Observer observer, SortedInput target)
       throws IOException {
     InputReader reader = new InputReader(options, observer, target);
     for (Input input : inputs) {
       reader.totalBytes += Files.size(input.file());
     }
-    for (Input input : inputs) {
-      reader.read(input);
-    }
-    reader.groups.finish();
+    Parallel.run(inputs.size(), target.lanes, file -> reader.read(inputs.get(file), file));
+    target.finish();
   }
 
-  private void read(Input input) throws IOException {
+  private void read(Input input, int file) throws IOException {
     input.verify();
-    try (TextFile text = TextFile.open(input.file(), options.encoding())) {
+    // Handing rows to other threads pays only while cores are idle.
+    Executor decoders = target.lanes < Parallel.cores() ? ForkJoinPool.commonPool() : Runnable::run;
+    try (SortedInput.FileRows sorted = target.open(file);
+        TextFile text = TextFile.open(input.file(), options.encoding())) {
+      RowGroups groups = new RowGroups(new RowDecoder(options), sorted, decoders, this::report);
       RowReader rows = open(input, text);
-      while (readRow(input, rows)) {
-        if (++rowsSeen % ROWS_PER_PROGRESS == 0) {
-          long bytes = finishedBytes + text.bytesRead();
-          observer.onProgress((double) bytes / Math.max(1, totalBytes), rowsSeen);
+      long count = 0;
+      long shownBytes = 0;
+      while (readRow(input, rows, groups)) {
+        if (++count % ROWS_PER_PROGRESS == 0) {
+          advance(text.bytesRead() - shownBytes, ROWS_PER_PROGRESS);
+          shownBytes = text.bytesRead();
         }
       }
-      finishedBytes += text.bytesRead();
+      groups.finish();
+      bytesSeen.addAndGet(text.bytesRead() - shownBytes);
+      rowsSeen.addAndGet(count % ROWS_PER_PROGRESS);
     }
+  }
+
+  private void advance(long bytes, long rows) {
+    double share = (double) bytesSeen.addAndGet(bytes) / Math.max(1, totalBytes);
+    observer.onProgress(share, rowsSeen.addAndGet(rows));
   }
 
   private RowReader open(Input input, TextFile text) throws IOException {
@@ -58,7 +74,7 @@ final class InputReader {
   }
 
   /** Returns false at the end of the file. */
-  private boolean readRow(Input input, RowReader rows) throws IOException {
+  private boolean readRow(Input input, RowReader rows, RowGroups groups) throws IOException {
     try {
       ImportRow row = rows.next();
       if (row == null) {
@@ -75,7 +91,7 @@ final class InputReader {
     return true;
   }
 
-  private void report(String badRow) {
+  private synchronized void report(String badRow) {
     observer.onNotice(badRow);
     options.requireTolerable(++badRows);
   }

@@ -39,7 +39,7 @@ final class RowDecoder {
   }
 
   /** Returns what the row adds to the input. Thread-safe. */
-  Consumer<SortedInput> decode(Place place, ImportRow row) throws BadRow {
+  Consumer<SortedInput.FileRows> decode(Place place, ImportRow row) throws BadRow {
     String bucket = bucket(row);
     if (row.exact(ImportColumn.CREATED_MS) != null && row.exact(ImportColumn.KEY) == null) {
       long createdMs = number(row, ImportColumn.CREATED_MS, "createdMs");
@@ -53,7 +53,7 @@ final class RowDecoder {
                   bucket, BucketConfigs.isEmpty(config) ? create : create.setInitial(config))));
       return input -> input.addBucket(bucket, create.build(), place, row.export);
     } else if (!flag(row, ImportColumn.IS_LATEST, true)) {
-      return SortedInput::countOldVersion;
+      return SortedInput.FileRows::countOldVersion;
     }
     boolean deleted = flag(row, ImportColumn.IS_DELETE_MARKER, false);
     ObjectRecord.Builder record = ObjectRecord.newBuilder().setKey(key(row));

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -21,14 +22,20 @@ final class RowGroups {
   private record Placed(Place place, ImportRow row) {}
 
   private final RowDecoder decoder;
-  private final SortedInput target;
+  private final SortedInput.FileRows target;
+  private final Executor threads;
   private final Consumer<String> onBadRow;
-  private final ArrayDeque<CompletableFuture<List<Consumer<SortedInput>>>> decoding =
+  private final ArrayDeque<CompletableFuture<List<Consumer<SortedInput.FileRows>>>> decoding =
       new ArrayDeque<>();
   private List<Placed> group = new ArrayList<>();
   private int chars;
 
-  RowGroups(RowDecoder decoder, SortedInput target, Consumer<String> onBadRow) {
+  RowGroups(
+      RowDecoder decoder,
+      SortedInput.FileRows target,
+      Executor threads,
+      Consumer<String> onBadRow) {
+    this.threads = threads;
     this.decoder = decoder;
     this.target = target;
     this.onBadRow = onBadRow;
@@ -56,8 +63,9 @@ final class RowGroups {
     List<Placed> full = group;
     group = new ArrayList<>();
     chars = 0;
-    decoding.add(CompletableFuture.supplyAsync(() -> full.stream().map(this::decode).toList()));
-    drainTo(GROUPS_IN_FLIGHT);
+    decoding.add(
+        CompletableFuture.supplyAsync(() -> full.stream().map(this::decode).toList(), threads));
+    drainTo(decoding.getLast().isDone() ? 0 : GROUPS_IN_FLIGHT);
   }
 
   private void drainTo(int groups) {
@@ -66,7 +74,7 @@ final class RowGroups {
     }
   }
 
-  private Consumer<SortedInput> decode(Placed placed) {
+  private Consumer<SortedInput.FileRows> decode(Placed placed) {
     try {
       return decoder.decode(placed.place, placed.row);
     } catch (BadRow bad) {
@@ -74,7 +82,7 @@ final class RowGroups {
     }
   }
 
-  private Consumer<SortedInput> report(Place place, BadRow bad) {
+  private Consumer<SortedInput.FileRows> report(Place place, BadRow bad) {
     return input -> {
       input.countBad();
       onBadRow.accept(place.say(bad.getMessage()));

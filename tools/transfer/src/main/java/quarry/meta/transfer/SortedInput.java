@@ -1,174 +1,163 @@
 package quarry.meta.transfer;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.archive.StableSort;
+import quarry.meta.files.Parallel;
 import quarry.meta.protocol.wire.CreateBucket;
-import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.sort.StableSort;
 
 /**
  * All the rows of an import, sorted on disk, so that those of one key meet however far apart the
- * files have them. It is filled first, and then cut into chunks. For one thread.
+ * files have them. It is filled first, and then read. The result is the same whichever file ends
+ * first.
  */
 final class SortedInput implements Closeable {
   /** Large enough that the pause between chunks is rare. */
   private static final int CHUNK_ROWS = 100_000;
 
-  private static final int CHUNK_BYTES = 32 << 20;
+  /** Where nothing waits between chunks, they should stay in the processor's cache. */
+  private static final int RANGE_CHUNK_ROWS = 256;
 
-  /** One key's rows are held together. */
-  private static final int MAX_KEY_BYTES = 64 << 20;
+  /** A row's number has this many bits below its file's. */
+  private static final int ROW_BITS = 40;
 
-  private static final int ROW_OVERHEAD_BYTES = 200;
-
-  /** A decoded entry of user metadata is several objects, however short it is. */
-  private static final int ENTRY_OVERHEAD_BYTES = 150;
-
-  /** What many rows have in common, and is kept in memory. */
-  private record Source(Path file, ExportFormat.@Nullable Origin export) {}
+  private record BucketRow(
+      String name, CreateBucket made, Place place, ExportFormat.@Nullable Origin export) {}
 
   /** Every bucket that a good row names. */
   final Map<String, InputBucket> buckets = new HashMap<>();
 
+  /** How many files may be open at once. */
+  final int lanes;
+
   private final StableSort sorter;
-  private final List<Source> sources = new ArrayList<>();
-  private StableSort.@Nullable Value ahead;
-  private long taken;
-  private long oldVersions;
-  private long bad;
+  private final RowPacking packing = new RowPacking();
+  private final Deque<Integer> freeLanes = new ArrayDeque<>();
+  private final SortedMap<Integer, List<BucketRow>> bucketRowsByFile = new TreeMap<>();
+  private ImportReport dropped = ImportReport.EMPTY;
+  private long size;
 
   SortedInput(Path scratch) {
-    this.sorter = new StableSort(scratch);
+    this(scratch, 1);
   }
 
-  void add(String bucket, Row row) {
-    Source source = new Source(row.place().file(), row.export());
-    if (sources.isEmpty() || !sources.getLast().equals(source)) {
-      sources.add(source);
+  SortedInput(Path scratch, int lanes) {
+    this.sorter = new StableSort(scratch, lanes);
+    this.lanes = lanes;
+    IntStream.range(0, lanes).forEach(freeLanes::add);
+  }
+
+  /** Takes one file's rows, on one thread. They count once it is closed. */
+  final class FileRows implements AutoCloseable {
+    private final int file;
+    private final int lane;
+    private final Map<String, InputBucket> named = new HashMap<>();
+    private final List<BucketRow> bucketRows = new ArrayList<>();
+    private ExportFormat.@Nullable Origin export;
+    private int source;
+    private long rows;
+    private long oldVersions;
+    private long bad;
+
+    private FileRows(int file, int lane) {
+      this.file = file;
+      this.lane = lane;
     }
-    InputBucket named = buckets.computeIfAbsent(bucket, _ -> new InputBucket());
-    named.nameIn(row.export());
-    named.hasExportedObjects |= row.export() != null;
-    try {
-      sorter.add(bucket, row.state().record().getKey(), encode(row));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+
+    void add(String bucket, Row row) {
+      if (rows == 0 || !Objects.equals(export, row.export())) {
+        export = row.export();
+        source = packing.addSourceOf(row);
+      }
+      named.computeIfAbsent(bucket, _ -> new InputBucket()).addObject(export);
+      long number = (long) file << ROW_BITS | rows++;
+      try {
+        sorter.add(
+            lane, bucket, row.state().record().getKey(), number, RowPacking.pack(row, source));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    void addBucket(
+        String name, CreateBucket made, Place place, ExportFormat.@Nullable Origin origin) {
+      bucketRows.add(new BucketRow(name, made, place, origin));
+    }
+
+    void countOldVersion() {
+      oldVersions++;
+    }
+
+    void countBad() {
+      bad++;
+    }
+
+    @Override
+    public void close() {
+      include(this);
     }
   }
 
-  void addBucket(
-      String name, CreateBucket made, Place place, ExportFormat.@Nullable Origin export) {
-    buckets.computeIfAbsent(name, _ -> new InputBucket()).addRow(place, made, export);
+  /** Takes the file's place among the inputs. */
+  synchronized FileRows open(int file) {
+    return new FileRows(file, freeLanes.remove());
   }
 
-  void countOldVersion() {
-    oldVersions++;
+  private synchronized void include(FileRows file) {
+    file.named.forEach((name, found) -> bucket(name).addObjectsOf(found));
+    bucketRowsByFile.put(file.file, file.bucketRows);
+    dropped = dropped.plus(new ImportReport(0, 0, 0, file.oldVersions, 0, file.bad));
+    size += file.rows;
+    freeLanes.add(file.lane);
   }
 
-  void countBad() {
-    bad++;
+  /** Ends the filling. */
+  void finish() {
+    for (List<BucketRow> rows : bucketRowsByFile.values()) {
+      rows.forEach(row -> bucket(row.name).addRow(row.place, row.made, row.export));
+    }
+    bucketRowsByFile.clear();
   }
 
   /** The rows that were left out as they were read. */
   ImportReport dropped() {
-    return new ImportReport(0, 0, 0, oldVersions, 0, bad);
+    return dropped;
   }
 
   /** How many rows were added. */
   long size() {
-    return sorter.size();
+    return size;
   }
 
-  /** How many rows have been passed over, or handed out in chunks. */
-  long taken() {
-    return taken;
+  SortedKeys keys() throws IOException {
+    return new SortedKeys(sorter.all(), packing, CHUNK_ROWS);
   }
 
-  /** Ends the filling, and passes over as many rows as {@link #taken} once gave. */
-  void startAfter(long rows) throws IOException {
-    ahead = sorter.next();
-    while (taken < rows && ahead != null) {
-      advance();
-    }
+  /** In place of {@link #keys}: hands on ranges of them, on all cores. */
+  void readRanges(int most, IOConsumer<SortedKeys> reader) throws IOException {
+    List<StableSort.Range> ranges = sorter.cut(most);
+    Parallel.run(
+        ranges.size(),
+        Math.min(Parallel.cores(), sorter.mostReaders()),
+        i -> reader.accept(new SortedKeys(ranges.get(i).read(), packing, RANGE_CHUNK_ROWS)));
   }
 
-  boolean hasMore() {
-    return ahead != null;
-  }
-
-  /** The next keys in order, each with all of its rows. */
-  Chunk next() throws IOException {
-    Chunk chunk = new Chunk();
-    long end = taken + CHUNK_ROWS;
-    for (long bytes = 0; ahead != null && taken < end && bytes < CHUNK_BYTES; ) {
-      bytes += moveKey(ahead, chunk);
-    }
-    return chunk;
-  }
-
-  /** Returns about how much memory the key's rows take. */
-  private long moveKey(StableSort.Value first, Chunk chunk) throws IOException {
-    List<Row> rows = new ArrayList<>(1);
-    long count = 0;
-    long bytes = 0;
-    for (; ahead != null && ahead.hasKeyOf(first); advance()) {
-      count++;
-      bytes += ahead.bytes().length + ROW_OVERHEAD_BYTES;
-      if (bytes <= MAX_KEY_BYTES) {
-        Row row = decode(ahead.bytes());
-        bytes += (long) row.state().record().getUserMetadataCount() * ENTRY_OVERHEAD_BYTES;
-        rows.add(row);
-      }
-    }
-    if (count == rows.size()) {
-      chunk.add(first.bucket(), new KeyRows(rows, false));
-    } else {
-      chunk.leftOut.unsettled(
-          rows.getFirst().place(),
-          "the key has " + count + " rows, which are too many to settle; keep only the newest",
-          count);
-    }
-    return bytes;
-  }
-
-  private void advance() throws IOException {
-    taken++;
-    ahead = sorter.next();
-  }
-
-  private byte[] encode(Row row) throws IOException {
-    KeyState state = row.state();
-    byte[] bytes = new byte[Integer.BYTES + Long.BYTES + 3 + state.record().getSerializedSize()];
-    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
-    out.writeFixed32NoTag(sources.size() - 1);
-    out.writeFixed64NoTag(row.place().line());
-    out.writeBoolNoTag(state.dated());
-    out.writeBoolNoTag(state.deleted());
-    out.writeBoolNoTag(state.toTheMinute());
-    state.record().writeTo(out);
-    return bytes;
-  }
-
-  private Row decode(byte[] bytes) throws IOException {
-    CodedInputStream in = CodedInputStream.newInstance(bytes);
-    Source source = sources.get(in.readFixed32());
-    Place place = new Place(source.file, in.readFixed64());
-    boolean dated = in.readBool();
-    boolean deleted = in.readBool();
-    boolean toTheMinute = in.readBool();
-    return new Row(
-        place,
-        new KeyState(ObjectRecord.parseFrom(in), dated, deleted, toTheMinute),
-        source.export);
+  private InputBucket bucket(String name) {
+    return buckets.computeIfAbsent(name, _ -> new InputBucket());
   }
 
   @Override

@@ -298,9 +298,9 @@ class ReadingTest {
         Input.resolve(Files.write(dir.resolve(name), content), ImportOptions.DEFAULTS);
     try (SortedInput sorted = new SortedInput(dir)) {
       InputReader.read(inputs, ImportOptions.DEFAULTS, observer, sorted);
-      sorted.startAfter(0);
       Map<Place, String> winners = new TreeMap<>();
       sorted
+          .keys()
           .next()
           .objects
           .forEach((bucket, keys) -> keys.forEach(key -> settle(bucket, key, winners)));

@@ -5,9 +5,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.OpaqueSettings;
+import quarry.meta.protocol.wire.UpdateBucket;
 
 /**
  * Lays out the rows that updates of a bucket write. Their values are the protocol's own messages,
@@ -49,6 +51,24 @@ public final class BucketConfigs {
 
   public static BucketConfig decode(byte @Nullable [] value) {
     return parse(value, BucketConfig.parser());
+  }
+
+  /** Applies an update's owner and quotas. */
+  public static BucketConfig updated(BucketConfig.Builder config, UpdateBucket update) {
+    if (update.hasOwner()) {
+      config.setOwner(update.getOwner());
+    }
+    if (update.getQuotaBytes() == Limits.NO_QUOTA) {
+      config.clearQuotaBytes();
+    } else if (update.hasQuotaBytes()) {
+      config.setQuotaBytes(update.getQuotaBytes());
+    }
+    if (update.getQuotaObjects() == Limits.NO_QUOTA) {
+      config.clearQuotaObjects();
+    } else if (update.hasQuotaObjects()) {
+      config.setQuotaObjects(update.getQuotaObjects());
+    }
+    return config.build();
   }
 
   public static Map<String, ByteString> decodeSettings(byte @Nullable [] value) {

@@ -107,25 +107,8 @@ final class BucketAttachments {
     if (changesConfig(update)) {
       BucketConfig.Builder next = BucketConfigs.decode(txn.get(config)).toBuilder();
       next.setId(id).setVersion(next.getVersion() + 1);
-      txn.put(config, updated(next, update).toByteArray());
+      txn.put(config, BucketConfigs.updated(next, update).toByteArray());
     }
-  }
-
-  private static BucketConfig updated(BucketConfig.Builder config, UpdateBucket update) {
-    if (update.hasOwner()) {
-      config.setOwner(update.getOwner());
-    }
-    if (update.getQuotaBytes() == Limits.NO_QUOTA) {
-      config.clearQuotaBytes();
-    } else if (update.hasQuotaBytes()) {
-      config.setQuotaBytes(update.getQuotaBytes());
-    }
-    if (update.getQuotaObjects() == Limits.NO_QUOTA) {
-      config.clearQuotaObjects();
-    } else if (update.hasQuotaObjects()) {
-      config.setQuotaObjects(update.getQuotaObjects());
-    }
-    return config.build();
   }
 
   private void mergeSettings(Transaction txn, Map<String, ByteString> changes) throws WriteRefusal {

@@ -1,0 +1,168 @@
+package quarry.meta.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.files.Parallel;
+import quarry.meta.namespace.BulkSource;
+import quarry.meta.namespace.Loader;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.Texts;
+import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.UpdateBucket;
+
+/**
+ * An import's files as a new cluster's contents. They are read, sorted and settled as for an import
+ * into an empty cluster, on all cores. The same files and options give the same rows. For one use.
+ */
+public final class FileLoad implements BulkSource {
+  private static final int RANGES_PER_CORE = 4;
+  private static final int LEAST_RANGE_ROWS = 50_000;
+
+  private final List<Input> inputs;
+  private final ImportOptions options;
+  private final Set<String> classes = new HashSet<>(StorageClasses.OF_S3);
+  private final Path scratch;
+  private final Observer observer;
+  private final long asOfMs;
+  private ImportReport report = ImportReport.EMPTY;
+  private long settledRows;
+
+  /**
+   * Finds every input.
+   *
+   * @param moreClasses storage classes that rows may name, besides S3's. An export may name any
+   * @param fallback stands for the files' time if neither a manifest nor the options give one
+   */
+  public FileLoad(
+      List<Path> files,
+      ImportOptions options,
+      Set<String> moreClasses,
+      @Nullable Instant fallback,
+      Path scratch,
+      Observer observer)
+      throws IOException {
+    this.inputs = Input.resolveAll(files, options);
+    this.options = options;
+    this.scratch = scratch;
+    this.observer = observer;
+    classes.addAll(moreClasses);
+    long latest = inputs.stream().mapToLong(Input::asOfMs).max().orElse(options.asOfMs());
+    if (latest > 0) {
+      this.asOfMs = latest;
+    } else if (fallback != null) {
+      this.asOfMs = fallback.toEpochMilli();
+    } else {
+      throw new IllegalArgumentException(
+          "give --as-of, the same on every node. Buckets and rows that have no time get that one");
+    }
+    if (Settlement.isInFuture(Instant.ofEpochMilli(asOfMs))) {
+      throw new IllegalArgumentException(
+          "the files' time, " + Instant.ofEpochMilli(asOfMs) + ", is in the future");
+    }
+  }
+
+  /** What became of the rows. */
+  public synchronized ImportReport report() {
+    return report;
+  }
+
+  @Override
+  public long writeTo(BulkSource.Target target) throws IOException {
+    try (SortedInput input =
+        new SortedInput(scratch, Math.clamp(inputs.size(), 1, Parallel.cores()))) {
+      InputReader.read(inputs, options, observer, input);
+      synchronized (this) {
+        report = input.dropped();
+      }
+      target.write(loader -> writeBuckets(new TreeMap<>(input.buckets), loader));
+      int ranges =
+          Math.clamp(input.size() / LEAST_RANGE_ROWS, 1, RANGES_PER_CORE * Parallel.cores());
+      input.readRanges(
+          ranges, keys -> target.write(loader -> writeObjects(keys, input.size(), loader)));
+    }
+    return 1;
+  }
+
+  private void writeBuckets(SortedMap<String, InputBucket> buckets, Loader loader) {
+    SortedMap<String, UpdateBucket> configs = new TreeMap<>();
+    buckets.forEach(
+        (name, bucket) -> {
+          long createdMs = bucket.createdMs != 0 ? bucket.createdMs : asOfMs;
+          loader.add(BucketRecord.newBuilder().setName(name).setCreatedMs(createdMs).build());
+          if (!BucketConfigs.isEmpty(bucket.config)) {
+            configs.put(name, bucket.config);
+          }
+        });
+    loader.addConfigs(configs, asOfMs + 1);
+  }
+
+  private void writeObjects(SortedKeys keys, long allRows, Loader loader) throws IOException {
+    while (keys.hasMore()) {
+      Chunk chunk = keys.next();
+      chunk.objects.forEach(
+          (name, rows) -> {
+            ByteString bucket = ByteString.copyFromUtf8(name);
+            rows.forEach(key -> write(bucket, admit(key, chunk.leftOut), chunk.leftOut, loader));
+          });
+      count(chunk.leftOut, allRows);
+    }
+  }
+
+  private void write(ByteString bucket, KeyRows key, ImportCounts counts, Loader loader) {
+    if (key.rows().isEmpty()) {
+      return;
+    }
+    // Nearly every key has one row, which has nothing to be settled against.
+    KeyState state = key.rows().size() == 1 ? key.rows().getFirst().state() : settle(key, counts);
+    if (state.deleted()) {
+      counts.unchanged();
+    } else {
+      // A version need only differ from the key's others, and one for all packs best. As a time,
+      // it also differs from that of an earlier load of other files.
+      loader.add(
+          bucket, state.record(), asOfMs, state.dated() ? state.record().getModifiedMs() : asOfMs);
+      counts.stored(state);
+    }
+  }
+
+  private static KeyState settle(KeyRows key, ImportCounts counts) {
+    Settlement settlement = Settlement.over(null, key, (_, _) -> null);
+    counts.add(settlement.others);
+    return requireNonNull(settlement.winner()).state();
+  }
+
+  /** Leaves out rows of an unknown class, for the reason that {@link ClassAdmission} gives. */
+  private KeyRows admit(KeyRows key, ImportCounts counts) {
+    List<Row> rows = new ArrayList<>(key.rows().size());
+    for (Row row : key.rows()) {
+      String name = StorageClasses.of(row.state().record());
+      if (row.export() != null || classes.contains(name)) {
+        rows.add(row);
+      } else {
+        counts.bad(
+            row.place(),
+            "unknown storage class " + Texts.quote(name) + ". Correct it, or give --storage-class");
+      }
+    }
+    return new KeyRows(rows, false);
+  }
+
+  private synchronized void count(ImportCounts counts, long allRows) {
+    counts.notices().forEach(observer::onNotice);
+    report = report.plus(counts.report());
+    options.requireTolerable(report.bad());
+    settledRows += counts.report().rows();
+    observer.onProgress((double) settledRows / allRows, settledRows);
+  }
+}
