@@ -1,6 +1,5 @@
 package quarry.meta.sort;
 
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

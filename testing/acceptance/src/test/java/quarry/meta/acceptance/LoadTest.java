@@ -198,7 +198,7 @@ class LoadTest {
                     key,
                     random.nextInt(5000) == 0 ? "many" : random.nextInt(3),
                     random.nextInt(3),
-                    1_700_000_001_000L + 5000 * random.nextInt(20),
+                    1_700_000_001_000L + 5000L * random.nextInt(20),
                     random.nextBoolean() ? "GLACIER" : "",
                     random.nextInt(20) == 0));
       }
