@@ -1,9 +1,9 @@
 package quarry.meta.protocol;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ public final class PlainReads {
 
   private final @Nullable Spares home;
   private final FieldScanner scanner = new FieldScanner();
-  private final List<PlainRead> reads = new ArrayList<>(1);
+  private PlainRead[] reads = {};
   private byte[] bytes = NO_BYTES;
   private byte[] replies = NO_BYTES;
   private int usedBytes;
@@ -116,6 +116,25 @@ public final class PlainReads {
 
   /** Copies a frame's content into the batch, if it belongs there. */
   public Offer offer(byte[] frame, int at, int length) {
+    Offer room = makeRoom(length);
+    if (room != Offer.ADDED) {
+      return room;
+    }
+    System.arraycopy(frame, at, bytes, usedBytes, length);
+    return decode(length);
+  }
+
+  /** The same, for a frame's content in a buffer, whose indexes do not move. */
+  public Offer offer(ByteBuf frame, int at, int length) {
+    Offer room = makeRoom(length);
+    if (room != Offer.ADDED) {
+      return room;
+    }
+    frame.getBytes(at, bytes, usedBytes, length);
+    return decode(length);
+  }
+
+  private Offer makeRoom(int length) {
     if (length > MAX_FRAME_BYTES) {
       return Offer.NOT_PLAIN;
     }
@@ -127,15 +146,21 @@ public final class PlainReads {
       bytes = Arrays.copyOf(bytes, Math.min(MAX_BYTES, Math.max(needed, 2 * bytes.length)));
       scanner.setArray(bytes);
     }
-    if (count == reads.size()) {
-      reads.add(new PlainRead());
+    if (count == reads.length) {
+      reads = Arrays.copyOf(reads, Math.max(1, 2 * count));
+      for (int read = count; read < reads.length; read++) {
+        reads[read] = new PlainRead();
+      }
     }
-    System.arraycopy(frame, at, bytes, usedBytes, length);
-    PlainRead read = reads.get(count);
+    return Offer.ADDED;
+  }
+
+  private Offer decode(int length) {
+    PlainRead read = reads[count];
     if (!read.decode(scanner.reset(usedBytes, usedBytes + length))) {
       return Offer.NOT_PLAIN;
     }
-    if (count > 0 && !read.sharesEnvelopeWith(reads.get(0), bytes)) {
+    if (count > 0 && !read.sharesEnvelopeWith(reads[0], bytes)) {
       return Offer.NEEDS_ANOTHER_BATCH;
     }
     read.frameAt = usedBytes;
@@ -152,7 +177,7 @@ public final class PlainReads {
   }
 
   public PlainRead get(int read) {
-    return reads.get(read);
+    return reads[read];
   }
 
   /** How many reads have not been detached. */
@@ -243,7 +268,7 @@ public final class PlainReads {
   /** Moves the attached reads from this one on into a new batch. */
   public PlainReads detachFrom(int first) {
     PlainReads rest = take();
-    for (PlainRead read : reads.subList(first, count)) {
+    for (PlainRead read : Arrays.asList(reads).subList(first, count)) {
       if (!read.isDetached) {
         markDetached(read);
         rest.offer(bytes, read.frameAt, read.frameLength);

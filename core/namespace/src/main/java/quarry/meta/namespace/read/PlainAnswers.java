@@ -62,6 +62,7 @@ final class PlainAnswers {
   int add(PlainReads batch, boolean requiresComplete, Tokens tokens) {
     int first = lookups.size();
     byte[] texts = batch.bytes();
+
     for (int i = 0; i < batch.count(); i++) {
       PlainRead read = batch.get(i);
       if (read.isDetached) {

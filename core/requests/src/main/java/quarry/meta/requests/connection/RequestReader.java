@@ -110,9 +110,11 @@ final class RequestReader {
     if (length > Limits.REQUEST_BYTES) {
       skipped = new Skipped(new IdFinder(), TOO_LONG);
     } else if (length <= in.readableBytes()) {
-      byte[] bytes = Frames.scratch(length);
-      in.readBytes(bytes, 0, length);
-      if (!addToBatch(bytes)) {
+      if (addToBatch(in)) {
+        in.skipBytes(length);
+      } else {
+        byte[] bytes = Frames.scratch(length);
+        in.readBytes(bytes, 0, length);
         finishWhole(bytes);
       }
       return;
@@ -141,7 +143,7 @@ final class RequestReader {
       }
     } else if (bytes != null) {
       piece.readBytes(bytes, offset, piece.readableBytes());
-      if (missing == 0 && addToBatch(bytes)) {
+      if (missing == 0 && addToBatch(Unpooled.wrappedBuffer(bytes))) {
         close();
       } else if (missing == 0) {
         finishGathered(bytes);
@@ -149,16 +151,16 @@ final class RequestReader {
     }
   }
 
-  /** Returns false if the frame is not a plain read. */
-  private boolean addToBatch(byte[] frame) {
+  /** Returns false if the frame that comes next in a buffer is not a plain read. */
+  private boolean addToBatch(ByteBuf frame) {
     if (batch == null) {
       batch = PlainReads.take();
     }
-    PlainReads.Offer offer = batch.offer(frame, 0, length);
+    PlainReads.Offer offer = batch.offer(frame, frame.readerIndex(), length);
     if (offer == PlainReads.Offer.NEEDS_ANOTHER_BATCH) {
-      // The frame may lie in the thread's scratch array, which handling a batch can overwrite.
+
       PlainReads next = PlainReads.take();
-      offer = next.offer(frame, 0, length);
+      offer = next.offer(frame, frame.readerIndex(), length);
       if (offer == PlainReads.Offer.ADDED) {
         endBatch();
         batch = next;

@@ -10,6 +10,7 @@ import quarry.meta.listenerstore.run.Found;
 import quarry.meta.listenerstore.run.KeyHash;
 import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.buffer.Chunks;
 import quarry.meta.namespace.store.buffer.KeyTable;
@@ -32,6 +33,9 @@ public final class WriteBuffer {
   private final long[] hashes = new long[RowArena.FETCHED_TOGETHER];
   private KeyTable table;
   private int keys;
+
+  /** The {@link RowArena#end} before the last delete of a bucket, or -1. */
+  private int bucketDeletedAt = -1;
 
   @SuppressWarnings("unused")
   private int touched;
@@ -85,6 +89,9 @@ public final class WriteBuffer {
 
   private void add(Row row, long hash) {
     boolean isDelete = row.value() == null;
+    if (isDelete && row.key().length > 0 && row.key()[0] == Keys.BUCKET) {
+      bucketDeletedAt = arena.end();
+    }
     int address = table.find(row.key(), hash, arena.end());
     if (address == RowArena.NONE) {
       if (keys++ == table.capacity()) {
@@ -107,6 +114,7 @@ public final class WriteBuffer {
     private final int end = arena.end();
     private final int changes = order.changeCount();
     private final long bytes = arena.bytes();
+    private final int lastBucketDelete = bucketDeletedAt;
 
     public WriteBuffer buffer() {
       return WriteBuffer.this;
@@ -185,10 +193,16 @@ public final class WriteBuffer {
 
     @Override
     public boolean isUnchangedSince(long moment, int[] parts) {
-      int endThen = (int) moment;
-      return moment >>> Integer.SIZE == serial
-          && endThen <= end
-          && order.areUnchanged(parts, endThen);
+      return follows(moment) && order.areUnchanged(parts, (int) moment);
+    }
+
+    @Override
+    public boolean hasEveryBucketOf(long moment) {
+      return follows(moment) && lastBucketDelete < (int) moment;
+    }
+
+    private boolean follows(long moment) {
+      return moment >>> Integer.SIZE == serial && (int) moment <= end;
     }
 
     @Override

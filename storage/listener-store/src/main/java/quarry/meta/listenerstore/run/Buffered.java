@@ -32,6 +32,11 @@ public interface Buffered extends Layer {
   /** Whether it is sure to hold in some parts just what this buffer held at an earlier moment. */
   boolean isUnchangedSince(long moment, int[] parts);
 
+  /**
+   * Whether it is sure to show every bucket that a view with this buffer did at an earlier moment.
+   */
+  boolean hasEveryBucketOf(long moment);
+
   /** Starts a round of lists. It uses again what an earlier call on any such layer returned. */
   Walks reuse(@Nullable Walks earlier);
 

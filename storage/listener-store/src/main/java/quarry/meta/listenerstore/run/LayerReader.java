@@ -2,13 +2,10 @@ package quarry.meta.listenerstore.run;
 
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.page.Prefetch;
-import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.namespace.store.BatchAnswers;
-import quarry.meta.namespace.store.BatchAnswers.Outcome;
 import quarry.meta.namespace.store.BatchReader;
 import quarry.meta.namespace.store.ReadBatch;
-import quarry.meta.protocol.rows.Words;
 
 /** Does the work of a {@link BatchReader} from the pool alone, and allocates nothing. */
 public final class LayerReader {
@@ -18,15 +15,14 @@ public final class LayerReader {
   private final ResidentPages pages;
   private final Lookups lookups;
   private final Listings listings;
-  private final ByteWriter bucketKeys = new ByteWriter(0);
-  private final int[] asking = new int[MAX_READS];
-  private final BatchAnswers buckets = new BatchAnswers(MAX_READS, Integer.MAX_VALUE);
+  private final BucketLookups buckets;
 
   public LayerReader(PagePool pool, SparePages spare) {
     Prefetch prefetch = new Prefetch(pool);
     pages = new ResidentPages(pool, spare);
     lookups = new Lookups(pages, prefetch);
     listings = new Listings(pages, prefetch);
+    buckets = new BucketLookups(lookups);
   }
 
   /** See {@link BatchReader#answer}. */
@@ -41,38 +37,12 @@ public final class LayerReader {
         }
       }
       lookups.answer(batch.bytes(), layers.buffers(), layers.runs().map, answers);
-      checkBuckets(layers, batch, from, end, answers);
+      buckets.check(layers, batch, from, end, answers);
       return end;
     } catch (IndexOutOfBoundsException | IllegalArgumentException | MalformedException e) {
       throw StoreFailures.malformed(e);
     } finally {
       var _ = pages.takeIncomplete();
-    }
-  }
-
-  /** A record or an entry proves that its bucket exists, so that is asked only without one. */
-  private void checkBuckets(
-      Layers layers, ReadBatch batch, int from, int to, BatchAnswers answers) {
-    lookups.clear();
-    bucketKeys.clear();
-    int asked = 0;
-    for (int read = from; read < to; read++) {
-      if (answers.outcome(read) == Outcome.ABSENT && batch.kind(read) != ReadBatch.Kind.ROW) {
-        int at = bucketKeys.size();
-        lookups.add(asked, at, batch.writeBucketKey(read, bucketKeys).size() - at);
-        asking[asked++] = read;
-      }
-    }
-    if (asked == 0) {
-      return;
-    }
-    buckets.out().clear();
-    lookups.answer(bucketKeys.room(Words.SLACK), layers.buffers(), layers.runs().map, buckets);
-    for (int i = 0; i < asked; i++) {
-      Outcome outcome = buckets.outcome(i);
-      if (outcome != Outcome.FOUND) {
-        answers.set(asking[i], outcome == Outcome.ABSENT ? Outcome.NO_SUCH_BUCKET : outcome);
-      }
     }
   }
 }
