@@ -43,8 +43,8 @@ meant for old backup programs. `OpenApiTest` found it. JSON now says that it kno
 An exported bucket may hold more than its quota, so the import gives it its owner when it makes it, and its quotas last. A resumed import must tell a bucket that still waits
 for its quotas from one whose quotas were removed on purpose. The count of its updates does that.
 
-A rename that keeps its time made an older inventory's row look newer than the object, which the row would then have replaced. Such a rename now leaves a tombstone on its
-target during a migration. Outside one, nothing tells, as with a put that gives its own time.
+A rename that keeps its time made an older inventory's row look newer than the object, which the row would then have replaced. A tombstone on its target mended that only
+during a migration. [The record now has the rename's time](bugs/import-replaces-a-renamed-object.md).
 
 ## Times
 

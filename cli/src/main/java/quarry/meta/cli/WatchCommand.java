@@ -86,6 +86,9 @@ final class WatchCommand extends ClientCommand {
     scope = WatchPosition.scopeOf(credentialBuckets(), objectModel);
     position = start(client);
     position.requireScope(scope);
+    if (objectModel) {
+      position.requireCountedWithObjectModel();
+    }
     // In a cluster without credentials, everybody counts the same changes.
     if (cluster.credentials() != null && !sameBuckets) {
       position.requireKnownScope();
@@ -129,8 +132,9 @@ final class WatchCommand extends ClientCommand {
   }
 
   private void printRestOf(ChangeEntry entry, Cursor behind, ObjectPath filter) {
-    // Entries have eras from format level 3. Until then, release 0.3.0 must parse every token.
-    String shownScope = behind.era() == 0 ? "" : scope;
+    // Entries have eras from format level 3. Until then, release 0.3.0 must parse every token
+    // that it could have printed itself.
+    String shownScope = behind.era() == 0 && !objectModel ? "" : scope;
     for (int i = 0; i < entry.getChangesCount(); i++) {
       Change change = entry.getChanges(i);
       // A cursor counts the changes that nodes have filtered out too, so it suits any filter.

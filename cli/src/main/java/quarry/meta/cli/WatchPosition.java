@@ -55,6 +55,16 @@ record WatchPosition(Cursor cursor, int changesSeen, String scope) {
     }
   }
 
+  /** A count without a scope has left out the changes that only the object model shows. */
+  void requireCountedWithObjectModel() {
+    if (changesSeen > 0 && scope.isEmpty()) {
+      throw new IllegalArgumentException(
+          "this cursor stands inside a log entry, and was printed without --object-model."
+              + " Finish that entry without the option, or get all of it again with --after "
+              + cursor.token());
+    }
+  }
+
   /** Refuses a count of which nothing tells who made it. */
   void requireKnownScope() {
     if (changesSeen > 0 && scope.isEmpty()) {

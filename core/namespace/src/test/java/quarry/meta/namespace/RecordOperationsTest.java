@@ -92,6 +92,7 @@ class RecordOperationsTest {
             result(write().setRename(rename.toBuilder().setIfTargetMatch("etag"))).getModifiedMs())
         .isEqualTo(timeMs);
     assertThat(node.stat("b").getModifiedMs()).isEqualTo(timeMs);
+    assertThat(node.stat("b").getPlacedMs()).isGreaterThan(timeMs);
   }
 
   @Test

@@ -123,6 +123,7 @@ final class FieldRules {
     }
     length("attributes", record.getAttributes().size(), Limits.ATTRIBUTES_BYTES);
     require(Attributes.fit(record), Attributes.NO_ROOM);
+    time("placedMs", record.getPlacedMs());
     if (record.hasBody()) {
       int bytes = record.getBody().size();
       length("The inline body", bytes, Limits.INLINE_BODY_BYTES);

@@ -140,6 +140,11 @@ class BucketSettingsTest {
         .extracting(line -> line.get("kind").asText())
         .containsExactly("delete-bucket", "create-bucket", "update-bucket");
     assertThat(cli.run("watch", bucket, "--after", insideEntry, "--limit", 1).code()).isEqualTo(2);
+    String ofOldRelease = insideEntry.replaceFirst("~\\p{XDigit}+", "");
+    Cli.Run refused =
+        cli.run("watch", bucket, "--after", ofOldRelease, "--limit", 1, "--object-model");
+    assertThat(refused.code()).isEqualTo(2);
+    assertThat(refused.err()).contains("without --object-model");
   }
 
   private List<JsonNode> watch(Object... options) {

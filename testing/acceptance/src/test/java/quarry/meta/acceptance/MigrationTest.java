@@ -3,6 +3,7 @@ package quarry.meta.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +19,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -90,9 +91,6 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-replaces-a-renamed-object.md",
-      withExceptions = AssertionError.class)
   void norDoesItOutsideAMigration() throws IOException {
     client.put(bucket, PutOp.of("old", 7, "moved").modified(JANUARY.minusSeconds(3600)));
     client.rename(bucket, RenameOp.of("old", "a").keepModified());
@@ -100,6 +98,39 @@ class MigrationTest {
     load(csv("a,5,e," + JANUARY + ",,"));
 
     assertThat(client.stat(bucket, "a").object().orElseThrow().etag()).isEqualTo("moved");
+  }
+
+  @Test
+  void norDoesAMarkerOrARowOfALookAlikeChangeItThoughALaterRowDoes() throws IOException {
+    Instant kept = JANUARY.minusSeconds(3600);
+    for (String key : List.of("a", "b", "c")) {
+      client.put(bucket, PutOp.of("old", 5, "e").modified(kept));
+      client.rename(bucket, RenameOp.of("old", key).keepModified());
+    }
+    Instant later = Instant.now().plusSeconds(30);
+
+    Cli.Run run =
+        load(
+            csv(
+                "a,5,e," + JANUARY + ",GLACIER,",
+                "b,,," + JANUARY + ",,true",
+                "c,6,f," + later + ",,"));
+
+    assertThat(run.out()).contains("Imported 1 objects", "2 superseded");
+    assertThat(client.stat(bucket, "a").object().orElseThrow().modified()).isEqualTo(kept);
+    assertThat(keys()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aRowDoesNotGiveBackAttributesThatAPatchHasRemoved() throws IOException {
+    client.put(bucket, PutOp.of("a", 5, "e").modified(JANUARY.minusSeconds(3600)));
+    client.patch(bucket, PatchOp.of("a", ByteString.EMPTY));
+    String rows = "key,size,etag,modified,attributesBase64\na,5,e," + JANUARY + ",YWNs\n";
+
+    Cli.Run run = load(Files.writeString(dir.resolve("acl.csv"), rows));
+
+    assertThat(run.err()).contains("other attributes");
+    assertThat(client.stat(bucket, "a").object().orElseThrow().attributes()).isEmpty();
   }
 
   @Test

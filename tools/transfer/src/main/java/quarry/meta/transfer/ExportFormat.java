@@ -113,6 +113,9 @@ final class ExportFormat {
     out.writeNumberField("size", record.getSize());
     out.writeStringField("etag", record.getEtag());
     out.writeNumberField("modifiedMs", record.getModifiedMs());
+    if (record.getPlacedMs() != 0) {
+      out.writeNumberField("placedMs", record.getPlacedMs());
+    }
     if (!record.getStorageClass().isEmpty()) {
       out.writeStringField("storageClass", record.getStorageClass());
     }

@@ -122,18 +122,6 @@ final class ForeignRows {
             && timeProblem(fileTimeMs(row), tracking) == null);
   }
 
-  /**
-   * Whether a row only seems newer than the stored object, which came to its key after the row's
-   * time by a rename that kept its own. Such a rename leaves a tombstone on its target.
-   */
-  boolean precedesArrival(Row row, KeyState stored, Tombstone tombstone) {
-    return !exports.include(row)
-        && tombstone.getVersion() != 0
-        && !tombstone.getMarker()
-        && RowOutcome.Age.of(row.state(), stored) == RowOutcome.Age.NEWER
-        && row.state().record().getModifiedMs() <= tombstone.getTimeMs();
-  }
-
   /** Returns why tombstones may lack a delete that the row has not seen, or null. */
   private @Nullable String doubtOf(String bucket, Row row, DeleteTracking tracking) {
     return switch (tracking.getState()) {
@@ -189,7 +177,7 @@ final class ForeignRows {
     } else if (tombstone.getMarker()) {
       return Settlement.judge(state, KeyState.marker(tombstone.getTimeMs()));
     }
-    long rowMs = state.dated() ? state.record().getModifiedMs() : fileTimeMs(row);
+    long rowMs = state.dated() ? state.onArrival().record().getModifiedMs() : fileTimeMs(row);
     return rowMs <= tombstone.getTimeMs()
         ? new RowOutcome.Superseded()
         : new RowOutcome.Unsettled(

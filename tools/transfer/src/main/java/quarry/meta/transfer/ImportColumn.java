@@ -16,6 +16,7 @@ enum ImportColumn {
   MODIFIED("modified", "lastmodified", "lastmodifieddate", "lastmodifiedtime"),
   MODIFIED_UTC("modifiedutc", "lastmodifiedutc", "lastmodifieddateutc", "lastmodifiedtimeutc"),
   MODIFIED_MS("modifiedms"),
+  PLACED_MS("placedms"),
   CREATED_MS("createdms"),
   BUCKET_CONFIG("bucketconfig"),
   LOCATION("location"),

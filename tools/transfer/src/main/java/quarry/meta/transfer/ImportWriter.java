@@ -85,7 +85,6 @@ final class ImportWriter {
       return send(bucket, unread, round);
     }
     List<String> names = keys.stream().map(key -> key.key().toStringUtf8()).toList();
-    // In this order, a record that a rename brought is seen with that rename's tombstone.
     return cluster
         .statMany(bucket, names)
         .thenCompose(

@@ -33,6 +33,14 @@ record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toT
         record.toBuilder().setLocation(location).build(), dated, deleted, toTheMinute);
   }
 
+  /** Returns it with the time at which the object came to its key, which a rename may not keep. */
+  KeyState onArrival() {
+    return record.getPlacedMs() > record.getModifiedMs()
+        ? new KeyState(
+            record.toBuilder().setModifiedMs(record.getPlacedMs()).build(), true, deleted, false)
+        : this;
+  }
+
   String key() {
     return record.getKey().toStringUtf8();
   }

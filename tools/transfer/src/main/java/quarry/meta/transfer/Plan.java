@@ -75,7 +75,7 @@ final class Plan {
       Tombstone tombstone =
           tombstones.isEmpty() ? Tombstone.getDefaultInstance() : tombstones.get(i);
       if (found.get(i).isPresent()) {
-        settleStored(key.asFound(), found.get(i).get().record(), tombstone);
+        settleStored(key.asFound(), found.get(i).get().record());
       } else if (key.found()) {
         settled.superseded(key.rows().size()); // By a delete, made while the import ran.
       } else {
@@ -85,7 +85,7 @@ final class Plan {
     return this;
   }
 
-  private void settleStored(KeyRows key, ObjectRecord present, Tombstone tombstone) {
+  private void settleStored(KeyRows key, ObjectRecord present) {
     KeyState stored = KeyState.stored(key.key(), present);
     Settlement settlement = Settlement.over(stored, key, veto);
     Settlement.Winner winner = settlement.winner();
@@ -96,11 +96,13 @@ final class Plan {
     KeyState state = winner.state();
     if (state.equals(stored)) {
       leave(settlement).unchanged();
-    } else if (deletes.foreign.precedesArrival(winner.row(), stored, tombstone)) {
-      leave(settlement).superseded(1);
+    } else if (RowOutcome.isOfSameObject(state, stored)
+        && !state.record().getAttributes().equals(present.getAttributes())) {
+      // A patch keeps the time, so it may have removed them after even a newer row.
+      leave(settlement).unsettled(winner.row().place(), RowOutcome.OTHER_ATTRIBUTES);
     } else if (state.deleted()) {
       add(key, settlement, delete(state).ifVersion(present.getVersion())).stored(state);
-    } else if (RowOutcome.Age.of(state, stored) == RowOutcome.Age.NEWER
+    } else if (RowOutcome.Age.of(state.onArrival(), stored.onArrival()) == RowOutcome.Age.NEWER
         || deletes.foreign.mayReclassify(winner.row(), present, tracking)) {
       add(key, settlement, put(state).ifVersion(present.getVersion())).stored(state);
     } else {

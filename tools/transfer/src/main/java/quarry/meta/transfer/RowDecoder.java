@@ -103,6 +103,9 @@ final class RowDecoder {
     if (row.exact(ImportColumn.BODY) != null) {
       record.setBody(base64(row, ImportColumn.BODY, "body"));
     }
+    if (!row.text(ImportColumn.PLACED_MS).isEmpty()) {
+      record.setPlacedMs(number(row, ImportColumn.PLACED_MS, "placedMs"));
+    }
     addUserMetadata(row.text(ImportColumn.USER_METADATA), record);
   }
 

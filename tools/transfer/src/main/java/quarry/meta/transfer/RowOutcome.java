@@ -7,6 +7,8 @@ import quarry.meta.protocol.wire.ObjectRecord;
  * that is provably newer replaces or removes an object, and no row moves one.
  */
 sealed interface RowOutcome {
+  String OTHER_ATTRIBUTES = "the row gives the same object other attributes";
+
   /** The key is to take this state. */
   record Store(KeyState state) implements RowOutcome {}
 
@@ -50,11 +52,13 @@ sealed interface RowOutcome {
   }
 
   static RowOutcome of(KeyState row, KeyState present) {
-    Age age = Age.of(row, present);
+    Age age = Age.of(row.onArrival(), present.onArrival());
     if (row.deleted() && present.deleted()) {
       return age == Age.NEWER ? new Store(row) : new Unchanged();
     } else if (isOfSameObject(row, present)) {
-      return ofSameObject(row, present, age);
+      // A later inventory lists a renamed object with the time that it kept, and is not older.
+      Age byOwnTime = Age.of(row, present);
+      return ofSameObject(row, present, byOwnTime == Age.NEWER ? age : byOwnTime);
     }
     String difference =
         row.deleted()
@@ -97,7 +101,7 @@ sealed interface RowOutcome {
     } else if (!after.getAttributes().equals(before.getAttributes())
         && (age != Age.NEWER || !before.getAttributes().isEmpty())) {
       // A patch keeps the time, so even a newer row may be from before it.
-      return new Unsettled("the row gives the same object other attributes");
+      return new Unsettled(OTHER_ATTRIBUTES);
     } else if (age != Age.NEWER && !after.equals(withClass(before, after.getStorageClass()))) {
       return unproven("the row has other metadata, another content type or another body", age);
     }
@@ -113,6 +117,7 @@ sealed interface RowOutcome {
     }
     return merged
         .mergeFrom(row)
+        .setPlacedMs(age == Age.NEWER ? row.getPlacedMs() : present.getPlacedMs())
         .setModifiedMs(age == Age.NEWER ? row.getModifiedMs() : present.getModifiedMs())
         .build();
   }

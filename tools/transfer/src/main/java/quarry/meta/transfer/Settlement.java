@@ -117,10 +117,12 @@ final class Settlement {
 
   static RowOutcome judge(KeyState row, KeyState present) {
     RowOutcome outcome = RowOutcome.of(row, present);
+    KeyState rowArrived = row.onArrival();
+    KeyState presentArrived = present.onArrival();
     Instant later =
         Instant.ofEpochMilli(
-            Math.max(row.record().getModifiedMs(), present.record().getModifiedMs()));
-    RowOutcome.Age age = RowOutcome.Age.of(row, present);
+            Math.max(rowArrived.record().getModifiedMs(), presentArrived.record().getModifiedMs()));
+    RowOutcome.Age age = RowOutcome.Age.of(rowArrived, presentArrived);
     boolean decidedByTime =
         (age == RowOutcome.Age.OLDER || age == RowOutcome.Age.NEWER)
             && !(outcome instanceof RowOutcome.Unchanged);

@@ -30,7 +30,7 @@ import quarry.meta.protocol.wire.PackedEntry;
  * etag                                16 bytes for an MD5; else a length, then hex or text
  * storage class                       a length and text, unless the flags name it
  * location, metadata, content type,   if flagged: a length, then their protobuf fields
- * attributes
+ * attributes, time of placing
  * body                                if flagged: the rest
  * </pre>
  *
@@ -49,6 +49,7 @@ public final class Records {
     boolean isDescribed =
         record.getUserMetadataCount() > 0
             || !record.getContentType().isEmpty()
+            || record.getPlacedMs() != 0
             || !record.getAttributes().isEmpty();
     boolean hasAttributes = isDescribed || !record.getLocation().isEmpty();
     int flags = etagFlag | (hasAttributes ? HAS_ATTRIBUTES : 0) | (record.hasBody() ? HAS_BODY : 0);
@@ -278,6 +279,7 @@ public final class Records {
         .addAllUserMetadata(record.getUserMetadataList())
         .setContentType(record.getContentType())
         .setAttributes(record.getAttributes())
+        .setPlacedMs(record.getPlacedMs())
         .build()
         .toByteArray();
   }

@@ -73,18 +73,20 @@ final class OpRules {
     for (BatchOp op : Writes.operations(write)) {
       Violation.unless(
           !(op.hasPatch() || op.getRename().getKeepModified())
-              || IntStream.range(0, step.changes().size())
-                  .anyMatch(i -> isEffect(op, step.changes(), i)),
+              || IntStream.range(0, step.changes().size()).anyMatch(i -> isEffect(op, step, i)),
           OneHistory.NAME,
           () -> op + " succeeded, but its entry has " + step.changes());
     }
   }
 
-  private static boolean isEffect(BatchOp op, List<Change> changes, int at) {
+  private static boolean isEffect(BatchOp op, History.Step step, int at) {
+    List<Change> changes = step.changes();
     Change change = changes.get(at);
     ObjectRecord.Builder expected = change.getBefore().toBuilder();
     if (op.hasPatch()) {
       expected.setAttributes(op.getPatch().getAttributes());
+    } else {
+      expected.setPlacedMs(step.timeMs());
     }
     ByteString target = op.hasPatch() ? change.getKey() : change.getMovedTo();
     if (!target.equals(Writes.target(op))) {

@@ -10,6 +10,7 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Rename;
 
 /**
@@ -51,17 +52,21 @@ final class RenameChange implements ObjectChange {
             rename.hasIfMatch() ? rename.getIfMatch() : null,
             rename.hasIfVersion() ? rename.getIfVersion() : null);
     if (error == ErrorCode.OK) {
-      long timeMs = bringsTime() ? Records.modifiedMs(record) : txn.timeMs();
-      txn.move(source, target, Records.restamp(record, version, timeMs));
+      txn.move(source, target, moved(record, version, txn.timeMs()));
       if (!source.equals(target)) {
         deletes.onKeyDeleted(txn, rename.getKey(), version);
-        if (rename.getKeepModified()) {
-          // The object's time does not show an import that the target's earlier object is gone.
-          deletes.onKeyDeleted(txn, rename.getTo(), version);
-        }
       }
     }
     return error;
+  }
+
+  private byte[] moved(byte[] record, long version, long nowMs) {
+    if (!bringsTime()) {
+      return Records.restamp(record, version, nowMs);
+    }
+    // The object's own time would not show an import that the target's earlier object is gone.
+    ObjectRecord placed = Records.decode(record).toBuilder().setPlacedMs(nowMs).build();
+    return Records.encode(placed, version, placed.getModifiedMs());
   }
 
   private boolean allowsTarget(byte @Nullable [] record) {
