@@ -108,6 +108,7 @@ public final class AsyncSession {
       Cursor after, ReadChanges.Builder changes, Duration wait) {
     int waitMs = (int) Math.min(TimeUnit.MILLISECONDS.convert(wait), Integer.MAX_VALUE);
     changes.setAfterIndex(after.index()).setAfterHash(after.hash()).setWaitMs(waitMs);
+    changes.setObjectModel(changes.getObjectModel() || scope.objectModel());
     Request.Builder request = scope.newRead().setReadChanges(changes);
     if (after.hash() == 0 && after.era() != 0) {
       // A request names one era. The cursor's comes first, until a page has given it a hash.
@@ -191,6 +192,11 @@ public final class AsyncSession {
     return rename(bucket, RenameOp.of(key, to).ifAbsent());
   }
 
+  /** See {@link Session#copy}. */
+  public CompletableFuture<Receipt> copy(String bucket, CopyOp copy) {
+    return write(to(bucket).setCopy(copy.wire));
+  }
+
   /** See {@link Session#patch}. */
   public CompletableFuture<Receipt> patch(String bucket, PatchOp patch) {
     return write(to(bucket).setPatch(patch.wire));
@@ -235,7 +241,7 @@ public final class AsyncSession {
   }
 
   private CompletableFuture<Displaced> returningPrevious(Write.Builder builder) {
-    Write write = builder.setReturnPrevious(true).build();
+    Write write = builder.setReturnPrevious(true).setObjectModel(scope.objectModel()).build();
     return scope.call(
         scope.request().setWrite(write), (reply, from) -> WriteCalls.displaced(write, reply));
   }

@@ -46,6 +46,16 @@ public final class BucketDetails {
         : OptionalLong.empty();
   }
 
+  /** See {@link BucketUpdate#countBlobs}. */
+  public boolean countsBlobs() {
+    return record.getConfig().getCountBlobs();
+  }
+
+  /** Whether it has ever counted or shared blobs. See {@link Session#withObjectModel}. */
+  public boolean usesObjectModel() {
+    return record.getObjectModel();
+  }
+
   /** See {@link BucketUpdate#setting}. A listing leaves them out. */
   public Map<String, ByteString> settings() {
     return record.getSettingsMap();

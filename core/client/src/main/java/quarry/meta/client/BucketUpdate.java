@@ -63,6 +63,20 @@ public final class BucketUpdate {
     return new BucketUpdate(wire.toBuilder().putSettings(Utf8.checked(name), value).build());
   }
 
+  /**
+   * Has the leader count the records that hold each location, and name a location in a change's
+   * {@code frees} when its last holder goes. Changing this fails with BUCKET_NOT_EMPTY unless the
+   * bucket is empty.
+   */
+  public BucketUpdate countBlobs(boolean counts) {
+    return new BucketUpdate(wire.toBuilder().setCountBlobs(counts).build());
+  }
+
+  /** For imports: turns {@link BucketDetails#usesObjectModel} on, for good. */
+  public BucketUpdate usesObjectModel() {
+    return new BucketUpdate(wire.toBuilder().setObjectModel(true).build());
+  }
+
   /** Fails with PRECONDITION_FAILED if the bucket has another {@link BucketDetails#id}. */
   public BucketUpdate ifId(long id) {
     if (id <= 0) {

@@ -1,7 +1,7 @@
 package quarry.meta.client;
 
 /** A change to one object, on its own or in a batch. */
-public sealed interface Op permits PutOp, DeleteOp, RenameOp, PatchOp, CheckOp, OpInBucket {
+public sealed interface Op permits PutOp, DeleteOp, RenameOp, CopyOp, PatchOp, CheckOp, OpInBucket {
   /**
    * Returns the operation for a bucket other than its batch's own. The caller must be allowed to
    * write to both. Needs format level 3.

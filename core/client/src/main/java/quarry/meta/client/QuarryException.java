@@ -57,6 +57,11 @@ public sealed class QuarryException extends RuntimeException
     return reason == Cause.QUOTA_EXCEEDED;
   }
 
+  /** Whether a call got INVALID_ARGUMENT because it lacks {@link Session#withObjectModel}. */
+  public boolean needsObjectModel() {
+    return reason == Cause.NEEDS_OBJECT_MODEL;
+  }
+
   /** An event loop's stack says nothing, and is costly to record. Blocking calls add their own. */
   @Override
   public synchronized Throwable fillInStackTrace() {

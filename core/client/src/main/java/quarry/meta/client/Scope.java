@@ -25,6 +25,7 @@ import quarry.meta.protocol.wire.Request;
  * @param maxStalenessMs negative for linearizable reads
  * @param node if not null, the only node that reads go to
  * @param requireComplete whether reads of objects need their bucket to be marked complete
+ * @param objectModel see {@link Session#withObjectModel}
  */
 record Scope(
     IoThreads lanes,
@@ -35,7 +36,8 @@ record Scope(
     int maxStalenessMs,
     @Nullable String node,
     boolean retry,
-    boolean requireComplete) {
+    boolean requireComplete,
+    boolean objectModel) {
   /** Makes a result from a reply. */
   interface Decoder<T> {
     T decode(Reply reply, String address) throws InvalidProtocolBufferException;
@@ -51,6 +53,7 @@ record Scope(
         -1,
         null,
         true,
+        false,
         false);
   }
 
@@ -65,13 +68,23 @@ record Scope(
         maxStalenessMs,
         node,
         retry,
-        requireComplete);
+        requireComplete,
+        objectModel);
   }
 
   /** The same session, for calls that only a cursor's cluster and history may answer. */
   Scope within(Cursor cursor) {
     return new Scope(
-        lanes, index, era, cursor, timeoutNanos, maxStalenessMs, node, retry, requireComplete);
+        lanes,
+        index,
+        era,
+        cursor,
+        timeoutNanos,
+        maxStalenessMs,
+        node,
+        retry,
+        requireComplete,
+        objectModel);
   }
 
   Scope withTimeout(Duration timeout) {
@@ -84,25 +97,60 @@ record Scope(
         maxStalenessMs,
         node,
         retry,
-        requireComplete);
+        requireComplete,
+        objectModel);
   }
 
   Scope withMaxStalenessMs(int millis) {
-    return new Scope(lanes, index, era, origin, timeoutNanos, millis, node, retry, requireComplete);
+    return new Scope(
+        lanes, index, era, origin, timeoutNanos, millis, node, retry, requireComplete, objectModel);
   }
 
   Scope at(String address) {
     return new Scope(
-        lanes, index, era, origin, timeoutNanos, maxStalenessMs, address, retry, requireComplete);
+        lanes,
+        index,
+        era,
+        origin,
+        timeoutNanos,
+        maxStalenessMs,
+        address,
+        retry,
+        requireComplete,
+        objectModel);
   }
 
   Scope withoutRetries() {
     return new Scope(
-        lanes, index, era, origin, timeoutNanos, maxStalenessMs, node, false, requireComplete);
+        lanes,
+        index,
+        era,
+        origin,
+        timeoutNanos,
+        maxStalenessMs,
+        node,
+        false,
+        requireComplete,
+        objectModel);
   }
 
   Scope requiringCompleteBuckets() {
-    return new Scope(lanes, index, era, origin, timeoutNanos, maxStalenessMs, node, retry, true);
+    return new Scope(
+        lanes, index, era, origin, timeoutNanos, maxStalenessMs, node, retry, true, objectModel);
+  }
+
+  Scope withObjectModel() {
+    return new Scope(
+        lanes,
+        index,
+        era,
+        origin,
+        timeoutNanos,
+        maxStalenessMs,
+        node,
+        retry,
+        requireComplete,
+        true);
   }
 
   /** How far this session has seen. */

@@ -70,6 +70,15 @@ public sealed class Session permits QuarryClient {
     return new Session(scope.requiringCompleteBuckets());
   }
 
+  /**
+   * A view for a program that knows that records may share blobs, and so frees only what a change's
+   * {@code frees} names. In a bucket that {@linkplain BucketDetails#usesObjectModel needs it},
+   * other views are refused changes, whole records of a snapshot, and displaced records.
+   */
+  public Session withObjectModel() {
+    return new Session(scope.withObjectModel());
+  }
+
   /** The highest log index that this session has seen. */
   public long index() {
     return scope.index().get();
@@ -256,6 +265,11 @@ public sealed class Session permits QuarryClient {
   /** Moves an object atomically, but fails with PRECONDITION_FAILED if the target exists. */
   public Receipt renameIfAbsent(String bucket, String key, String to) {
     return scope.await(() -> async.renameIfAbsent(bucket, key, to));
+  }
+
+  /** Copies an object into this bucket, sharing its blobs. Fails with NO_SUCH_KEY. */
+  public Receipt copy(String bucket, CopyOp copy) {
+    return scope.await(() -> async.copy(bucket, copy));
   }
 
   /** Replaces an object's attributes, and keeps its time. Fails with NO_SUCH_KEY. */

@@ -57,7 +57,10 @@ public final class Snapshot implements AutoCloseable {
     }
     int leaseMs = (int) Math.min(TimeUnit.MILLISECONDS.convert(lease), Integer.MAX_VALUE);
     return scope.read(
-        scope.newRead().setOpenPin(request.setRanges(ranges).setLeaseMs(leaseMs)),
+        scope
+            .newRead()
+            .setOpenPin(
+                request.setRanges(ranges).setLeaseMs(leaseMs).setObjectModel(scope.objectModel())),
         (reply, from) -> {
           Pin pin = Pin.parseFrom(reply.getBody());
           Cursor cursor = scope.cursorAt(pin.getCursor().toBuilder().setIndex(reply.getIndex()));

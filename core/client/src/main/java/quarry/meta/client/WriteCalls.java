@@ -44,6 +44,8 @@ final class WriteCalls {
       return BatchOp.newBuilder().setDelete(delete.wire);
     } else if (op instanceof RenameOp rename) {
       return BatchOp.newBuilder().setRename(rename.wire);
+    } else if (op instanceof CopyOp copy) {
+      return BatchOp.newBuilder().setCopy(copy.wire);
     } else if (op instanceof PatchOp patch) {
       return BatchOp.newBuilder().setPatch(patch.wire);
     }

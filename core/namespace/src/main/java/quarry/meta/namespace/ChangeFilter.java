@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.Request;
  * prefix and no other.
  */
 public final class ChangeFilter {
-  public static final ChangeFilter NONE = limitedTo(List.of());
+  public static final ChangeFilter NONE = new ChangeFilter(List.of(), ByteString.EMPTY, true);
 
   /** The {@link BucketPatterns} that limit the reader's credential, if any. */
   private final List<String> patterns;
@@ -61,6 +61,10 @@ public final class ChangeFilter {
 
   public boolean passesEverything() {
     return patterns.isEmpty() && !namesBucket();
+  }
+
+  boolean knowsObjectModel() {
+    return objectModel;
   }
 
   boolean namesBucket() {

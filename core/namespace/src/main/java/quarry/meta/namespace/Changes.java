@@ -1,6 +1,7 @@
 package quarry.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
@@ -17,12 +18,15 @@ import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.RowCodec;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.SettingChange;
 
 /**
@@ -30,6 +34,19 @@ import quarry.meta.protocol.wire.SettingChange;
  * of the stream costs a node this work for every write. For one thread.
  */
 public final class Changes {
+  /** The entry has a change that would mislead this reader. Nothing of it was added. */
+  public static final class NeedsObjectModel extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private NeedsObjectModel(String bucket) {
+      super(bucket, null, false, false);
+    }
+
+    public Reply reply() {
+      return Replies.needsObjectModel(requireNonNull(getMessage()));
+    }
+  }
+
   private static final int HASH_TAG =
       ChangeEntry.HASH_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
 
@@ -63,6 +80,9 @@ public final class Changes {
 
   /** The same, for an entry that is already decoded. */
   public void add(long index, long hash, Payload payload) {
+    if (!filter.knowsObjectModel()) {
+      refuseShares(payload);
+    }
     boolean changes = hasChanges(payload);
     if (changes || filter.passesEverything()) {
       int start =
@@ -105,6 +125,15 @@ public final class Changes {
     return out.finish();
   }
 
+  private void refuseShares(Payload payload) {
+    for (PayloadExtension.Share share : payload.extension().shares()) {
+      RowKey key = payload.effects().get(share.effect()).key();
+      if (filter.passes(key)) {
+        throw new NeedsObjectModel(Keys.bucketOf(key.bytes()).toStringUtf8());
+      }
+    }
+  }
+
   private static int movedKeyBytes(Payload payload) {
     return payload.extension().moves().stream()
         .mapToInt(source -> payload.effects().get(source + 1).key().bytes().length)
@@ -117,15 +146,20 @@ public final class Changes {
     List<Effect> effects = payload.effects();
     List<PayloadExtension.Author> authors = payload.extension().authors();
     List<Integer> moves = payload.extension().moves();
+    List<PayloadExtension.Share> shares = payload.extension().shares();
     byte[] by = {};
     int allowed = 0;
-    for (int i = 0, author = 0, move = 0; i < effects.size(); i++) {
+    for (int i = 0, author = 0, move = 0, share = 0; i < effects.size(); i++) {
       Effect effect = effects.get(i);
       if (author < authors.size() && authors.get(author).firstEffect() == i) {
         by = bounded(authors.get(author++).name());
       }
       boolean isMoved = move < moves.size() && moves.get(move) == i;
       move += isMoved ? 1 : 0;
+      List<ByteString> frees =
+          share < shares.size() && shares.get(share).effect() == i
+              ? shares.get(share++).frees()
+              : List.of();
       int ordinal = filter.namesBucket() && filter.allows(effect.key()) ? allowed++ : 0;
       if (!(effect.key().kind().codec() instanceof RowCodec.Streamed codec)
           || !filter.passes(effect.key())) {
@@ -136,6 +170,9 @@ public final class Changes {
       out.varintField(Change.ORDINAL_FIELD_NUMBER, ordinal);
       if (by.length > 0) {
         out.bytesField(Change.BY_FIELD_NUMBER, by, 0, by.length);
+      }
+      for (ByteString location : frees) {
+        out.fieldHeader(Change.FREES_FIELD_NUMBER, location.size()).raw(location);
       }
       if (isMoved) {
         byte[] to = effects.get(i + 1).key().bytes();

@@ -47,6 +47,7 @@ public final class Loader {
   private final Consumer<Row> rows;
   private final Tally tally = new Tally();
   private final LoadedUsage usage = new LoadedUsage();
+  private final LoadedBlobs blobs = new LoadedBlobs();
   private final SortedSet<String> classes = new TreeSet<>();
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
   private long newestVersion;
@@ -111,6 +112,7 @@ public final class Loader {
   public void include(Loader other) {
     tally.add(other.tally.objects(), other.tally.digest());
     usage.include(other.usage);
+    blobs.include(other.blobs);
     settings.putAll(other.settings);
     other.classes.forEach(this::noteClass);
     newestVersion = Math.max(newestVersion, other.newestVersion);
@@ -132,6 +134,7 @@ public final class Loader {
 
   /** Writes the settings, the buckets' totals, and last the row that puts the store at an index. */
   public void finish(long index, byte[] stateMetadata) {
+    blobs.requireExact();
     settings.entrySet().stream()
         .map(each -> Settings.toRow(new PayloadExtension.Setting(each.getKey(), each.getValue())))
         .sorted(Comparator.comparing(Row::key, Arrays::compareUnsigned))
@@ -148,6 +151,7 @@ public final class Loader {
       noteClass(Records.storageClass(value, value.length));
     }
     usage.add(row.key(), value);
+    blobs.add(row.key(), value);
     rows.accept(row);
   }
 

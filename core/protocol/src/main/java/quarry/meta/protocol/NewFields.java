@@ -63,7 +63,9 @@ public final class NewFields {
           "Request.idempotency",
           "StatBucket.details",
           "ListBuckets.details",
-          "ReadChanges.object_model");
+          "ReadChanges.object_model",
+          "OpenPin.object_model",
+          "Write.object_model");
 
   /** For each message, the fields that are new or can hold a new one. */
   private static final Map<Descriptor, List<FieldDescriptor>> WATCHED = new HashMap<>();
@@ -129,7 +131,7 @@ public final class NewFields {
    */
   public static Request forOldNode(Request request) {
     if (request.hasIdempotency()) {
-      return request.toBuilder().clearIdempotency().build();
+      return forOldNode(request.toBuilder().clearIdempotency().build());
     } else if (request.getStatBucket().getDetails()) {
       return request.toBuilder()
           .setStatBucket(request.getStatBucket().toBuilder().clearDetails())
@@ -141,6 +143,14 @@ public final class NewFields {
     } else if (request.getReadChanges().getObjectModel()) {
       return request.toBuilder()
           .setReadChanges(request.getReadChanges().toBuilder().clearObjectModel())
+          .build();
+    } else if (request.getOpenPin().getObjectModel()) {
+      return request.toBuilder()
+          .setOpenPin(request.getOpenPin().toBuilder().clearObjectModel())
+          .build();
+    } else if (request.getWrite().getObjectModel()) {
+      return request.toBuilder()
+          .setWrite(request.getWrite().toBuilder().clearObjectModel())
           .build();
     }
     return request;

@@ -38,4 +38,17 @@ public final class Replies {
         .setCause(Cause.TOO_LARGE)
         .build();
   }
+
+  /** Refuses a caller that might take a record's going to mean that its blob is free. */
+  public static Reply needsObjectModel(String bucket) {
+    return error(
+            ErrorCode.INVALID_ARGUMENT,
+            "records of the bucket "
+                + bucket
+                + " may share their blobs, so a program that frees the blob of each deleted record"
+                + " would lose data; one that knows this must set objectModel")
+        .toBuilder()
+        .setCause(Cause.NEEDS_OBJECT_MODEL)
+        .build();
+  }
 }

@@ -11,8 +11,10 @@ import java.util.Set;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Check;
+import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.Idempotency;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Patch;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
@@ -45,12 +47,13 @@ final class WriteRules {
     }
     require(
         !write.getReturnPrevious() || !Writes.operations(write).isEmpty(),
-        "Only a put, delete, rename, patch or batch can return the previous record");
+        "Only a put, delete, rename, copy, patch or batch can return the previous record");
     switch (write.getKindCase()) {
       case PUT -> put(write.getPut());
       case DELETE -> delete(write.getDelete());
       case RENAME -> rename(write.getRename());
       case PATCH -> patch(write.getPatch());
+      case COPY -> copy(write.getCopy());
       case BATCH -> batch(write);
       case CREATE_BUCKET -> BucketRules.create(write.getCreateBucket());
       case DELETE_BUCKET -> known(write.getDeleteBucket());
@@ -97,6 +100,15 @@ final class WriteRules {
     require(
         !rename.getIfAbsent() || !(rename.hasIfTargetMatch() || rename.hasIfTargetVersion()),
         "ifAbsent excludes the other conditions on the target");
+  }
+
+  private static void copy(Copy copy) throws InvalidRequest {
+    rename(Writes.asRename(known(copy)));
+    if (copy.hasFromBucket()) {
+      FieldRules.bucket(copy.getFromBucket());
+    }
+    known(copy.getDescription());
+    FieldRules.record(Writes.copied(copy, ObjectRecord.getDefaultInstance()));
   }
 
   private static void patch(Patch patch) throws InvalidRequest {
@@ -175,8 +187,9 @@ final class WriteRules {
       case RENAME -> rename(op.getRename());
       case PATCH -> patch(op.getPatch());
       case CHECK -> check(op.getCheck());
+      case COPY -> copy(op.getCopy());
       case OP_NOT_SET ->
-          throw new InvalidRequest("not a put, a delete, a rename, a patch or a check");
+          throw new InvalidRequest("not a put, a delete, a rename, a copy, a patch or a check");
     }
   }
 }

@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.Stream;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Copy;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Write;
 
 /** Looks at a write as a list of operations on objects, whether or not it is a batch. */
@@ -17,6 +20,7 @@ public final class Writes {
       case DELETE -> List.of(BatchOp.newBuilder().setDelete(write.getDelete()).build());
       case RENAME -> List.of(BatchOp.newBuilder().setRename(write.getRename()).build());
       case PATCH -> List.of(BatchOp.newBuilder().setPatch(write.getPatch()).build());
+      case COPY -> List.of(BatchOp.newBuilder().setCopy(write.getCopy()).build());
       default -> write.getBatch().getOpsList();
     };
   }
@@ -26,11 +30,12 @@ public final class Writes {
     return op.hasBucket() ? op.getBucket() : write.getBucket();
   }
 
-  /** The buckets that a batch's operations name for themselves, perhaps with repeats. */
+  /** The buckets that operations name for themselves or copy from, perhaps with repeats. */
   public static Stream<String> otherBuckets(Write write) {
-    return write.getBatch().getOpsList().stream()
-        .filter(BatchOp::hasBucket)
-        .map(BatchOp::getBucket);
+    List<BatchOp> ops = operations(write);
+    return Stream.concat(
+        ops.stream().filter(BatchOp::hasBucket).map(BatchOp::getBucket),
+        ops.stream().map(BatchOp::getCopy).filter(Copy::hasFromBucket).map(Copy::getFromBucket));
   }
 
   /** The key whose record the operation changes or tests: for a rename, the new one. */
@@ -39,8 +44,49 @@ public final class Writes {
       case PUT -> op.getPut().getRecord().getKey();
       case RENAME -> op.getRename().getTo();
       case PATCH -> op.getPatch().getKey();
+      case COPY -> op.getCopy().getTo();
       case CHECK -> op.getCheck().getKey();
       case DELETE, OP_NOT_SET -> op.getDelete().getKey();
     };
+  }
+
+  /** Returns the rename that has a copy's keys and conditions. */
+  public static Rename asRename(Copy copy) {
+    Rename.Builder rename =
+        Rename.newBuilder()
+            .setKey(copy.getKey())
+            .setTo(copy.getTo())
+            .setIfAbsent(copy.getIfAbsent());
+    if (copy.hasIfMatch()) {
+      rename.setIfMatch(copy.getIfMatch());
+    }
+    if (copy.hasIfVersion()) {
+      rename.setIfVersion(copy.getIfVersion());
+    }
+    if (copy.hasIfTargetMatch()) {
+      rename.setIfTargetMatch(copy.getIfTargetMatch());
+    }
+    if (copy.hasIfTargetVersion()) {
+      rename.setIfTargetVersion(copy.getIfTargetVersion());
+    }
+    return rename.build();
+  }
+
+  /** Returns the record that a copy makes of its source, before it gets a version and a time. */
+  public static ObjectRecord copied(Copy copy, ObjectRecord source) {
+    ObjectRecord.Builder record = source.toBuilder().setKey(copy.getTo());
+    if (copy.hasStorageClass()) {
+      record.setStorageClass(copy.getStorageClass());
+    }
+    if (copy.hasAttributes()) {
+      record.setAttributes(copy.getAttributes());
+    }
+    if (copy.hasDescription()) {
+      record
+          .setContentType(copy.getDescription().getContentType())
+          .clearUserMetadata()
+          .addAllUserMetadata(copy.getDescription().getUserMetadataList());
+    }
+    return record.build();
   }
 }

@@ -81,12 +81,19 @@ final class ChangePageBuilder {
       return new Page(Replies.tooLarge(), null);
     }
     long pageBytes = Math.min(MAX_PAGE_BYTES, maxEntryBytes / 2);
-    Entry last;
     int next = 0;
-    do {
-      last = entries.get(next++);
-      add(last, changes);
-    } while (next < entries.size() && changes.bytes() + plainBytes(entries.get(next)) < pageBytes);
+    try {
+      do {
+        add(entries.get(next), changes);
+      } while (++next < entries.size()
+          && changes.bytes() + plainBytes(entries.get(next)) < pageBytes);
+    } catch (Changes.NeedsObjectModel refusal) {
+      // The reader first gets all that comes before.
+      if (next == 0) {
+        return new Page(refusal.reply(), null);
+      }
+    }
+    Entry last = entries.get(next - 1);
     ByteString body = changes.finish();
     LogCursor end = cursor(last.getIndex(), last.getHash());
     Map<Long, Long> eras = erasForTokens(first.getIndex(), last.getIndex());

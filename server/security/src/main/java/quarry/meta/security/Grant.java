@@ -31,7 +31,7 @@ public record Grant(String name, Role role, String keyId, List<String> buckets, 
       case CALLERS_BUCKETS -> bucket.isEmpty() || BucketPatterns.allow(buckets, bucket);
       case ONE_BUCKET ->
           BucketPatterns.allow(buckets, bucket)
-              && (!request.getWrite().hasBatch()
+              && (!(request.getWrite().hasBatch() || request.getWrite().hasCopy())
                   || Writes.otherBuckets(request.getWrite())
                       .allMatch(other -> BucketPatterns.allow(buckets, other)));
       case ALL_BUCKETS -> false;

@@ -55,6 +55,9 @@ public final class BucketConfigs {
 
   /** Applies an update's owner and quotas. */
   public static BucketConfig updated(BucketConfig.Builder config, UpdateBucket update) {
+    if (update.hasCountBlobs()) {
+      config.setCountBlobs(update.getCountBlobs());
+    }
     if (update.hasOwner()) {
       config.setOwner(update.getOwner());
     }

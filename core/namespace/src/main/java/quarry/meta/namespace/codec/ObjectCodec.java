@@ -1,10 +1,16 @@
 package quarry.meta.namespace.codec;
 
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.Change;
 
 /** An object's row, whose value {@link Records} lays out. */
-final class ObjectCodec implements RowCodec.Streamed, RowCodec.Counted {
+final class ObjectCodec implements RowCodec.Streamed, RowCodec.Counted, RowCodec.Holder {
+  @Override
+  public ByteString location(byte[] value) {
+    return Records.location(value);
+  }
+
   @Override
   public int countedObjects(byte[] value) {
     return 1;

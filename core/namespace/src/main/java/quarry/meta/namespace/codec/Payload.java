@@ -134,6 +134,9 @@ public record Payload(
     for (Effect effect : effects) {
       weight += effect.weight();
     }
+    for (PayloadExtension.Share share : extension.shares()) {
+      weight += share.frees().stream().mapToInt(ByteString::size).sum();
+    }
     return weight;
   }
 

@@ -15,21 +15,24 @@ import org.jspecify.annotations.Nullable;
  *     writes its target
  * @param spans of the writes whose retries must learn what they displaced
  * @param answers from format level 3
+ * @param shares from format level 3, ascending by their effects
  */
 public record PayloadExtension(
     List<Setting> settings,
     List<Author> authors,
     List<Integer> moves,
     List<Span> spans,
-    List<RememberedAnswer> answers) {
+    List<RememberedAnswer> answers,
+    List<Share> shares) {
   public static final PayloadExtension EMPTY =
-      new PayloadExtension(List.of(), List.of(), List.of(), List.of(), List.of());
+      new PayloadExtension(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
   private static final int SETTINGS = 1;
   private static final int AUTHORS = 2;
   private static final int MOVES = 3;
   private static final int SPANS = 4;
   private static final int ANSWERS = 5;
+  private static final int SHARES = 6;
 
   /** A cluster-wide setting gets a value, or with null is removed. */
   public record Setting(String name, @Nullable ByteString value) {}
@@ -42,12 +45,31 @@ public record PayloadExtension(
    */
   public record Span(long session, long sequence, int firstEffect, int effects) {}
 
+  /**
+   * An effect in a bucket whose records may share blobs.
+   *
+   * @param frees the locations that it leaves with no holder
+   */
+  public record Share(int effect, List<ByteString> frees) {}
+
+  /** Returns one that can be added to. */
+  public static PayloadExtension mutable() {
+    return new PayloadExtension(
+        new ArrayList<>(0),
+        new ArrayList<>(0),
+        new ArrayList<>(0),
+        new ArrayList<>(0),
+        new ArrayList<>(0),
+        new ArrayList<>(0));
+  }
+
   boolean isEmpty() {
     return settings.isEmpty()
         && authors.isEmpty()
         && moves.isEmpty()
         && spans.isEmpty()
-        && answers.isEmpty();
+        && answers.isEmpty()
+        && shares.isEmpty();
   }
 
   void write(ByteWriter out, long timeMs) {
@@ -64,17 +86,12 @@ public record PayloadExtension(
                 .varint(span.firstEffect)
                 .varint(span.effects));
     section(ANSWERS, answers, out, answer -> answer.write(out, timeMs));
+    section(SHARES, shares, out, share -> writeShare(share, out));
   }
 
   /** Reads to the end. */
   static PayloadExtension read(ByteReader in, long timeMs) {
-    PayloadExtension extension =
-        new PayloadExtension(
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>());
+    PayloadExtension extension = mutable();
     while (in.remaining() > 0) {
       int tag = in.u8();
       for (int left = in.count(); left > 0; left--) {
@@ -86,6 +103,7 @@ public record PayloadExtension(
               extension.spans.add(
                   new Span(in.varint(), in.varint(), (int) in.varint(), (int) in.varint()));
           case ANSWERS -> extension.answers.add(RememberedAnswer.read(in, timeMs));
+          case SHARES -> extension.shares.add(readShare(in));
           default -> throw new MalformedException("a log entry has the unknown section " + tag);
         }
       }
@@ -109,5 +127,18 @@ public record PayloadExtension(
 
   private static Setting readSetting(ByteReader in) {
     return new Setting(in.text(), in.u8() == 0 ? null : ByteString.copyFrom(in.raw(in.count())));
+  }
+
+  private static void writeShare(Share share, ByteWriter out) {
+    out.varint(share.effect).varint(share.frees.size());
+    share.frees.forEach(location -> out.varint(location.size()).raw(location));
+  }
+
+  private static Share readShare(ByteReader in) {
+    Share share = new Share((int) in.varint(), new ArrayList<>(0));
+    for (int left = in.count(); left > 0; left--) {
+      share.frees.add(ByteString.copyFrom(in.raw(in.count())));
+    }
+    return share;
   }
 }

@@ -14,6 +14,7 @@ import static quarry.meta.protocol.rows.RecordHead.OTHER_CLASS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import java.util.List;
 import quarry.meta.protocol.Limits;
@@ -212,6 +213,24 @@ public final class Records {
     int at = ByteWriter.putVarint(stamped, ByteWriter.putVarint(stamped, 1, version), modifiedMs);
     System.arraycopy(stored, in.position(), stamped, at, in.remaining());
     return stamped;
+  }
+
+  /** Returns the location, which may be empty. It is the first of the flagged fields. */
+  public static ByteString location(byte[] stored) {
+    ByteReader in = new ByteReader(stored);
+    int flags = in.u8();
+    if ((flags & HAS_ATTRIBUTES) == 0) {
+      return ByteString.EMPTY;
+    }
+    in.varint();
+    in.varint();
+    in.varint();
+    classAfterSize(flags, in);
+    if (in.count() == 0 || in.varint() >>> 3 != ObjectRecord.LOCATION_FIELD_NUMBER) {
+      return ByteString.EMPTY;
+    }
+    int length = in.count();
+    return UnsafeByteOperations.unsafeWrap(stored, in.skip(length), length);
   }
 
   public static byte[] withoutBody(byte[] stored) {

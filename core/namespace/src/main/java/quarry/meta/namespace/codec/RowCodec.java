@@ -1,5 +1,7 @@
 package quarry.meta.namespace.codec;
 
+import com.google.protobuf.ByteString;
+
 /** What the log and the change stream must know of one {@link RowKind}'s values. */
 public interface RowCodec {
   /** For rows that count as no object, and that readers of changes are not told of. */
@@ -27,6 +29,12 @@ public interface RowCodec {
 
     /** The same for bytes. It is never negative. */
     long countedBytes(byte[] value);
+  }
+
+  /** The codec of a kind whose rows can hold a blob. Each belongs to a bucket. */
+  interface Holder extends RowCodec {
+    /** Returns the location in a value, or in its {@link #loggedOldValue}. It may be empty. */
+    ByteString location(byte[] value);
   }
 
   /** The codec of a kind whose effects readers of the change stream see. */

@@ -26,6 +26,10 @@ public enum RowKind {
   BUCKET_CONFIG('c', Owner.BUCKET, new BucketConfigs.Codec(), FormatLevel.THIRD),
   /** A bucket's opaque settings. They can be large, so they lie apart from what writes read. */
   BUCKET_SETTINGS('d', Owner.BUCKET, RowCodec.OPAQUE, FormatLevel.THIRD),
+  /** Exists once a bucket's records may share blobs. */
+  OBJECT_MODEL_MARK('e', Owner.BUCKET, RowCodec.OPAQUE, FormatLevel.THIRD),
+  /** How many rows hold a blob, by its location. */
+  BLOB_COUNT('f', Owner.CLUSTER, RowCodec.OPAQUE, FormatLevel.THIRD),
   OBJECT(Keys.OBJECT, Owner.BUCKET, new ObjectCodec(), FormatLevel.FIRST),
 
   // RowScope.REPLICAS: 'r' to 'z'.

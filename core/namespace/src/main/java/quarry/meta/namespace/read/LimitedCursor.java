@@ -20,7 +20,7 @@ final class LimitedCursor implements StoreCursor {
   /** No range before this one has a row left. */
   private int range;
 
-  /** Takes a cursor over one kind of row: {@link Keys#BUCKET} or {@link Keys#OBJECT}. */
+  /** Takes a cursor over one kind of row that buckets own. */
   static StoreCursor of(StoreCursor rows, byte kind, List<String> patterns) {
     return patterns.isEmpty() ? rows : new LimitedCursor(rows, kind, patterns);
   }

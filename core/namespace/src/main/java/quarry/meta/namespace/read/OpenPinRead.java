@@ -32,6 +32,8 @@ record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Re
     long id = pins.open(view, leaseMs, request.getCallerKeyId(), limited);
     if (id == 0) {
       return NO_ROOM;
+    } else if (asked.getObjectModel()) {
+      pins.allowObjectModel(id);
     }
     Pin.Builder pin = Pin.newBuilder().setPinId(id).setLimited(limited);
     if (!bucket.isEmpty()) {

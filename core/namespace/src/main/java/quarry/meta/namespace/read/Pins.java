@@ -47,6 +47,7 @@ public final class Pins {
     final long leaseNanos;
     final long openedNanos;
     long usedNanos;
+    boolean knowsObjectModel;
 
     Held(NamespaceView view, String owner, boolean ofTenant, long leaseNanos, long nowNanos) {
       this.view = view;
@@ -135,6 +136,19 @@ public final class Pins {
     }
     held.usedNanos = now;
     return held.view;
+  }
+
+  /** Notes that the pin's reader knows that records may share blobs. */
+  synchronized void allowObjectModel(long id) {
+    Held held = pins.get(id);
+    if (held != null) {
+      held.knowsObjectModel = true;
+    }
+  }
+
+  synchronized boolean allowsObjectModel(long id) {
+    Held held = pins.get(id);
+    return held != null && held.knowsObjectModel;
   }
 
   public synchronized void release(long id) {

@@ -42,7 +42,11 @@ public final class Reads {
       return pinId == 0 ? CLOSED : PIN_LOST;
     }
     try (view) {
-      return new WorkerRead(view, state.rowCache()).run(plan(request));
+      Reply refusal =
+          pinId != 0 && Sweeps.maySweep(request) && !pins.allowsObjectModel(pinId)
+              ? Sweeps.refusalOf(request, view.rows())
+              : null;
+      return refusal != null ? refusal : new WorkerRead(view, state.rowCache()).run(plan(request));
     }
   }
 

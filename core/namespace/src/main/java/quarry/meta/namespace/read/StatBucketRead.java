@@ -2,6 +2,7 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Keys;
@@ -51,7 +52,7 @@ final class StatBucketRead implements Read {
     if (details) {
       BucketUsage usage = BucketUsage.decode(name, rows.get(BucketUsage.key(name).bytes()));
       byte[] config = rows.get(BucketConfigs.key(name).bytes());
-      bucket.setId(usage.id());
+      bucket.setId(usage.id()).setObjectModel(rows.get(BlobRows.markKey(name).bytes()) != null);
       if (usage.isCounted()) {
         bucket.setTotals(usage.totals().toWire());
       }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Amount;
+import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Effect;
@@ -20,8 +21,6 @@ import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.protocol.Feature;
-import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.wire.BucketConfig;
 
 /**
  * Keeps each bucket's totals in step with the decided writes, and holds those to its quotas. One
@@ -35,73 +34,14 @@ final class BucketAccounts {
    */
   private static final int MAX_ACCOUNTS = 131_072;
 
-  /** Four varints and a key. */
-  private static final int MAX_USAGE_BYTES = 40 + 2 + Limits.BUCKET_BYTES + Limits.KEY_BYTES;
-
-  private static final int COUNTED_USAGE_BYTES = 40;
-
-  /** A bucket after every decision so far. */
-  private static final class Account {
-    final RowKey row;
-    BucketUsage usage;
-    long quotaBytes = Limits.NO_QUOTA;
-    long quotaObjects = Limits.NO_QUOTA;
-
-    /** Whether the open entry has changed the totals. */
-    boolean isUnlogged;
-
-    /** The row as it was last logged, if that is known. */
-    byte @Nullable [] logged;
-
-    Account(ByteString bucket, BucketUsage usage) {
-      this.row = BucketUsage.key(bucket);
-      this.usage = usage;
-    }
-
-    void configure(byte @Nullable [] value) {
-      BucketConfig config = BucketConfigs.decode(value);
-      quotaBytes = config.hasQuotaBytes() ? config.getQuotaBytes() : Limits.NO_QUOTA;
-      quotaObjects = config.hasQuotaObjects() ? config.getQuotaObjects() : Limits.NO_QUOTA;
-    }
-
-    boolean hasQuota() {
-      return quotaBytes != Limits.NO_QUOTA || quotaObjects != Limits.NO_QUOTA;
-    }
-
-    /** Only a figure that grows is held to its quota. */
-    boolean admits(Amount change) {
-      Amount after = new Amount();
-      after.add(usage.totals());
-      after.add(change);
-      return !(quotaBytes != Limits.NO_QUOTA
-              && change.hasMoreBytesThan(0)
-              && after.hasMoreBytesThan(quotaBytes))
-          && !(quotaObjects != Limits.NO_QUOTA
-              && change.hasMoreObjectsThan(0)
-              && after.hasMoreObjectsThan(quotaObjects));
-    }
-
-    /** Whether a key that goes on after its bucket's name is of this bucket. */
-    boolean owns(byte[] key) {
-      byte[] own = row.bytes();
-      return key.length > own.length
-          && key[own.length] == 0
-          && Arrays.equals(own, 1, own.length, key, 1, own.length);
-    }
-
-    int weight() {
-      return Effect.weight(row, usage.isCounted() ? COUNTED_USAGE_BYTES : MAX_USAGE_BYTES);
-    }
-  }
-
   private final PipelineHost host;
   private final PendingRows pending;
   private final UncountedChanges uncounted;
-  private final Map<ByteString, Account> accounts = new HashMap<>();
-  private final List<Account> unlogged = new ArrayList<>();
+  private final Map<ByteString, BucketAccount> accounts = new HashMap<>();
+  private final List<BucketAccount> unlogged = new ArrayList<>();
 
   /** Spares a write's later rows the lookup. */
-  private @Nullable Account latest;
+  private @Nullable BucketAccount latest;
 
   /** Whether totals are kept. It changes only between decisions. */
   private boolean isOn;
@@ -120,7 +60,7 @@ final class BucketAccounts {
 
   /** See {@link Transaction#usage}. */
   BucketUsage usage(ByteString bucket, Transaction txn) {
-    Account account = accounts.get(bucket);
+    BucketAccount account = accounts.get(bucket);
     return BucketUsage.decode(
         bucket,
         account == null || !account.isUnlogged
@@ -136,12 +76,12 @@ final class BucketAccounts {
     if (!turnOnIfDue()) {
       return true;
     }
-    Map<Account, Amount> limited = null;
-    Account previous = null;
+    Map<BucketAccount, Amount> limited = null;
+    BucketAccount previous = null;
     for (int i = 0; i < changes.size(); i++) {
       Effect change = changes.get(i);
       if (change.key().kind().codec() instanceof RowCodec.Counted codec) {
-        Account account = find(change.key());
+        BucketAccount account = find(change.key());
         if (account == null) {
           load(changes, txn);
           account = requireNonNull(find(change.key()));
@@ -150,16 +90,26 @@ final class BucketAccounts {
           footprint.addWeight(account.weight());
           previous = account;
         }
+        if (account.isMarked) {
+          footprint.noteSharing();
+        }
         if (account.hasQuota()) {
           limited = limited == null ? new HashMap<>() : limited;
           limited
               .computeIfAbsent(account, _ -> new Amount())
               .addChange(codec, change.before(), change.after());
         }
+      } else if (change.key().kind() == RowKind.OBJECT_MODEL_MARK) {
+        footprint.noteSharing();
       }
     }
     return limited == null
         || limited.entrySet().stream().allMatch(each -> each.getKey().admits(each.getValue()));
+  }
+
+  /** Returns the account of a row's bucket, which {@link #admit} has just read. */
+  BucketAccount of(RowKey key) {
+    return requireNonNull(find(key));
   }
 
   /** Must see every effect that is decided, after {@link #admit} has seen its write. */
@@ -172,6 +122,7 @@ final class BucketAccounts {
       count(codec, effect, draft);
     } else if (kind == RowKind.BUCKET
         || kind == RowKind.BUCKET_CONFIG
+        || kind == RowKind.OBJECT_MODEL_MARK
         || kind == RowKind.BUCKET_USAGE) {
       onBucketChanged(Keys.bucketOf(effect.key().bytes()), kind, effect.after());
     }
@@ -181,7 +132,7 @@ final class BucketAccounts {
   void closeEntry(Draft draft) {
     // The log stores each key as its difference from the one before.
     unlogged.sort(Comparator.comparing(account -> account.row));
-    for (Account account : unlogged) {
+    for (BucketAccount account : unlogged) {
       if (account.isUnlogged) {
         account.isUnlogged = false;
         byte[] value = account.usage.encode();
@@ -200,7 +151,7 @@ final class BucketAccounts {
   }
 
   private void count(RowCodec.Counted codec, Effect effect, Draft draft) {
-    Account account = requireNonNull(find(effect.key()));
+    BucketAccount account = requireNonNull(find(effect.key()));
     if (!account.usage.covers(effect.key())) {
       uncounted.add(draft.number(), codec, effect);
       return;
@@ -215,14 +166,16 @@ final class BucketAccounts {
 
   private void onBucketChanged(ByteString bucket, RowKind kind, byte @Nullable [] value) {
     if (kind == RowKind.BUCKET && value != null) {
-      accounts.put(bucket, new Account(bucket, BucketUsage.decode(bucket, null)));
+      accounts.put(bucket, new BucketAccount(bucket, BucketUsage.decode(bucket, null)));
       latest = null;
     }
-    Account account = accounts.get(bucket);
+    BucketAccount account = accounts.get(bucket);
     if (account == null) {
       return;
     } else if (kind == RowKind.BUCKET_CONFIG) {
       account.configure(value);
+    } else if (kind == RowKind.OBJECT_MODEL_MARK) {
+      account.isMarked = value != null;
     } else if (kind == RowKind.BUCKET_USAGE) {
       account.usage = BucketUsage.decode(bucket, value);
       account.logged = value;
@@ -234,7 +187,7 @@ final class BucketAccounts {
     }
   }
 
-  private @Nullable Account find(RowKey key) {
+  private @Nullable BucketAccount find(RowKey key) {
     if (latest == null || !latest.owns(key.bytes())) {
       latest = accounts.get(Keys.bucketOf(key.bytes()));
     }
@@ -252,11 +205,17 @@ final class BucketAccounts {
             .toList();
     txn.load(
         missing.stream()
-            .flatMap(bucket -> Stream.of(BucketUsage.key(bucket), BucketConfigs.key(bucket)))
+            .flatMap(
+                bucket ->
+                    Stream.of(
+                        BucketUsage.key(bucket),
+                        BucketConfigs.key(bucket),
+                        BlobRows.markKey(bucket)))
             .toList());
     for (ByteString bucket : missing) {
-      Account account = new Account(bucket, usage(bucket, txn));
+      BucketAccount account = new BucketAccount(bucket, usage(bucket, txn));
       account.configure(txn.get(BucketConfigs.key(bucket)));
+      account.isMarked = txn.get(BlobRows.markKey(bucket)) != null;
       accounts.put(bucket, account);
     }
   }

@@ -10,11 +10,14 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowScope;
 import quarry.meta.namespace.state.Settings;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
 
 /** Buffers the changes of one decision, and then adds them to the draft. */
 final class BufferedTransaction implements Transaction {
@@ -39,6 +42,9 @@ final class BufferedTransaction implements Transaction {
 
   /** The positions of the changes that delete a rename's source. Null if there are none. */
   private @Nullable BitSet moves;
+
+  /** Null unless the write is in a bucket whose records may share blobs. */
+  private @Nullable BlobCounts blobs;
 
   private final Footprint footprint = new Footprint();
   private final ReadSet reads;
@@ -73,6 +79,20 @@ final class BufferedTransaction implements Transaction {
     return accounts.admit(changes, this, footprint);
   }
 
+  /** Counts the blobs that the changes take and drop. Call it after {@link #isWithinQuotas}. */
+  void countBlobs(Request request) throws WriteRefusal {
+    if (!footprint.mayShareBlobs()) {
+      return;
+    }
+    blobs = BlobCounts.of(changes, accounts, this);
+    footprint.addWeight(blobs.freedBytes());
+    Write write = request.getWrite();
+    if (write.getReturnPrevious() && !write.getObjectModel() && blobs.firstShared() >= 0) {
+      byte[] key = changes.get(blobs.firstShared()).key().bytes();
+      throw new WriteRefusal(Replies.needsObjectModel(Keys.bucketOf(key).toStringUtf8()));
+    }
+  }
+
   /** Adds the changes to the open draft, and returns how many effects that gained. */
   int commit(Request request) {
     // Beginning an entry can change other settings, so only this write's changes are carried over.
@@ -95,6 +115,9 @@ final class BufferedTransaction implements Transaction {
     for (int i = 0; i < changes.size(); i++) {
       if (moves != null && moves.get(i)) {
         draft.markMove(changes.get(i + 1).key());
+      }
+      if (blobs != null && blobs.isShared(i)) {
+        draft.markShare(blobs.frees(i));
       }
       pending.add(draft.add(changes.get(i)));
     }

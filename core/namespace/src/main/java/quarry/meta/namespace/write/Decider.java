@@ -147,7 +147,9 @@ final class Decider {
       return outcome;
     } else if (!txn.isWithinQuotas()) {
       return WriteReplies.OVER_QUOTA;
-    } else if (footprint.weight() > Limits.WRITE_WEIGHT) {
+    }
+    txn.countBlobs(attempt.request);
+    if (footprint.weight() > Limits.WRITE_WEIGHT) {
       return WriteReplies.TOO_HEAVY;
     }
     String noSpace = footprint.addsData() ? host.spaceProblem() : "";

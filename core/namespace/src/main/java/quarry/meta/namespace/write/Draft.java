@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,13 +30,7 @@ final class Draft {
   private final List<Effect> effects = new ArrayList<>();
   private final List<SessionEvent> events = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
-  private final PayloadExtension extension =
-      new PayloadExtension(
-          new ArrayList<>(0),
-          new ArrayList<>(0),
-          new ArrayList<>(0),
-          new ArrayList<>(0),
-          new ArrayList<>(0));
+  private final PayloadExtension extension = PayloadExtension.mutable();
   private String author = "";
   private long serial;
   private long objects;
@@ -138,6 +133,14 @@ final class Draft {
   void markMove(RowKey target) {
     weight += target.bytes().length;
     extension.moves().add(effects.size());
+  }
+
+  /** Says that the next effect is in a bucket whose records may share blobs. */
+  void markShare(List<ByteString> frees) {
+    int freedBytes = frees.stream().mapToInt(ByteString::size).sum();
+    bytes += freedBytes;
+    weight += freedBytes;
+    extension.shares().add(new PayloadExtension.Share(effects.size(), frees));
   }
 
   void add(PayloadExtension.Span span) {

@@ -11,6 +11,7 @@ final class Footprint {
   private long weight;
   private long growthBytes;
   private long valueBytes;
+  private boolean mayShareBlobs;
 
   /** Takes a change with its whole old value. */
   void add(Effect change) {
@@ -41,6 +42,15 @@ final class Footprint {
   /** Counts an effect that the pipeline will log for the write. */
   void addWeight(int effectWeight) {
     weight += effectWeight;
+  }
+
+  void noteSharing() {
+    mayShareBlobs = true;
+  }
+
+  /** Whether a change is in a bucket whose records may share blobs. */
+  boolean mayShareBlobs() {
+    return mayShareBlobs;
   }
 
   /** Returns what the changes weigh in the change stream. */

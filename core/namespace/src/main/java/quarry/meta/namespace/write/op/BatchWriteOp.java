@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.Records;
@@ -90,7 +91,7 @@ final class BatchWriteOp implements WriteOp {
 
   /**
    * A collector may follow one bucket alone. It would see the record go, and free the blob that the
-   * other bucket now names.
+   * other bucket now names, unless all of them count blobs.
    */
   private void refuseBlobsThatChangeBucket(Transaction txn) throws WriteRefusal {
     Map<ByteString, Set<ByteString>> bucketsByNewBlob = new HashMap<>();
@@ -109,7 +110,10 @@ final class BatchWriteOp implements WriteOp {
               : txn.get(new RowKey(Keys.object(own, Writes.target(op))));
       Set<ByteString> takers =
           old == null ? null : bucketsByNewBlob.get(Records.decode(old).getLocation());
-      if (takers != null && !takers.equals(Set.of(own))) {
+      if (takers != null
+          && !takers.equals(Set.of(own))
+          && !Stream.concat(Stream.of(own), takers.stream())
+              .allMatch(each -> new BlobSharing(each).countsBlobs(txn))) {
         throw new WriteRefusal(
             ErrorCode.INVALID_ARGUMENT,
             "ops[%d]: the batch would pass this record's location to another bucket, and this bucket's collector would free it"
@@ -141,6 +145,7 @@ final class BatchWriteOp implements WriteOp {
       case DELETE -> new DeleteChange(bucket, op.getDelete());
       case RENAME -> new RenameChange(bucket, op.getRename());
       case PATCH -> new PatchChange(bucket, op.getPatch());
+      case COPY -> new CopyChange(bucket, op.getCopy());
       case CHECK -> new KeyCheck(bucket, op.getCheck());
       case OP_NOT_SET -> throw new IllegalArgumentException("the batch was not validated");
     };

@@ -4,10 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.CompleteMark;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.write.KeyRange;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
@@ -17,16 +20,18 @@ import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.UpdateBucket;
 
-/** The rows that one bucket has besides its own: its mark, usage, configuration and settings. */
+/** The rows that one bucket has besides its own: its marks, usage, configuration and settings. */
 final class BucketAttachments {
   private final ByteString bucket;
   private final RowKey completeMark;
   private final RowKey usage;
   private final RowKey config;
   private final RowKey settings;
+  private final BlobSharing sharing;
 
   BucketAttachments(ByteString bucket) {
     this.bucket = bucket;
+    this.sharing = new BlobSharing(bucket);
     this.completeMark = new RowKey(CompleteMark.key(bucket));
     this.usage = BucketUsage.key(bucket);
     this.config = BucketConfigs.key(bucket);
@@ -41,6 +46,9 @@ final class BucketAttachments {
     }
     if (update.getSettingsCount() > 0) {
       reads.unlocked(settings);
+    }
+    if (update.hasCountBlobs() || update.getObjectModel()) {
+      sharing.declare(reads);
     }
   }
 
@@ -60,9 +68,17 @@ final class BucketAttachments {
   ErrorCode update(Transaction txn, UpdateBucket update) throws WriteRefusal {
     if (update.getIfId() != 0 && txn.usage(bucket).id() != update.getIfId()) {
       return ErrorCode.PRECONDITION_FAILED;
+    } else if (update.hasCountBlobs()
+        && update.getCountBlobs() != sharing.countsBlobs(txn)
+        && !isEmpty(txn)) {
+      return ErrorCode.BUCKET_NOT_EMPTY;
     }
     write(txn, changesConfig(update) ? idForUpdate(txn, update) : 0, update);
     return ErrorCode.OK;
+  }
+
+  boolean isEmpty(Transaction txn) {
+    return txn.range(KeyRange.withPrefix(Keys.object(bucket, ByteString.EMPTY)), 1).isEmpty();
   }
 
   /**
@@ -73,7 +89,7 @@ final class BucketAttachments {
   }
 
   private List<RowKey> all() {
-    return List.of(completeMark, usage, config, settings);
+    return List.of(completeMark, usage, config, settings, BlobRows.markKey(bucket));
   }
 
   /** Gives the bucket an id if it has none yet. */
@@ -100,6 +116,9 @@ final class BucketAttachments {
       txn.put(completeMark, CompleteMark.value());
     } else if (update.hasComplete()) {
       txn.delete(completeMark);
+    }
+    if (update.getCountBlobs() || update.getObjectModel()) {
+      sharing.begin(txn);
     }
     if (update.getSettingsCount() > 0) {
       mergeSettings(txn, update.getSettingsMap());
@@ -135,6 +154,7 @@ final class BucketAttachments {
 
   private static boolean changesConfig(UpdateBucket update) {
     return update.hasOwner()
+        || update.hasCountBlobs()
         || update.hasQuotaBytes()
         || update.hasQuotaObjects()
         || update.getSettingsCount() > 0;

@@ -3,6 +3,7 @@ package quarry.meta.namespace.write.op;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Rename;
 
 /** The conditions that a write can set on a stored object. */
 final class Conditions {
@@ -20,5 +21,24 @@ final class Conditions {
         (version == null || Records.version(record) == version)
             && (etag == null || Records.decode(record).getEtag().equals(etag));
     return holds ? ErrorCode.OK : ErrorCode.PRECONDITION_FAILED;
+  }
+
+  /** Tests both ends of a rename or a copy. */
+  static ErrorCode check(Rename rename, byte @Nullable [] source, byte @Nullable [] target) {
+    if (source == null) {
+      return ErrorCode.NO_SUCH_KEY;
+    }
+    String etag = rename.hasIfTargetMatch() ? rename.getIfTargetMatch() : null;
+    Long version = rename.hasIfTargetVersion() ? rename.getIfTargetVersion() : null;
+    if (rename.getIfAbsent()
+        ? target != null
+        : check(target, false, etag, version) != ErrorCode.OK) {
+      return ErrorCode.PRECONDITION_FAILED;
+    }
+    return check(
+        source,
+        true,
+        rename.hasIfMatch() ? rename.getIfMatch() : null,
+        rename.hasIfVersion() ? rename.getIfVersion() : null);
   }
 }

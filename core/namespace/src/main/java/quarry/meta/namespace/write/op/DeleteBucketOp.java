@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RowKey;
-import quarry.meta.namespace.write.KeyRange;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteOp;
@@ -13,14 +12,14 @@ import quarry.meta.protocol.wire.ErrorCode;
 /** Deletes a bucket that holds no object. */
 final class DeleteBucketOp implements WriteOp {
   private final RowKey bucket;
-  private final KeyRange objects;
+
   private final DeleteTracker deletes;
   private final BucketAttachments attachments;
 
   DeleteBucketOp(ByteString bucket) {
     this.bucket = new RowKey(Keys.bucket(bucket));
     this.attachments = new BucketAttachments(bucket);
-    this.objects = KeyRange.withPrefix(Keys.object(bucket, ByteString.EMPTY));
+
     this.deletes = new DeleteTracker(bucket);
   }
 
@@ -35,7 +34,7 @@ final class DeleteBucketOp implements WriteOp {
   public Outcome decide(Transaction txn) {
     if (txn.get(bucket) == null) {
       return Outcome.refused(ErrorCode.NO_SUCH_BUCKET);
-    } else if (!txn.range(objects, 1).isEmpty()) {
+    } else if (!attachments.isEmpty(txn)) {
       return Outcome.refused(ErrorCode.BUCKET_NOT_EMPTY);
     }
     attachments.delete(txn);

@@ -3,7 +3,6 @@ package quarry.meta.namespace.write.op;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
@@ -40,18 +39,8 @@ final class RenameChange implements ObjectChange {
   @Override
   public ErrorCode apply(Transaction txn, long version) {
     byte[] record = txn.get(source);
-    if (record == null) {
-      return ErrorCode.NO_SUCH_KEY;
-    } else if (!allowsTarget(txn.get(target))) {
-      return ErrorCode.PRECONDITION_FAILED;
-    }
-    ErrorCode error =
-        Conditions.check(
-            record,
-            true,
-            rename.hasIfMatch() ? rename.getIfMatch() : null,
-            rename.hasIfVersion() ? rename.getIfVersion() : null);
-    if (error == ErrorCode.OK) {
+    ErrorCode error = Conditions.check(rename, record, txn.get(target));
+    if (record != null && error == ErrorCode.OK) {
       txn.move(source, target, moved(record, version, txn.timeMs()));
       if (!source.equals(target)) {
         deletes.onKeyDeleted(txn, rename.getKey(), version);
@@ -67,14 +56,6 @@ final class RenameChange implements ObjectChange {
     // The object's own time would not show an import that the target's earlier object is gone.
     ObjectRecord placed = Records.decode(record).toBuilder().setPlacedMs(nowMs).build();
     return Records.encode(placed, version, placed.getModifiedMs());
-  }
-
-  private boolean allowsTarget(byte @Nullable [] record) {
-    String etag = rename.hasIfTargetMatch() ? rename.getIfTargetMatch() : null;
-    Long version = rename.hasIfTargetVersion() ? rename.getIfTargetVersion() : null;
-    return rename.getIfAbsent()
-        ? record == null
-        : Conditions.check(record, false, etag, version) == ErrorCode.OK;
   }
 
   @Override

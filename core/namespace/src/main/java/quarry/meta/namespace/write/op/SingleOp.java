@@ -11,7 +11,10 @@ import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
 
-/** One put, delete, rename or patch. Nearly every write is one, so it is spared a batch's lists. */
+/**
+ * One put, delete, rename, copy or patch. Nearly every write is one, so it is spared a batch's
+ * lists.
+ */
 final class SingleOp implements WriteOp {
   /** What a request usually holds besides its keys and its record: ids and conditions. */
   private static final int ENVELOPE_BYTES = 64;

@@ -24,6 +24,7 @@ public final class WriteOps {
       case DELETE -> new SingleOp(bucket, new DeleteChange(bucket, write.getDelete()));
       case RENAME -> new SingleOp(bucket, new RenameChange(bucket, write.getRename()));
       case PATCH -> new SingleOp(bucket, new PatchChange(bucket, write.getPatch()));
+      case COPY -> new SingleOp(bucket, new CopyChange(bucket, write.getCopy()));
       case BATCH -> new BatchWriteOp(bucket, write.getBatch());
       case CREATE_BUCKET -> new CreateBucketOp(bucket, write.getCreateBucket());
       case DELETE_BUCKET -> new DeleteBucketOp(bucket);

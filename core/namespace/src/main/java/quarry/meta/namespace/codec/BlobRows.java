@@ -1,0 +1,34 @@
+package quarry.meta.namespace.codec;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/** Lays out the rows that say which buckets share blobs, and how many holders each blob has. */
+public final class BlobRows {
+  private BlobRows() {}
+
+  public static RowKey markKey(ByteString bucket) {
+    return new RowKey(RowKind.OBJECT_MODEL_MARK.key(bucket));
+  }
+
+  public static byte[] mark() {
+    return new byte[] {1};
+  }
+
+  public static RowKey countKey(ByteString location) {
+    return new RowKey(RowKind.BLOB_COUNT.key(location));
+  }
+
+  public static ByteString locationOf(RowKey count) {
+    return ByteString.copyFrom(count.bytes(), 1, count.bytes().length - 1);
+  }
+
+  public static byte[] encodeCount(long holders) {
+    return new ByteWriter(Long.BYTES).varint(holders).toArray();
+  }
+
+  /** A blob without a row has no holder. */
+  public static long decodeCount(byte @Nullable [] value) {
+    return value == null ? 0 : new ByteReader(value).varint();
+  }
+}

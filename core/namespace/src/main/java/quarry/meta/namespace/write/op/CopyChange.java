@@ -1,0 +1,94 @@
+package quarry.meta.namespace.write.op;
+
+import com.google.protobuf.ByteString;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.write.KnownClasses;
+import quarry.meta.namespace.write.ReadSet;
+import quarry.meta.namespace.write.Transaction;
+import quarry.meta.namespace.write.WriteRefusal;
+import quarry.meta.protocol.Attributes;
+import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.Writes;
+import quarry.meta.protocol.wire.Copy;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Rename;
+
+/** Stores a second record for an object's data, in any bucket. The pipeline counts its holders. */
+final class CopyChange implements ObjectChange {
+  private final Copy copy;
+  private final Rename conditions;
+  private final RowKey sourceBucket;
+  private final RowKey source;
+  private final RowKey target;
+  private final BlobSharing from;
+  private final BlobSharing to;
+
+  CopyChange(ByteString bucket, Copy copy) {
+    ByteString fromBucket = copy.hasFromBucket() ? copy.getFromBucketBytes() : bucket;
+    this.copy = copy;
+    this.conditions = Writes.asRename(copy);
+    this.sourceBucket = new RowKey(Keys.bucket(fromBucket));
+    this.source = new RowKey(Keys.object(fromBucket, copy.getKey()));
+    this.target = new RowKey(Keys.object(bucket, copy.getTo()));
+    this.from = new BlobSharing(fromBucket);
+    this.to = new BlobSharing(bucket);
+  }
+
+  @Override
+  public void declare(ReadSet reads) {
+    reads.shared(sourceBucket);
+    reads.shared(source);
+    reads.exclusive(target);
+    from.declare(reads);
+    to.declare(reads);
+  }
+
+  @Override
+  public ErrorCode apply(Transaction txn, long version) throws WriteRefusal {
+    if (txn.get(sourceBucket) == null) {
+      return ErrorCode.NO_SUCH_BUCKET;
+    }
+    byte[] stored = txn.get(source);
+    ErrorCode error = Conditions.check(conditions, stored, txn.get(target));
+    if (stored == null || error != ErrorCode.OK) {
+      return error;
+    }
+    ObjectRecord record =
+        Writes.copied(copy, Records.decode(stored).toBuilder().clearPlacedMs().build());
+    if (!Attributes.fit(record)) {
+      throw new WriteRefusal(ErrorCode.INVALID_ARGUMENT, Attributes.NO_ROOM);
+    }
+    if (copy.hasStorageClass() && !StorageClasses.OF_S3.contains(StorageClasses.of(record))) {
+      KnownClasses.require(txn.settings(), record.getStorageClass());
+    }
+    if (!record.getLocation().isEmpty() && !source.equals(target)) {
+      share(txn);
+    }
+    txn.put(target, Records.encode(record, version, txn.timeMs()));
+    return ErrorCode.OK;
+  }
+
+  private void share(Transaction txn) throws WriteRefusal {
+    if (from.countsBlobs(txn) != to.countsBlobs(txn)) {
+      throw new WriteRefusal(
+          ErrorCode.INVALID_ARGUMENT,
+          "only one of the two buckets has countBlobs, so the blob would be freed while the other"
+              + " still holds it; copy the data instead");
+    }
+    from.begin(txn);
+    to.begin(txn);
+  }
+
+  @Override
+  public int bytes() {
+    return source.bytes().length + target.bytes().length + copy.getSerializedSize();
+  }
+
+  @Override
+  public long touch() {
+    return conditions.getIfVersion();
+  }
+}
