@@ -11,7 +11,7 @@ import quarry.meta.protocol.wire.ObjectRecord;
 
 /** The rules for names, keys and records. */
 final class FieldRules {
-  private static final int MIN_BUCKET_LENGTH = 3;
+  static final int MIN_BUCKET_LENGTH = 3;
   private static final Pattern IP_ADDRESS = Pattern.compile("[0-9]{1,3}(\\.[0-9]{1,3}){3}");
 
   private FieldRules() {}

@@ -114,6 +114,22 @@ final class FieldScanner {
     return length;
   }
 
+  /** Whether some bytes are sure to be a bucket's name: it has no dot, so few rules apply. */
+  boolean isSimpleBucket(int at, int length) {
+    long others = 0;
+    for (int done = 0; done < length; done += Long.BYTES) {
+      long word = Words.get(bytes, at + done);
+      long low = word & ~Words.TOPS;
+      long allowed =
+          Words.within(low, 'a', 'z') | Words.within(low, '0', '9') | Words.within(low, '-', '-');
+      others |= Words.first(word | ~allowed, Math.min(Long.BYTES, length - done));
+    }
+    return length >= FieldRules.MIN_BUCKET_LENGTH
+        && (others & Words.TOPS) == 0
+        && bytes[at] != '-'
+        && bytes[at + length - 1] != '-';
+  }
+
   /** Where the last field of bytes began. */
   int textAt() {
     return textAt;

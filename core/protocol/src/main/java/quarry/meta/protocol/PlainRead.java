@@ -120,7 +120,8 @@ public final class PlainRead {
         && hasOperation
         && minIndex >= 0
         && (isList || nameLength > 0)
-        && FieldRules.isBucket(in.ascii(bucketAt, bucketLength));
+        && (in.isSimpleBucket(bucketAt, bucketLength)
+            || FieldRules.isBucket(in.ascii(bucketAt, bucketLength)));
   }
 
   boolean sharesEnvelopeWith(PlainRead other, byte[] bytes) {
@@ -130,13 +131,15 @@ public final class PlainRead {
         && hasSeenEra == other.hasSeenEra
         && seenEra == other.seenEra
         && requiresComplete == other.requiresComplete
-        && Arrays.equals(
-            bytes,
-            clusterIdAt,
-            clusterIdAt + clusterIdLength,
-            bytes,
-            other.clusterIdAt,
-            other.clusterIdAt + other.clusterIdLength);
+        && clusterIdLength == other.clusterIdLength
+        && (clusterIdLength == 0
+            || Arrays.equals(
+                bytes,
+                clusterIdAt,
+                clusterIdAt + clusterIdLength,
+                bytes,
+                other.clusterIdAt,
+                other.clusterIdAt + clusterIdLength));
   }
 
   private void decodeOperation(FieldScanner in, int tag) {

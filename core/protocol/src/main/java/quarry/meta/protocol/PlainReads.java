@@ -17,7 +17,7 @@ import quarry.meta.protocol.wire.Request;
  * one thread.
  */
 public final class PlainReads {
-  /** More than a store overlaps, and about as many as a client puts in a packet. */
+  /** About as many as a client puts in a packet. Twice as many were no cheaper. */
   public static final int MAX_READS = 64;
 
   /** Holds any stat, and any list but one with several very long terms. */

@@ -14,6 +14,7 @@ import quarry.meta.namespace.store.ReadBatch;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.PlainRead;
 import quarry.meta.protocol.PlainReads;
+import quarry.meta.protocol.rows.Words;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.Reply;
@@ -43,6 +44,9 @@ final class PlainAnswers {
   private final boolean[] hasBadToken;
   private final PageForms pages = new PageForms();
   private final ByteWriter replies = new ByteWriter(0);
+
+  /** The field with which every reply starts. */
+  private final ByteWriter index = new ByteWriter(Words.SLACK);
 
   /** The answers reach up to this lookup. */
   private int foundBelow;
@@ -89,6 +93,7 @@ final class PlainAnswers {
    */
   int answer(PlainReads batch, boolean requiresComplete, int firstLookup, Source source) {
     replies.clear();
+    index.clear().varintTag(Reply.INDEX_FIELD_NUMBER).varint(source.index);
     int lookup = firstLookup;
     int next = 0;
     // What the store has found already is used, so that it need not be found again.
@@ -142,7 +147,8 @@ final class PlainAnswers {
     if (outcome == Outcome.DEFERRED || (read.isList && hasBadToken[lookup])) {
       return;
     }
-    replies.varintTag(Reply.INDEX_FIELD_NUMBER).varint(source.index);
+    Words.copy(index.array(), 0, replies.room(Words.SLACK), replies.size(), index.size());
+    replies.advance(index.size());
     if (outcome == Outcome.FOUND) {
       int body = replies.beginMessage(Reply.BODY_FIELD_NUMBER);
       if (read.isList) {

@@ -58,6 +58,11 @@ public final class Words {
     return (((word & ~TOPS) + ~TOPS) | word) & TOPS;
   }
 
+  /** Sets the highest bit of each byte that lies in a range. Its other bits mean nothing. */
+  public static long within(long sevenBitBytes, int least, int most) {
+    return (sevenBitBytes + (0x80 - least) * ONES) & ~(sevenBitBytes + (0x7F - most) * ONES);
+  }
+
   /** Returns where a byte first occurs from one position and below another, or -1. */
   public static int indexOf(byte[] bytes, int from, int to, byte wanted) {
     long pattern = (wanted & 0xFF) * ONES;

@@ -13,6 +13,7 @@ import quarry.meta.protocol.PlainRead;
 import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.protocol.budget.ConnectionBudget;
+import quarry.meta.protocol.rows.Words;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.requests.Loop;
 
@@ -57,8 +58,8 @@ final class ReplyWriter {
    */
   void writeAll(PlainReads batch, Reply shared, IntConsumer unsent) {
     ByteString told = shared.toBuilder().clearIndex().build().toByteString();
-    byte[] fields =
-        new ByteWriter(told.size() + 1).raw(told).varintTag(Reply.ID_FIELD_NUMBER).toArray();
+    ByteWriter fields =
+        new ByteWriter(told.size() + 1 + Words.SLACK).raw(told).varintTag(Reply.ID_FIELD_NUMBER);
     for (int next = 0; next < batch.count() && socket.isOpen(); ) {
       PlainRead read = batch.get(next);
       ByteBuf out =
@@ -76,9 +77,9 @@ final class ReplyWriter {
   }
 
   /** Appends replies while they fit, with one copy, and returns the number of the next read. */
-  private static int fill(ByteBuf out, PlainReads batch, int first, byte[] fields) {
+  private static int fill(ByteBuf out, PlainReads batch, int first, ByteWriter fields) {
     int room = out.writableBytes();
-    byte[] frames = Frames.scratch(room);
+    byte[] frames = Frames.scratch(room + Words.SLACK);
     int end = 0;
     int next = first;
     for (; next < batch.count(); next++) {
@@ -89,16 +90,16 @@ final class ReplyWriter {
       int start = end + Integer.BYTES;
       System.arraycopy(batch.replies(), read.replyAt, frames, start, read.replyLength);
       end = start + read.replyLength;
-      System.arraycopy(fields, 0, frames, end, fields.length);
-      end = ByteWriter.putVarint(frames, end + fields.length, read.id);
+      Words.copy(fields.array(), 0, frames, end, fields.size());
+      end = ByteWriter.putVarint(frames, end + fields.size(), read.id);
       LENGTH.set(frames, start - Integer.BYTES, end - start);
     }
     out.writeBytes(frames, 0, end);
     return next;
   }
 
-  private static int mostBytes(PlainRead read, byte[] fields) {
-    return Frames.MAX_OVERHEAD_BYTES + read.replyLength + fields.length;
+  private static int mostBytes(PlainRead read, ByteWriter fields) {
+    return Frames.MAX_OVERHEAD_BYTES + read.replyLength + fields.size();
   }
 
   /** For a reply that cannot give way to a refusal. Without room, the connection is closed. */

@@ -122,8 +122,25 @@ final class BufferEntries extends Entries {
       return false;
     }
     order.copyNext(slice);
+    touchAhead();
     enterSlice();
     return slice.count > 0;
+  }
+
+  /**
+   * A walk that has left one leaf is probably long, so it waits for all that comes next at once.
+   */
+  private void touchAhead() {
+    int count = 0;
+    for (int i = 0; i < slice.count; i++) {
+      versions[count] = keyAt(i);
+      count += i > 0 && skipsVoid && slice.isVoid(i, end) ? 0 : 1;
+    }
+    int sum = (int) order.touch(slice.next);
+    for (int i = 0; i < count; i++) {
+      sum += arena.touch(versions[i]);
+    }
+    touched = sum;
   }
 
   /** Cuts the slice at the end. What the keys share with each other spares most of them a visit. */

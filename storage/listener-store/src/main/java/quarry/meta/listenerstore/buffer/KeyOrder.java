@@ -176,6 +176,11 @@ final class KeyOrder {
     }
   }
 
+  /** See {@link Nodes#touchUnlocked}. */
+  long touch(int leaf) {
+    return nodes.touchUnlocked(leaf);
+  }
+
   void copyNext(Slice slice) {
     long stamp = lock.readLock();
     try {

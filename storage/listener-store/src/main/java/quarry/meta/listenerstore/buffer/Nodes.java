@@ -109,8 +109,16 @@ final class Nodes {
 
   /** Loads each line of a node. The caller stores the result, or the compiler would drop that. */
   long touch(int node) {
+    return touch(blockOf(node), startOf(node));
+  }
+
+  /** The same without the lock, so it may see the array of blocks while that is being copied. */
+  long touchUnlocked(int node) {
     long[] block = blockOf(node);
-    int at = startOf(node);
+    return block == null ? 0 : touch(block, startOf(node));
+  }
+
+  private static long touch(long[] block, int at) {
     long sum = block[at] + block[at + WORDS_PER_LINE] + block[at + 2 * WORDS_PER_LINE];
     return sum + block[at + 3 * WORDS_PER_LINE] + block[at + CAPACITY];
   }

@@ -165,8 +165,8 @@ public final class WriteBuffer {
     }
 
     @Override
-    public int prefetch(long[] hashes, int count, int[] scratch) {
-      return known.prefetchValues(hashes, count, end, scratch);
+    public int sift(long[] hashes, int count, int[] likely, int[] scratch) {
+      return known.prefetchValues(hashes, count, end, likely, scratch);
     }
 
     @Override

@@ -208,12 +208,7 @@ final class TextColumn {
   /** Returns the highest bit of each byte that is a lower-case hexadecimal digit. */
   private static long digitsIn(long word) {
     long low = word & ~Words.TOPS;
-    return (within(low, '0', '9') | within(low, 'a', 'f')) & ~word & Words.TOPS;
-  }
-
-  private static long within(long sevenBitBytes, int least, int most) {
-    return (sevenBitBytes + (0x80 - least) * Words.ONES)
-        & ~(sevenBitBytes + (0x7F - most) * Words.ONES);
+    return (Words.within(low, '0', '9') | Words.within(low, 'a', 'f')) & ~word & Words.TOPS;
   }
 
   private static void packDigits(byte[] from, int at, byte[] to, int toAt, int digits) {

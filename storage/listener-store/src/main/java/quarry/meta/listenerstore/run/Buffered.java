@@ -10,12 +10,13 @@ public interface Buffered extends Layer {
   Found get(byte[] key, int at, int length, long hash, ByteWriter out);
 
   /**
-   * Starts to bring what {@link #get} will read into the processor's cache. The caller stores the
-   * result, or the compiler would drop the loads.
+   * Picks out the keys that it may have, and brings what {@link #get} will read of them into the
+   * processor's cache. Returns how many they are.
    *
-   * @param scratch has room for a number for each hash
+   * @param likely takes their positions among the hashes, ascending
+   * @param scratch has room for a number for each hash and one more
    */
-  int prefetch(long[] hashes, int count, int[] scratch);
+  int sift(long[] hashes, int count, int[] likely, int[] scratch);
 
   /** Returns false if it has no key in the folder with this {@link KeyHash}. */
   boolean mayHoldFolder(long hash);

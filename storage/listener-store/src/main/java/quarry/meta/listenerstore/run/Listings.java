@@ -49,6 +49,7 @@ final class Listings {
 
   // Of the round in hand: the lists that are merged, and the others with their kept pages.
   private final int[] lists = new int[ROUND];
+  private final long[] hashes = new long[ROUND];
   private final int[] keptLists = new int[ROUND];
   private final int[] keptPages = new int[ROUND];
   private int count;
@@ -115,8 +116,10 @@ final class Listings {
       if (batch.kind(read) != ReadBatch.Kind.LIST) {
         continue;
       }
-      int page = buffers.length == 0 ? MergedPages.NONE : kept.find(batch, read, buffers[0]);
+      long hash = MergedPages.hashOf(batch, read);
+      int page = buffers.length == 0 ? MergedPages.NONE : kept.find(hash, batch, read, buffers[0]);
       if (page == MergedPages.NONE) {
+        hashes[count] = hash;
         lists[count++] = read;
       } else {
         keptLists[keptCount] = read;
@@ -178,8 +181,11 @@ final class Listings {
         out.raw(lastKey.array(), nameOffset, lastKey.size() - nameOffset);
       }
       answers.setFound(list, start, end);
-      if (steps - stepsBefore >= KEPT_FROM_STEPS && layers.buffers().length > 0) {
-        kept.offer(batch, list, answers, layers.buffers()[0], rangeRead(batch, list, hasMore));
+      if (steps - stepsBefore >= KEPT_FROM_STEPS
+          && layers.buffers().length > 0
+          && kept.isRepeated(hashes[i])) {
+        kept.offer(
+            hashes[i], batch, list, answers, layers.buffers()[0], rangeRead(batch, list, hasMore));
       }
     }
   }

@@ -14,6 +14,7 @@ import quarry.meta.namespace.store.BatchAnswers.Outcome;
  */
 final class Lookups {
   private static final int CAPACITY = LayerReader.MAX_READS;
+  private static final int SETTLED = -1;
 
   private final ResidentPages pages;
   private final Prefetch prefetch;
@@ -34,15 +35,15 @@ final class Lookups {
   /** The keys for which a hash index has named a row. */
   private final int[] guessed = new int[CAPACITY];
 
-  private final int[] addresses = new int[CAPACITY];
+  /** The keys that a buffer may have. */
+  private final int[] likely = new int[CAPACITY];
+
+  private final int[] scratch = new int[CAPACITY + 1];
 
   private final PageSearches searches;
 
   /** The key of each of those searches. */
   private final int[] searched = new int[CAPACITY];
-
-  @SuppressWarnings("unused")
-  private int touched;
 
   Lookups(ResidentPages pages, Prefetch prefetch) {
     this.pages = pages;
@@ -124,19 +125,22 @@ final class Lookups {
 
   /** Settles the keys that it has, and keeps only the others. */
   private void askBuffer(byte[] keys, Buffered buffer, BatchAnswers answers) {
-    touched = buffer.prefetch(hashes, count, addresses);
-    int left = 0;
-    for (int i = 0; i < count; i++) {
+    for (int n = 0, size = buffer.sift(hashes, count, likely, scratch); n < size; n++) {
+      int i = likely[n];
       int start = answers.out().size();
       Found found = buffer.get(keys, starts[i], lengths[i], hashes[i], answers.out());
       if (found != Found.NOTHING) {
         settle(i, found, start, answers);
-      } else {
-        reads[left] = reads[i];
-        starts[left] = starts[i];
-        lengths[left] = lengths[i];
-        hashes[left++] = hashes[i];
+        reads[i] = SETTLED;
       }
+    }
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      reads[left] = reads[i];
+      starts[left] = starts[i];
+      lengths[left] = lengths[i];
+      hashes[left] = hashes[i];
+      left += ~reads[i] >>> 31;
     }
     count = left;
   }

@@ -49,6 +49,9 @@ final class MergedPages {
   /** Of each slot's list. Most lists are in none, and then need not wait for one to be loaded. */
   private final long[] hashes;
 
+  /** Part of the hash of the last list that was offered for each slot. */
+  private final int[] seen;
+
   // Positions count every byte that has gone into the ring.
   private long head;
   private long limit;
@@ -60,6 +63,7 @@ final class MergedPages {
     slots = new Slot[ring.length / BYTES_PER_SLOT];
     Arrays.setAll(slots, _ -> new Slot());
     hashes = new long[slots.length];
+    seen = new int[slots.length];
   }
 
   void beginCall() {
@@ -68,8 +72,7 @@ final class MergedPages {
   }
 
   /** Returns the number of a list's page as it is in a view with this newest buffer, or NONE. */
-  int find(ReadBatch batch, int list, Buffered newest) {
-    long hash = hashOf(batch, list);
+  int find(long hash, ReadBatch batch, int list, Buffered newest) {
     if (hashes[numberOf(hash)] != hash) {
       return NONE;
     }
@@ -103,9 +106,27 @@ final class MergedPages {
     answers.setFound(list, start, start + slot.entryBytes);
   }
 
-  /** Notes a list that has been merged, and keeps its page if it was seen before. */
-  void offer(ReadBatch batch, int list, BatchAnswers answers, Buffered newest, ListBounds range) {
-    long hash = hashOf(batch, list);
+  /**
+   * Notes a list that has been merged, and returns whether it was seen before. So lists that come
+   * once displace no page.
+   */
+  boolean isRepeated(long hash) {
+    int number = numberOf(hash);
+    if (hashes[number] == hash || seen[number] == (int) hash) {
+      return true;
+    }
+    seen[number] = (int) hash;
+    return false;
+  }
+
+  /** Keeps a list's page, if there is room. */
+  void offer(
+      long hash,
+      ReadBatch batch,
+      int list,
+      BatchAnswers answers,
+      Buffered newest,
+      ListBounds range) {
     Slot slot = slots[numberOf(hash)];
     int termBytes = endOf(batch, list) - batch.keyAt(list);
     int entryBytes = answers.end(list) - answers.start(list);
@@ -115,10 +136,10 @@ final class MergedPages {
     if (slot.foundIn == calls || position + bytes > limit) {
       return;
     }
-    boolean wasSeen = hashes[numberOf(hash)] == hash;
+
     hashes[numberOf(hash)] = hash;
     slot.position = NONE;
-    if (wasSeen && newest.partsOf(range.from, range.to, slot.parts)) {
+    if (newest.partsOf(range.from, range.to, slot.parts)) {
       int at = offsetOf(position);
       System.arraycopy(batch.bytes(), batch.keyAt(list), ring, at, termBytes);
       System.arraycopy(
@@ -144,7 +165,7 @@ final class MergedPages {
     return batch.startAfterAt(list) + batch.startAfterLength(list);
   }
 
-  private static long hashOf(ReadBatch batch, int list) {
+  static long hashOf(ReadBatch batch, int list) {
     int at = batch.keyAt(list);
     return KeyHash.ofKey(batch.bytes(), at, endOf(batch, list) - at) + batch.maxKeys(list);
   }

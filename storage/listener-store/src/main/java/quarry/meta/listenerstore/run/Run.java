@@ -31,6 +31,8 @@ public final class Run {
   private final Folder.Reader file;
   private final PagePool.Table table;
   private final SortedKeys root;
+  private final int rowPages;
+  private final int hashAt;
   private final int hashPages;
   private final int placeMask;
   private final AtomicInteger references = new AtomicInteger();
@@ -39,6 +41,8 @@ public final class Run {
     this.summary = summary;
     this.file = file;
     this.table = table;
+    this.rowPages = summary.indexAt();
+    this.hashAt = summary.hashAt();
     this.hashPages = summary.rootAt() - summary.hashAt();
     this.placeMask = HashIndex.placeMask(summary.indexAt());
     this.root = readRoot();
@@ -268,7 +272,7 @@ public final class Run {
   }
 
   private int hashPageOf(long hash) {
-    return summary.hashAt() + HashIndex.pageOf(hash, hashPages);
+    return hashAt + HashIndex.pageOf(hash, hashPages);
   }
 
   /**
@@ -289,7 +293,7 @@ public final class Run {
       }
       try {
         int place = HashIndex.find(page, hash, hashPages, placeMask, wrong);
-        Objects.checkIndex((place >> HashIndex.ROW_BITS) + 1, summary.indexAt() + 1);
+        Objects.checkIndex((place >> HashIndex.ROW_BITS) + 1, rowPages + 1);
         return place;
       } catch (Page.EvictedException _) {
         Thread.onSpinWait();

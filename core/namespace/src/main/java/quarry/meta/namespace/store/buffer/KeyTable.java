@@ -60,15 +60,23 @@ public final class KeyTable {
     return sum;
   }
 
-  /** As {@link #prefetch}, for a reader, which wants the values too. It overwrites the scratch. */
-  public int prefetchValues(long[] hashes, int count, int end, int[] scratch) {
+  /**
+   * As {@link #prefetch}, for a reader, which wants the values too.
+   *
+   * @param likely takes the positions of the hashes whose keys it may hold
+   * @param scratch has room for a number for each hash and one more
+   * @return how many those are
+   */
+  public int prefetchValues(long[] hashes, int count, int end, int[] likely, int[] scratch) {
     int sum = touchSlots(hashes, count);
     int found = 0;
     for (int i = 0; i < count; i++) {
+      likely[found] = i;
       scratch[found] = likelyAddress(hashes[i], end);
       found += scratch[found] == RowArena.NONE ? 0 : 1;
     }
-    return sum + arena.touchWithVersions(scratch, 0, found, end);
+    scratch[found] = sum + arena.touchWithVersions(scratch, 0, found, end);
+    return found;
   }
 
   private int touchSlots(long[] hashes, int count) {
