@@ -92,6 +92,22 @@ class PlainReadsTest {
   }
 
   @Test
+  void judgesEveryCharacterOfABucketsNameAsTheRulesDo() {
+    for (int length : List.of(1, 2, 3, 7, 8, 9, 16, 17, 63, 64)) {
+      for (int at = 0; at < length; at++) {
+        for (char c = 0; c < 256; c++) {
+          String bucket = "b".repeat(at) + c + "7".repeat(length - at - 1);
+          Request request =
+              STAT.toBuilder().setStat(STAT.getStat().toBuilder().setBucket(bucket)).build();
+          assertThat(PlainReads.of(request) != null)
+              .as(bucket)
+              .isEqualTo(Validation.check(request) == null);
+        }
+      }
+    }
+  }
+
+  @Test
   void aBatchIsWithinPatternsOnlyIfEveryReadIs() throws IOException {
     for (String bucket : List.of("acme-a", "acme", "acme-b")) {
       compare(

@@ -3,7 +3,6 @@ package quarry.meta.namespace.read;
 import com.google.protobuf.ByteString;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -44,17 +43,14 @@ final class ListRead implements Read {
     return rows.isIncomplete() ? context.await(rows, next) : context.pause(next);
   }
 
-  /** An entry proves that its bucket exists, so that is asked only for an empty page. */
   private @Nullable Reply finish(ReadContext context, ByteString page, Fetch rows) {
     if (context.isOnWorker()) {
       PageEncoder.trimScratch(page);
     }
     Reply found = ReadReplies.ok(context.index(), page);
-    if (!page.isEmpty()) {
-      return found;
-    }
-    byte[] bucket = Keys.bucket(request.getListObjects().getBucketBytes());
-    return context.untilComplete(
-        rows, () -> rows.get(bucket) != null ? found : ReadReplies.noSuchBucket(context.index()));
+    return page.isEmpty()
+        ? ReadReplies.ifBucketExists(
+            request.getListObjects().getBucketBytes(), found, context, rows)
+        : found;
   }
 }

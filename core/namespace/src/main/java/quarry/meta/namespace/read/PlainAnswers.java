@@ -15,7 +15,6 @@ import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.PlainRead;
 import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.rows.Words;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.Reply;
 
@@ -31,8 +30,7 @@ final class PlainAnswers {
   /** No budget pays for replies while they are built, so a batch stops once they are this long. */
   private static final int ENOUGH_BYTES = 128 << 10;
 
-  private static final byte[] NO_SUCH_KEY =
-      Reply.newBuilder().setError(ErrorCode.NO_SUCH_KEY).build().toByteArray();
+  private static final byte[] NO_SUCH_KEY = ReadReplies.noSuchKey(0).toByteArray();
   private static final byte[] NO_SUCH_BUCKET = ReadReplies.noSuchBucket(0).toByteArray();
   private static final byte[] NOT_COMPLETE = CompleteBucketRead.refusal(0).toByteArray();
 

@@ -1,6 +1,9 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.store.Fetch;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
@@ -10,6 +13,20 @@ final class ReadReplies {
 
   static Reply ok(long index, ByteString body) {
     return Reply.newBuilder().setIndex(index).setBody(body).build();
+  }
+
+  static Reply noSuchKey(long index) {
+    return Reply.newBuilder().setIndex(index).setError(ErrorCode.NO_SUCH_KEY).build();
+  }
+
+  /**
+   * For a read that found nothing. A record or an entry would have proved that its bucket exists.
+   */
+  static @Nullable Reply ifBucketExists(
+      ByteString bucket, Reply reply, ReadContext context, Fetch rows) {
+    byte[] key = Keys.bucket(bucket);
+    return context.untilComplete(
+        rows, () -> rows.get(key) != null ? reply : noSuchBucket(context.index()));
   }
 
   static Reply noSuchBucket(long index) {

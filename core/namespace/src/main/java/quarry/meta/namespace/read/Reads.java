@@ -77,7 +77,7 @@ public final class Reads {
 
   private Read planOperation(Request request) {
     return switch (request.getOperationCase()) {
-      case STAT -> new StatRead(request.getStat(), tokens);
+      case STAT -> new StatRead(request.getStat());
       case STAT_MANY -> new StatManyRead(request.getStatMany(), maxReplyBytes);
       case STAT_BUCKET -> new StatBucketRead(request.getStatBucket());
       case READ_TOMBSTONES -> new TombstonesRead(request.getReadTombstones());

@@ -1,48 +1,35 @@
 package quarry.meta.namespace.read;
 
-import static java.util.Objects.requireNonNull;
-
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.store.BatchReader;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.store.Fetch;
-import quarry.meta.namespace.store.PlainBatchReader;
-import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.wire.Reply;
-import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 
-/** A stat that may wait for the disk: a batch of one, tried until it lacks no page. */
+/** A stat that may wait for the disk. */
 final class StatRead implements Read {
-  private record Scratch(PlainAnswers answers, BatchReader reader) {}
+  private final Stat stat;
+  private final byte[] key;
 
-  private static final ThreadLocal<Scratch> SCRATCH =
-      ThreadLocal.withInitial(() -> new Scratch(new PlainAnswers(1), new PlainBatchReader()));
-
-  private final Request request;
-  private final Tokens tokens;
-
-  StatRead(Stat stat, Tokens tokens) {
-    this.request = Request.newBuilder().setStat(stat).build();
-    this.tokens = tokens;
+  StatRead(Stat stat) {
+    this.stat = stat;
+    this.key = Keys.object(stat.getBucketBytes(), stat.getKey());
   }
 
   @Override
   public @Nullable Reply attempt(ReadContext context) {
-    Fetch rows = context.newFetch();
-    return context.untilComplete(rows, () -> answer(rows, context.index()));
+    return lookUp(context, context.newFetch());
   }
 
-  private Reply answer(Fetch rows, long index) {
-    PlainReads stat = requireNonNull(PlainReads.of(request), "every valid stat is a plain read");
-    try {
-      Scratch scratch = SCRATCH.get();
-      scratch.answers.clear();
-      int lookup = scratch.answers.add(stat, false, tokens);
-      var source = new PlainAnswers.Source(scratch.reader, rows, index, tokens);
-      scratch.answers.answer(stat, false, lookup, source);
-      return stat.reply(0);
-    } finally {
-      stat.release();
+  private @Nullable Reply lookUp(ReadContext context, Fetch rows) {
+    byte[] record = rows.get(key);
+    if (rows.isIncomplete()) {
+      return context.await(rows, () -> lookUp(context, rows));
     }
+    return record != null
+        ? ReadReplies.ok(context.index(), Records.toWire(record))
+        : ReadReplies.ifBucketExists(
+            stat.getBucketBytes(), ReadReplies.noSuchKey(context.index()), context, rows);
   }
 }
