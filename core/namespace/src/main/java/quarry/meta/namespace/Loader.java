@@ -85,6 +85,7 @@ public final class Loader {
     long id = firstId;
     for (Map.Entry<String, UpdateBucket> each : configs.entrySet()) {
       ByteString bucket = ByteString.copyFromUtf8(each.getKey());
+      requireOnlyConfig(each.getKey(), each.getValue());
       BucketConfig.Builder config = BucketConfig.newBuilder().setId(id++).setVersion(1);
       byte[] value = BucketConfigs.updated(config, each.getValue()).toByteArray();
       add(new Row(BucketConfigs.key(bucket).bytes(), value));
@@ -142,6 +143,16 @@ public final class Loader {
     long serial = usage.finish(Math.max(newestVersion, usage.highestId()) + SERIAL_GAP, rows);
     Totals totals = new Totals(0, 0, serial, tally.objects(), tally.digest());
     rows.accept(new StorePosition(index, stateMetadata, totals, 0).toRow());
+  }
+
+  /** Any other property needs rows that only the write path works out. */
+  private static void requireOnlyConfig(String bucket, UpdateBucket update) {
+    UpdateBucket.Builder rest =
+        update.toBuilder().clearOwner().clearQuotaBytes().clearQuotaObjects().clearSettings();
+    if (!rest.build().equals(UpdateBucket.getDefaultInstance())) {
+      throw new IllegalArgumentException(
+          "the bucket " + bucket + " has more than an owner, quotas and settings; use 'import'");
+    }
   }
 
   private void putData(Row row) {

@@ -11,8 +11,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ import quarry.meta.namespace.store.StoreView;
 import quarry.meta.namespace.write.KnownClasses;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.storage.log.Logs;
 import quarry.meta.storage.rocks.StoreOptions;
 import quarry.meta.storage.runs.RunOptions;
@@ -107,6 +111,20 @@ class BulkLoadTest {
       Disk.deleteTree(temp.resolve("marks"));
     }
     assertThat(refused).isGreaterThan(30);
+  }
+
+  @Test
+  void noBucketIsLoadedAsComplete() {
+    SortedMap<String, UpdateBucket> configs =
+        new TreeMap<>(Map.of("bucket", UpdateBucket.newBuilder().setComplete(true).build()));
+    BulkSource source =
+        target -> {
+          target.write(loader -> loader.addConfigs(configs, 1));
+          return 1;
+        };
+
+    assertThatThrownBy(() -> load(source, CrashDisk.withoutSyncs()))
+        .hasMessageContaining("use 'import'");
   }
 
   @Test

@@ -28,6 +28,8 @@ import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.checkpoint.StateFolder;
 
 /** {@code load}, with {@code import} into a running cluster as its model. */
 @Tag("slow")
@@ -104,6 +106,41 @@ class LoadTest {
           .hasMessageContaining("no storage class");
     } finally {
       second.discard();
+    }
+  }
+
+  @Test
+  void nodesThatAreLoadedApartFormOneClusterAndTheListenerCopiesNothing() throws Exception {
+    Path dir = temp.resolve("apart");
+    List<Object> files = randomFiles(2, 1000);
+    JsonNode expected = Cli.PLAIN.run(load(dir, files)).json();
+    for (String node : List.of("voter-1", "voter-2", "listener-1")) {
+      Disk.deleteTree(dir.resolve(node + "/data"));
+    }
+    Path listener = dir.resolve("listener-1/data");
+    for (String voter : List.of("voter-1", "voter-2")) {
+      Path spare = voter.equals("voter-1") ? listener : temp.resolve("spare");
+      Object[] arguments =
+          with(
+              files,
+              "load",
+              AS_OF,
+              "--json",
+              "--config",
+              dir.resolve(voter + "/node.json"),
+              "--listener-dir",
+              spare);
+      assertThat(Cli.PLAIN.run(arguments).json()).isEqualTo(expected);
+    }
+
+    LocalCluster cluster = start(new ClusterSpec(dir).withoutLedgerview());
+    try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      client.put("aaa", PutOp.of("new", 1, "e"));
+      assertThat(BUCKETS.stream().mapToLong(bucket -> records(client, bucket).size()).sum())
+          .isEqualTo(expected.get("written").asLong() + 1);
+      assertThat(StateFolder.liveIn(listener.resolve("state"))).hasFileName("runs-1");
+    } finally {
+      cluster.discard();
     }
   }
 

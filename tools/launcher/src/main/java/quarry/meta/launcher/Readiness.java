@@ -28,7 +28,7 @@ final class Readiness implements AutoCloseable {
   private static final String VIEW_IS_BUILT =
       "SELECT 1 FROM view_progress WHERE view_name = 'bucket_usage'";
   private static final String SCANNED_OBJECTS =
-      "SELECT sum(scanned_objects) FROM ledgerview_generations";
+      "SELECT sum(scanned_objects) FROM ledgerview_generations WHERE view_name = 'bucket_usage'";
 
   private final QuarryClient client;
   private final Consumer<String> show;
