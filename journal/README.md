@@ -79,6 +79,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [reads-from-memory](reads-from-memory.md) | Listeners copy every row into a B+-tree | No. The listener store replaced it |
 | [reads-from-disk](reads-from-disk.md) | Listeners read RocksDB through caches, and count rows behind deletes | No. The same |
 | [restart-under-load](restart-under-load.md) | How a restarted listener refills its copy in memory | No. There is no such copy |
+| [bulk-load](bulk-load.md) | A new cluster's stores are built in parallel parts, and what 500 million keys showed | Yes |
 | [backup](backup.md) | Backups are checked streams of records, and can come from a stopped folder | Yes |
 
 ## Interfaces and credentials

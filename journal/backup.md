@@ -23,8 +23,8 @@ position. So voters that were given different backups cannot accept each other's
 versions start 2^40 above the newest in the backup, so that none repeats one that the old cluster
 gave out after the backup was taken. The first leader adds [a random step](bugs/versions-repeat-after-second-restore.md).
 
-The file is a standard LZ4 frame with block and content checksums. It is read through once before
-anything is created.
+The file is a standard LZ4 frame with block and content checksums. It was read through once before
+anything was created, until [the bulk load](bulk-load.md) replaced that path.
 
 One run on a busy 32-core VM, with a million keys of the benchmark's mix, TLS and JVM start included:
 the backup took 7.0 s and 80 MB, and restoring one voter 4.9 s. 
