@@ -268,6 +268,7 @@ paths:
                 ranges: {$ref: "#/components/schemas/Count"}
                 bucket: {type: string}
                 prefix: {type: string}
+                objectModel: {type: boolean}
             example: {ranges: 4}
       responses:
         "200": {$ref: "#/components/responses/Pin"}
@@ -313,6 +314,26 @@ paths:
             example: {pin: "3f9a6c1d2e4b8a70"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/copy:
+    post:
+      operationId: copy
+      tags: [writes]
+      summary: Copy a record, sharing its blobs
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/ObjectWrite"
+                - $ref: "#/components/schemas/Copy"
+            example: {bucket: example-logs, key: d=1/part-1, toBucket: example-logs, to: _SUCCESS, storageClass: GLACIER}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
         default: {$ref: "#/components/responses/Error"}
   /v1/rename:
     post:
@@ -674,6 +695,8 @@ components:
               owner: {type: string}
               quotaBytes: {$ref: "#/components/schemas/Count"}
               quotaObjects: {$ref: "#/components/schemas/Count"}
+              countBlobs: {type: boolean}
+              objectModel: {type: boolean}
               settings: {type: object, additionalProperties: {$ref: "#/components/schemas/Bytes"}}
     BucketPage:
       description: A page. If it is truncated, go on with the last name as startAfter
@@ -797,6 +820,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Write"}]
       properties:
         returnPrevious: {type: boolean}
+        objectModel: {type: boolean, description: The caller knows that a previous record's blobs may be shared}
     Put:
       type: object
       required: [key, size, etag]
@@ -835,6 +859,23 @@ components:
         ifTargetMatch: {type: string}
         ifTargetVersion: {$ref: "#/components/schemas/Count"}
         keepModified: {type: boolean}
+    Copy:
+      type: object
+      description: The copy gets neither contentType nor userMetadata from the source if either is given
+      required: [key, to]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        toBucket: {type: string}
+        to: {$ref: "#/components/schemas/Key"}
+        ifAbsent: {type: boolean}
+        ifMatch: {type: string}
+        ifVersion: {$ref: "#/components/schemas/Count"}
+        ifTargetMatch: {type: string}
+        ifTargetVersion: {$ref: "#/components/schemas/Count"}
+        storageClass: {type: string}
+        contentType: {type: string}
+        userMetadata: {type: object, additionalProperties: {type: string}}
+        attributes: {$ref: "#/components/schemas/Bytes"}
     Patch:
       type: object
       required: [key, attributes]
@@ -863,6 +904,8 @@ components:
           properties: {op: {const: delete}}
         - allOf: [{$ref: "#/components/schemas/Rename"}]
           properties: {op: {const: rename}}
+        - allOf: [{$ref: "#/components/schemas/Copy"}]
+          properties: {op: {const: copy}}
         - allOf: [{$ref: "#/components/schemas/Patch"}]
           properties: {op: {const: patch}}
         - allOf: [{$ref: "#/components/schemas/Check"}]
@@ -898,12 +941,15 @@ components:
         owner: {type: string}
         quotaBytes: {$ref: "#/components/schemas/Count"}
         quotaObjects: {$ref: "#/components/schemas/Count"}
+        countBlobs: {type: boolean}
+        objectModel: {type: boolean}
     BucketSettings:
       type: object
       properties:
         owner: {type: string, description: Empty for none}
         quotaBytes: {$ref: "#/components/schemas/Quota"}
         quotaObjects: {$ref: "#/components/schemas/Quota"}
+        countBlobs: {type: boolean, description: It changes only while the bucket is empty}
         settings:
           type: object
           description: An empty value removes its name
@@ -916,6 +962,7 @@ components:
         owner: {type: string}
         quotaBytes: {$ref: "#/components/schemas/Count"}
         quotaObjects: {$ref: "#/components/schemas/Count"}
+        countBlobs: {type: boolean}
     Quota: {type: integer, format: int64, minimum: -1, description: -1 for none}
     Total: {type: integer, minimum: 0, description: It can pass 64 bits}
     ScannedBucket:
@@ -942,5 +989,6 @@ components:
         by: {type: string}
         before: {$ref: "#/components/schemas/Record"}
         after: {$ref: "#/components/schemas/Record"}
+        frees: {type: array, items: {$ref: "#/components/schemas/Bytes"}}
         configBefore: {$ref: "#/components/schemas/BucketConfig"}
         configAfter: {$ref: "#/components/schemas/BucketConfig"}

@@ -32,8 +32,9 @@ final class BatchCommand extends ClientCommand {
 
   @Override
   int run(QuarryClient client) throws IOException {
-    Batch batch = JsonBatch.parse(SmallFiles.read(file, MAX_FILE_BYTES, "split it").toByteArray());
-    Write.Builder write = Write.newBuilder().setBucket(ObjectPath.bucket(bucket)).setBatch(batch);
+    String name = ObjectPath.bucket(bucket);
+    Batch batch = JsonBatch.parse(name, SmallFiles.read(file, MAX_FILE_BYTES, "split it").toByteArray());
+    Write.Builder write = Write.newBuilder().setBucket(name).setBatch(batch);
     Reply reply = client.send(Request.newBuilder().setWrite(write).build()).join();
     if (reply.getError() != ErrorCode.OK) {
       throw QuarryException.of(reply);

@@ -38,12 +38,20 @@ final class BucketSettingOptions {
               + " Repeatable.")
   private Map<String, Path> settings = new LinkedHashMap<>();
 
+  @Option(
+      names = "--count-blobs",
+      arity = "0..1",
+      paramLabel = "true|false",
+      description = "Have the change stream say when a blob is free. Only for an empty bucket.")
+  private @Nullable Boolean countBlobs;
+
   boolean isEmpty() {
-    return owner == null && quotaBytes == null && quotaObjects == null && settings.isEmpty();
+    return owner == null && countBlobs == null && quotaBytes == null && quotaObjects == null && settings.isEmpty();
   }
 
   BucketUpdate toUpdate() throws IOException {
     BucketUpdate update = owner == null ? BucketUpdate.of() : BucketUpdate.of().owner(owner);
+    update = countBlobs == null ? update : update.countBlobs(countBlobs);
     if (quotaBytes != null) {
       update =
           quotaBytes.equals(NONE) ? update.noQuotaBytes() : update.quotaBytes(size(quotaBytes));

@@ -65,6 +65,8 @@ final class ListCommand extends ClientCommand {
 
   @Mixin private ReadOptions freshness;
 
+  @Mixin private ObjectModelOption objectModel;
+
   private long lastSecond = Long.MIN_VALUE;
   private String lastSecondText = "";
 
@@ -75,7 +77,7 @@ final class ListCommand extends ClientCommand {
     } else if (target == null && (glob != null || modifiedSince != null)) {
       throw new IllegalArgumentException("--glob and --modified-since need a bucket");
     }
-    Session session = freshness.apply(client);
+    Session session = objectModel.apply(freshness.apply(client));
     try (Snapshot snapshot = pinned ? session.snapshot() : null) {
       if (target == null) {
         printBuckets(

@@ -58,6 +58,7 @@ public final class Main {
     commands.put("stat", StatCommand.class);
     commands.put("ls", ListCommand.class);
     commands.put("du", DiskUsageCommand.class);
+    commands.put("cp", CopyCommand.class);
     commands.put("mv", MoveCommand.class);
     commands.put("rm", RemoveCommand.class);
     commands.put("patch", PatchCommand.class);

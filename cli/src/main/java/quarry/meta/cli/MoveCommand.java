@@ -17,22 +17,9 @@ final class MoveCommand extends ClientCommand {
   @Parameters(index = "1", paramLabel = "BUCKET/NEW-KEY", description = "Replaced if it exists.")
   private String target;
 
-  @Option(names = "--if-absent", description = "Only if the new key does not exist.")
-  private boolean ifAbsent;
-
   @Mixin private ConditionOptions only;
 
-  @Option(
-      names = "--if-target-match",
-      paramLabel = "ETAG",
-      description = "Only if the new key has this etag.")
-  private @Nullable String ifTargetMatch;
-
-  @Option(
-      names = "--if-target-version",
-      paramLabel = "VERSION",
-      description = "Only if the new key has this version.")
-  private @Nullable Long ifTargetVersion;
+  @Mixin private TargetOptions onto;
 
   @Option(
       names = "--keep-modified",
@@ -59,18 +46,15 @@ final class MoveCommand extends ClientCommand {
       moveFolder(client, from, to);
       return ExitCode.OK;
     }
-    // Taken literally, each move "into a folder" would overwrite the one before.
-    if (to.key().endsWith("/") && !from.key().endsWith("/")) {
-      throw new IllegalArgumentException(to + " ends in a slash; give the whole new key");
-    }
+    to.requireWholeKeyFor(from);
     RenameOp rename = rename(from.key(), to.key());
     rename = only.ifMatch == null ? rename : rename.ifMatch(only.ifMatch);
     rename = only.ifVersion == null ? rename : rename.ifVersion(only.ifVersion);
-    rename = ifTargetMatch == null ? rename : rename.ifTargetMatch(ifTargetMatch);
-    rename = ifTargetVersion == null ? rename : rename.ifTargetVersion(ifTargetVersion);
+    rename = onto.ifMatch == null ? rename : rename.ifTargetMatch(onto.ifMatch);
+    rename = onto.ifVersion == null ? rename : rename.ifTargetVersion(onto.ifVersion);
     String done = "Moved " + from + " to " + to;
     if (previous.wanted) {
-      PreviousOption.print(output, done, client.writeReturningPrevious(from.bucket(), rename));
+      previous.write(client, from.bucket(), rename, output, done);
     } else {
       output.printReceipt(done, client.rename(from.bucket(), rename));
     }
@@ -78,13 +62,7 @@ final class MoveCommand extends ClientCommand {
   }
 
   private void moveFolder(QuarryClient client, ObjectPath from, ObjectPath to) {
-    if (only.ifMatch != null
-        || only.ifVersion != null
-        || ifTargetMatch != null
-        || ifTargetVersion != null) {
-      throw new IllegalArgumentException(
-          "An etag or a version is of one object, so not for --recursive");
-    }
+    onto.requireFitForFolder(only);
     if (to.key().startsWith(from.key())) {
       throw new IllegalArgumentException(to + " lies within " + from);
     }
@@ -104,6 +82,6 @@ final class MoveCommand extends ClientCommand {
   private RenameOp rename(String key, String to) {
     RenameOp rename = RenameOp.of(key, to);
     rename = keepModified ? rename.keepModified() : rename;
-    return ifAbsent ? rename.ifAbsent() : rename;
+    return onto.ifAbsent ? rename.ifAbsent() : rename;
   }
 }

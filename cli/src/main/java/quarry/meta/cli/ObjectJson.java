@@ -27,6 +27,9 @@ final class ObjectJson {
         .totals()
         .ifPresent(totals -> json.put("objects", totals.objects()).put("bytes", totals.bytes()));
     add(json, bucket.toRecord().getConfig());
+    if (bucket.usesObjectModel()) {
+      json.put("objectModel", true);
+    }
     new TreeMap<>(bucket.settings())
         .forEach(
             (name, value) -> json.withObjectProperty("settings").put(name, value.toByteArray()));
@@ -46,6 +49,9 @@ final class ObjectJson {
     }
     if (config.hasQuotaObjects()) {
       json.put("quotaObjects", config.getQuotaObjects());
+    }
+    if (config.getCountBlobs()) {
+      json.put("countBlobs", true);
     }
     return json;
   }

@@ -47,4 +47,11 @@ record ObjectPath(String bucket, String key) {
   public String toString() {
     return Texts.escape(bucket + "/" + key);
   }
+
+  /** Taken literally, each move or copy "into a folder" would overwrite the one before. */
+  void requireWholeKeyFor(ObjectPath source) {
+    if (key.endsWith("/") && !source.key.endsWith("/")) {
+      throw new IllegalArgumentException(this + " ends in a slash; give the whole new key");
+    }
+  }
 }

@@ -1,5 +1,8 @@
 package quarry.meta.cli;
 
+import quarry.meta.client.Session;
+import quarry.meta.client.Op;
+import picocli.CommandLine.Mixin;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import picocli.CommandLine.Option;
 import quarry.meta.client.Displaced;
@@ -12,6 +15,8 @@ final class PreviousOption {
       description = "Show the record that was replaced or removed.")
   boolean wanted;
 
+  @Mixin private ObjectModelOption objectModel;
+
   void refuseFor(String otherOption) {
     if (wanted) {
       throw new IllegalArgumentException(
@@ -19,8 +24,9 @@ final class PreviousOption {
     }
   }
 
-  /** Prints what a write did, such as "Put logs/a", and what it displaced. */
-  static void print(Output output, String done, Displaced result) {
+  /** Writes, and prints what it did, such as "Put logs/a", and what it displaced. */
+  void write(Session session, String bucket, Op op, Output output, String done) {
+    Displaced result = objectModel.apply(session).writeReturningPrevious(bucket, op);
     long index = result.receipt().index();
     ObjectNode json = Output.object().put("index", index);
     String previous;

@@ -76,8 +76,7 @@ final class PutCommand extends ClientCommand {
     put = only.ifMatch == null ? put : put.ifMatch(only.ifMatch);
     put = only.ifVersion == null ? put : put.ifVersion(only.ifVersion);
     if (previous.wanted) {
-      PreviousOption.print(
-          output, "Put " + path, client.writeReturningPrevious(path.bucket(), put));
+      previous.write(client, path.bucket(), put, output, "Put " + path);
     } else {
       output.printReceipt("Put " + path, client.put(path.bucket(), put));
     }

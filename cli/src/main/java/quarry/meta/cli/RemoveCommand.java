@@ -46,8 +46,7 @@ final class RemoveCommand extends ClientCommand {
     delete = only.ifMatch == null ? delete : delete.ifMatch(only.ifMatch);
     delete = only.ifVersion == null ? delete : delete.ifVersion(only.ifVersion);
     if (previous.wanted) {
-      PreviousOption.print(
-          output, "Removed " + path, client.writeReturningPrevious(path.bucket(), delete));
+      previous.write(client, path.bucket(), delete, output, "Removed " + path);
     } else {
       output.printReceipt("Removed " + path, client.delete(path.bucket(), delete));
     }

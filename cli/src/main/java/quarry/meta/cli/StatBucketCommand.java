@@ -44,6 +44,9 @@ final class StatBucketCommand extends ClientCommand {
     }
     bucket.quotaBytes().ifPresent(bytes -> table.row("quota of bytes", bytes));
     bucket.quotaObjects().ifPresent(objects -> table.row("quota of objects", objects));
+    if (bucket.usesObjectModel()) {
+      table.row("shares blobs", bucket.countsBlobs() ? "yes, counted" : "yes, not counted");
+    }
     new TreeMap<>(bucket.settings())
         .forEach((name, value) -> table.row("setting " + name, value.size() + " bytes"));
     return table;

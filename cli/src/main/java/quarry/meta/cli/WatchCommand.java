@@ -1,5 +1,7 @@
 package quarry.meta.cli;
 
+import java.util.stream.Collectors;
+import java.util.Base64;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,7 +68,7 @@ final class WatchCommand extends ClientCommand {
 
   @Option(
       names = "--object-model",
-      description = "Also print changes to buckets' owners, quotas and settings.")
+      description = "Also print changes to buckets' settings, and to buckets whose records share blobs.")
   private boolean objectModel;
 
   @Option(
@@ -163,7 +165,7 @@ final class WatchCommand extends ClientCommand {
     }
     if (after == null) {
       // Only a page gives the log's hash, without which the first cursor shown would be bare.
-      ChangeStream now = client.changesAfter(cursorAt(client, client.readIndex()));
+      ChangeStream now = client.withObjectModel().changesAfter(cursorAt(client, client.readIndex()));
       now.next(Duration.ZERO);
       return new WatchPosition(now.cursor());
     }
@@ -243,9 +245,13 @@ final class WatchCommand extends ClientCommand {
         change.hasConfigAfter()
             ? "  " + Texts.escape(ObjectJson.of(change.getConfigAfter()).toString())
             : "";
+    String frees =
+        change.getFreesList().stream()
+            .map(blob -> "  frees " + Base64.getEncoder().encodeToString(blob.toByteArray()))
+            .collect(Collectors.joining());
     String by = change.getBy().isEmpty() ? "" : "  by " + Texts.escape(change.getBy());
     output.print(
-        () -> "%d  %-13s  %s%s%s%s%s".formatted(index, kind(change), path, size, moved, config, by),
+        () -> "%d  %-13s  %s%s%s%s%s%s".formatted(index, kind(change), path, size, moved, config, frees, by),
         () -> json(index, path, change));
   }
 
@@ -270,6 +276,7 @@ final class WatchCommand extends ClientCommand {
     if (change.hasAfter()) {
       json.set("after", ObjectJson.of(new ObjectInfo(path.key(), change.getAfter())));
     }
+    change.getFreesList().forEach(blob -> json.withArrayProperty("frees").add(blob.toByteArray()));
     if (change.hasConfigBefore()) {
       json.set("configBefore", ObjectJson.of(change.getConfigBefore()));
     }

@@ -192,12 +192,14 @@ class S3WriteTest extends S3Fixture {
     List<ThrowingCallable> calls =
         List.of(
             () ->
-                s3.copyObject(
+                s3.uploadPartCopy(
                     r ->
                         r.sourceBucket(BUCKET)
                             .sourceKey("a")
                             .destinationBucket(BUCKET)
-                            .destinationKey("k")),
+                            .destinationKey("k")
+                            .uploadId("u")
+                            .partNumber(1)),
             () -> s3.createMultipartUpload(r -> r.bucket(BUCKET).key("k")),
             () ->
                 s3.uploadPart(

@@ -100,7 +100,7 @@ public final class LiveCopies {
     for (int scans = 1, pins = 1; ; ) {
       try {
         copy.scan(this::report);
-        try (Snapshot snapshot = session.snapshot()) {
+        try (Snapshot snapshot = session.withObjectModel().snapshot()) {
           return copy.seal(new PinnedSource(snapshot));
         }
       } catch (QuarryException e) {

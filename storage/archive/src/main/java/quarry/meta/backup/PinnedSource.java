@@ -1,5 +1,6 @@
 package quarry.meta.backup;
 
+import quarry.meta.client.BucketDetails;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -28,7 +29,7 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
             .map(session::resumeSnapshot)
             .filter(earlier -> earlier.cursor().clusterId().equals(session.cursor().clusterId()))
             .filter(PinnedSource::isHeld)
-            .orElseGet(() -> session.snapshot(Limits.SCAN_RANGES, Pins.MAX_LEASE));
+            .orElseGet(() -> session.withObjectModel().snapshot(Limits.SCAN_RANGES, Pins.MAX_LEASE));
     if (snapshot.isLimited()) {
       snapshot.close();
       throw new IllegalArgumentException(
@@ -102,7 +103,18 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
 
   @Override
   public List<BucketRecord> buckets() {
-    return snapshot.listBuckets("").stream().map(BucketInfo::toRecord).toList();
+    return isWhole()
+        ? snapshot.listBuckets("").stream().map(BucketInfo::toRecord).toList()
+        : snapshot.describeBuckets("").stream().map(PinnedSource::withSharing).toList();
+  }
+
+  /** A limited credential gets no other rows, yet a copy that lacked these would lose blobs. */
+  private static BucketRecord withSharing(BucketDetails bucket) {
+    BucketRecord.Builder record = bucket.info().toRecord().toBuilder().clearConfig();
+    if (bucket.countsBlobs()) {
+      record.getConfigBuilder().setCountBlobs(true);
+    }
+    return record.setObjectModel(bucket.usesObjectModel()).build();
   }
 
   @Override

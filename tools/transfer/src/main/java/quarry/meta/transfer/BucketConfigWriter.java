@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import quarry.meta.client.BucketDetails;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.AsyncSession;
@@ -30,20 +31,49 @@ final class BucketConfigWriter {
         name, Instant.ofEpochMilli(createdMs), BucketConfigs.toUpdate(initial));
   }
 
+  /**
+   * Call it before any object is stored. If one holder of a blob were counted and another not, the
+   * first to go would free it, so this fails unless the bucket counts exactly if the row's did.
+   */
+  CompletableFuture<?> prepareSharing(String name, UpdateBucket config) {
+    return cluster
+        .describeBucket(name)
+        .thenCompose(
+            found -> {
+              BucketDetails bucket = found.value();
+              if (bucket.countsBlobs() == config.getCountBlobs()) {
+                return bucket.usesObjectModel()
+                    ? CompletableFuture.completedFuture(null)
+                    : cluster.updateBucket(name, BucketUpdate.of().usesObjectModel());
+              } else if (bucket.countsBlobs()
+                  || bucket.totals().filter(totals -> totals.objects() == 0).isEmpty()) {
+                throw new IllegalArgumentException(
+                    "the file's records of %s may share blobs, and countBlobs is %s there but %s in the cluster; it can be changed only on an empty bucket. No object was stored"
+                        .formatted(name, config.getCountBlobs(), bucket.countsBlobs()));
+              }
+              return cluster.updateBucket(
+                  name,
+                  bucket.toRecord().hasConfig()
+                      ? BucketUpdate.of().countBlobs(true)
+                      : BucketConfigs.toUpdate(BucketConfigs.withoutQuotas(config)));
+            });
+  }
+
   /** Call it after the bucket's objects are stored. Gives whether it then has the row's config. */
-  CompletableFuture<Boolean> finish(String name, UpdateBucket config) {
+  CompletableFuture<Boolean> finish(String name, UpdateBucket ofRow) {
+    UpdateBucket config = BucketConfigs.withoutSharing(ofRow);
     return cluster
         .describeBucket(name)
         .thenCompose(
             found -> {
               BucketRecord bucket = found.value().toRecord();
-              UpdateBucket stored = BucketConfigs.of(bucket);
+              UpdateBucket stored = BucketConfigs.withoutSharing(BucketConfigs.of(bucket));
               if (stored.equals(config)) {
                 return CompletableFuture.completedFuture(true);
               }
               boolean isAsCreated =
                   bucket.getConfig().getVersion() == 1
-                      && !BucketConfigs.isEmpty(stored)
+                      && (!BucketConfigs.isEmpty(stored) || bucket.getConfig().getCountBlobs())
                       && stored.equals(BucketConfigs.withoutQuotas(config));
               if (bucket.hasConfig() && !isAsCreated) {
                 return CompletableFuture.completedFuture(false);

@@ -19,7 +19,7 @@ import quarry.meta.protocol.wire.UpdateBucket;
  */
 final class BucketConfigs {
   private static final String RULE =
-      "bucketConfig must be a JSON object with any of owner, quotaBytes, quotaObjects and settings";
+      "bucketConfig must be a JSON object with any of owner, quotaBytes, quotaObjects, settings, countBlobs and objectModel";
 
   private BucketConfigs() {}
 
@@ -36,7 +36,10 @@ final class BucketConfigs {
     if (config.hasQuotaObjects()) {
       update.setQuotaObjects(config.getQuotaObjects());
     }
-    return update.build();
+    if (config.getCountBlobs()) {
+      update.setCountBlobs(true);
+    }
+    return update.setObjectModel(bucket.getObjectModel()).build();
   }
 
   static boolean isEmpty(UpdateBucket config) {
@@ -47,11 +50,22 @@ final class BucketConfigs {
     return config.toBuilder().clearQuotaBytes().clearQuotaObjects().build();
   }
 
+  static UpdateBucket withoutSharing(UpdateBucket config) {
+    return config.toBuilder().clearCountBlobs().clearObjectModel().build();
+  }
+
+  /** Whether the bucket's records may share blobs. */
+  static boolean shares(UpdateBucket config) {
+    return config.getCountBlobs() || config.getObjectModel();
+  }
+
   static BucketUpdate toUpdate(UpdateBucket config) {
     BucketUpdate update = BucketUpdate.of();
     update = config.hasOwner() ? update.owner(config.getOwner()) : update;
     update = config.hasQuotaBytes() ? update.quotaBytes(config.getQuotaBytes()) : update;
     update = config.hasQuotaObjects() ? update.quotaObjects(config.getQuotaObjects()) : update;
+    update = config.hasCountBlobs() ? update.countBlobs(config.getCountBlobs()) : update;
+    update = config.getObjectModel() ? update.usesObjectModel() : update;
     for (Map.Entry<String, ByteString> setting : config.getSettingsMap().entrySet()) {
       update = update.setting(setting.getKey(), setting.getValue());
     }
@@ -69,6 +83,12 @@ final class BucketConfigs {
     if (config.hasQuotaObjects()) {
       json.put("quotaObjects", config.getQuotaObjects());
     }
+    if (config.getCountBlobs()) {
+      json.put("countBlobs", true);
+    }
+    if (config.getObjectModel()) {
+      json.put("objectModel", true);
+    }
     new TreeMap<>(config.getSettingsMap())
         .forEach(
             (name, value) -> json.withObjectProperty("settings").put(name, value.toByteArray()));
@@ -84,6 +104,8 @@ final class BucketConfigs {
           case "owner" -> config.setOwner(text(value));
           case "quotaBytes" -> config.setQuotaBytes(quota(value));
           case "quotaObjects" -> config.setQuotaObjects(quota(value));
+          case "countBlobs" -> config.setCountBlobs(flag(value));
+          case "objectModel" -> config.setObjectModel(flag(value));
           case "settings" -> {
             for (Map.Entry<String, JsonNode> setting : fields(value)) {
               byte[] bytes = Base64.getDecoder().decode(text(setting.getValue()));
@@ -113,6 +135,13 @@ final class BucketConfigs {
       throw new BadRow("a bucket's owner and settings must be strings");
     }
     return value.textValue();
+  }
+
+  private static boolean flag(JsonNode value) throws BadRow {
+    if (!value.isBoolean()) {
+      throw new BadRow("countBlobs and objectModel must be true or false");
+    }
+    return value.booleanValue();
   }
 
   private static long quota(JsonNode value) throws BadRow {

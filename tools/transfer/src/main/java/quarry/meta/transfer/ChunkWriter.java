@@ -83,6 +83,13 @@ final class ChunkWriter {
           }
         });
     awaitAll();
+    buckets.forEach(
+        (name, bucket) -> {
+          if (BucketConfigs.shares(bucket.config) && !deletedBuckets.containsKey(name)) {
+            start(BUCKET_READ_COST, () -> configs.prepareSharing(name, bucket.config));
+          }
+        });
+    awaitAll();
     return leftOut;
   }
 
@@ -92,7 +99,7 @@ final class ChunkWriter {
         (name, bucket) -> {
           Place row = bucket.row;
           if (row != null
-              && !BucketConfigs.isEmpty(bucket.config)
+              && !BucketConfigs.isEmpty(BucketConfigs.withoutSharing(bucket.config))
               && !deletedBuckets.containsKey(name)) {
             start(
                 BUCKET_READ_COST,

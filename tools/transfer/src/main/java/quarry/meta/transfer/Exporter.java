@@ -130,11 +130,11 @@ public final class Exporter {
         row -> {
           tally.add(row);
           BucketRecord part = OtherRows.asBucket(row);
-          if (part == null) {
-            leavesOut.set(true);
-          } else {
+          if (part != null) {
             detailed.computeIfPresent(
                 part.getName(), (_, bucket) -> bucket.toBuilder().mergeFrom(part).build());
+          } else if (!OtherRows.isDerived(row)) {
+            leavesOut.set(true);
           }
         });
     if (leavesOut.get()) {

@@ -29,8 +29,8 @@ public final class OtherRows {
   }
 
   /**
-   * Returns a bucket with only its name and what this row says of it, which is its config or its
-   * settings. Null for a row of any other kind.
+   * Returns a bucket with only its name and what this row says of it, which is its config, its
+   * settings or its mark. Null for a row of any other kind.
    */
   public static @Nullable BucketRecord asBucket(StoredRow row)
       throws InvalidProtocolBufferException {
@@ -40,10 +40,17 @@ public final class OtherRows {
       bucket.setConfig(BucketConfig.parseFrom(row.getValue()));
     } else if (RowKind.of(key) == RowKind.BUCKET_SETTINGS) {
       bucket.putAllSettings(OpaqueSettings.parseFrom(row.getValue()).getSettingsMap());
+    } else if (RowKind.of(key) == RowKind.OBJECT_MODEL_MARK) {
+      bucket.setObjectModel(true);
     } else {
       return null;
     }
     return bucket.setNameBytes(Keys.bucketOf(key)).build();
+  }
+
+  /** Whether the row only counts other rows, so that writing those again makes it anew. */
+  public static boolean isDerived(StoredRow row) {
+    return RowKind.of(row.getKey().toByteArray()) == RowKind.BLOB_COUNT;
   }
 
   /** Returns a row, or with no value its delete. It shares both arrays. */

@@ -25,6 +25,7 @@ public final class ReplyErrors {
               new Refusal(400, "InvalidStorageClass", "the storage class is not known");
           case BUCKET_NOT_COMPLETE -> notComplete();
           case QUOTA_EXCEEDED -> new Refusal(403, "QuotaExceeded", "the bucket is at its quota");
+          case NEEDS_OBJECT_MODEL -> new Refusal(400, "NeedsObjectModel", "set objectModel");
           case IDEMPOTENCY_KEY_REUSED ->
               new Refusal(422, "IdempotencyKeyReused", "the key belongs to another write");
           default -> describe(reply.getError(), request.hasWrite());

@@ -25,6 +25,9 @@ final class BucketFields {
       out.writeNumberField("bytes", new BigInteger(1, bucket.getTotals().getBytes().toByteArray()));
     }
     write(out, bucket.getConfig());
+    if (bucket.getObjectModel()) {
+      out.writeBooleanField("objectModel", true);
+    }
     if (bucket.getSettingsCount() > 0) {
       out.writeObjectFieldStart("settings");
       for (Map.Entry<String, ByteString> setting :
@@ -52,6 +55,9 @@ final class BucketFields {
     }
     if (config.hasQuotaObjects()) {
       out.writeNumberField("quotaObjects", config.getQuotaObjects());
+    }
+    if (config.getCountBlobs()) {
+      out.writeBooleanField("countBlobs", true);
     }
   }
 }

@@ -14,10 +14,10 @@ public final class JsonBatch {
    *
    * @throws IllegalArgumentException if that is not valid
    */
-  public static Batch parse(byte[] ops) {
+  public static Batch parse(String bucket, byte[] ops) {
     try {
       JsonNode body = JsonNodeFactory.instance.objectNode().set("ops", Json.parse(ops));
-      return Fields.read(body, WriteRequests::batch);
+      return Fields.read(body, in -> WriteRequests.batch(in, bucket));
     } catch (Refusal refusal) {
       throw new IllegalArgumentException(refusal.getMessage(), refusal);
     }

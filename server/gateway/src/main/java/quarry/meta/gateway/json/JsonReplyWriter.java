@@ -243,6 +243,9 @@ final class JsonReplyWriter {
     if (change.hasAfter()) {
       record("after", change.getKey(), change.getAfter());
     }
+    if (change.getFreesCount() > 0) {
+      array("frees", change.getFreesList(), location -> out.writeBinary(location.toByteArray()));
+    }
     if (change.hasConfigBefore()) {
       BucketFields.write(out, "configBefore", change.getConfigBefore());
     }

@@ -26,8 +26,9 @@ final class Operations {
     objectWrite("put", (in, out) -> out.setPut(WriteRequests.put(in)));
     objectWrite("delete", (in, out) -> out.setDelete(WriteRequests.delete(in)));
     objectWrite("rename", (in, out) -> out.setRename(WriteRequests.rename(in)));
+    objectWrite("copy", (in, out) -> WriteRequests.copy(in, out));
     write("patch", (in, out) -> out.setPatch(WriteRequests.patch(in)));
-    objectWrite("batch", (in, out) -> out.setBatch(WriteRequests.batch(in)));
+    objectWrite("batch", (in, out) -> out.setBatch(WriteRequests.batch(in, out.getBucket())));
 
     read("stat", (in, out) -> out.setStat(ReadRequests.stat(in)));
     read("stat-many", (in, out) -> out.setStatMany(ReadRequests.statMany(in)));
@@ -98,7 +99,7 @@ final class Operations {
   }
 
   private static void objectWrite(String name, BiConsumer<Fields, Write.Builder> operation) {
-    write(name, operation.andThen((in, out) -> out.setReturnPrevious(in.flag("returnPrevious"))));
+    write(name, operation.andThen((in, out) -> out.setReturnPrevious(in.flag("returnPrevious")).setObjectModel(in.flag("objectModel"))));
   }
 
   private static void admin(String name, BiConsumer<Fields, Admin.Builder> operation) {

@@ -83,6 +83,7 @@ final class ReadRequests {
         OpenPin.newBuilder()
             .setLeaseMs(in.boundOrZero("leaseMs"))
             .setRanges(in.boundOrZero("ranges"))
+            .setObjectModel(in.flag("objectModel"))
             .setPrefix(in.utf8OrEmpty("prefix"));
     return (in.has("bucket") ? pin.setBucket(in.text("bucket")) : pin).build();
   }

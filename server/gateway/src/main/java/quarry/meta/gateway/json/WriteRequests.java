@@ -1,5 +1,8 @@
 package quarry.meta.gateway.json;
 
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.Copy;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.protocol.Limits;
@@ -49,6 +52,9 @@ final class WriteRequests {
     if (in.has("quotaObjects")) {
       update.setQuotaObjects(in.numberFrom(Limits.NO_QUOTA, "quotaObjects"));
     }
+    if (in.has("countBlobs")) {
+      update.setCountBlobs(in.flag("countBlobs"));
+    }
     return update.putAllSettings(in.base64MapOrEmpty("settings"));
   }
 
@@ -82,10 +88,7 @@ final class WriteRequests {
             .setModifiedMs(in.numberOrZero("modifiedMs"))
             .setLocation(in.base64OrEmpty("location"))
             .setAttributes(in.base64OrEmpty("attributes"));
-    in.textMapOrEmpty("userMetadata")
-        .forEach(
-            (name, value) ->
-                record.addUserMetadata(MetadataEntry.newBuilder().setName(name).setValue(value)));
+    record.addAllUserMetadata(userMetadata(in));
     if (in.has("body")) {
       record.setBody(in.base64OrEmpty("body"));
     }
@@ -107,13 +110,53 @@ final class WriteRequests {
             .setIfAbsent(in.flag("ifAbsent"))
             .setKeepModified(in.flag("keepModified"));
     conditions(in, rename::setIfMatch, rename::setIfVersion);
+    targetConditions(in, rename::setIfTargetMatch, rename::setIfTargetVersion);
+    return rename.build();
+  }
+
+  private static void targetConditions(
+      Fields in, Consumer<String> ifMatch, LongConsumer ifVersion) {
     if (in.has("ifTargetMatch")) {
-      rename.setIfTargetMatch(in.text("ifTargetMatch"));
+      ifMatch.accept(in.text("ifTargetMatch"));
     }
     if (in.has("ifTargetVersion")) {
-      rename.setIfTargetVersion(in.number("ifTargetVersion"));
+      ifVersion.accept(in.number("ifTargetVersion"));
     }
-    return rename.build();
+  }
+
+  /** In JSON the write's bucket is the source's, and on the wire it is the target's. */
+  static void copy(Fields in, Write.Builder write) {
+    Copy.Builder copy = copy(in);
+    if (in.has("toBucket")) {
+      copy.setFromBucket(write.getBucket());
+      write.setBucket(in.text("toBucket"));
+    }
+    write.setCopy(copy);
+  }
+
+  private static Copy.Builder copy(Fields in) {
+    Copy.Builder copy =
+        Copy.newBuilder().setKey(in.utf8("key")).setTo(in.utf8("to")).setIfAbsent(in.flag("ifAbsent"));
+    conditions(in, copy::setIfMatch, copy::setIfVersion);
+    targetConditions(in, copy::setIfTargetMatch, copy::setIfTargetVersion);
+    if (in.has("storageClass")) {
+      copy.setStorageClass(in.text("storageClass"));
+    }
+    if (in.has("attributes")) {
+      copy.setAttributes(in.base64("attributes"));
+    }
+    if (in.has("contentType") || in.has("userMetadata")) {
+      copy.getDescriptionBuilder()
+          .setContentType(in.textOrEmpty("contentType"))
+          .addAllUserMetadata(userMetadata(in));
+    }
+    return copy;
+  }
+
+  private static List<MetadataEntry> userMetadata(Fields in) {
+    return in.textMapOrEmpty("userMetadata").entrySet().stream()
+        .map(each -> MetadataEntry.newBuilder().setName(each.getKey()).setValue(each.getValue()).build())
+        .toList();
   }
 
   /** The attributes are required, so that leaving them out does not remove them. */
@@ -134,22 +177,30 @@ final class WriteRequests {
     return check.build();
   }
 
-  static Batch batch(Fields in) {
-    return Batch.newBuilder().addAllOps(in.objects("ops", WriteRequests::batchOp)).build();
+  static Batch batch(Fields in, String bucket) {
+    return Batch.newBuilder().addAllOps(in.objects("ops", op -> batchOp(op, bucket))).build();
   }
 
-  private static BatchOp batchOp(Fields in) {
+  private static BatchOp batchOp(Fields in, String batchBucket) {
     BatchOp.Builder op = BatchOp.newBuilder();
     switch (in.text("op")) {
       case "put" -> op.setPut(put(in));
       case "delete" -> op.setDelete(delete(in));
       case "rename" -> op.setRename(rename(in));
+      case "copy" -> op.setCopy(copy(in));
       case "patch" -> op.setPatch(patch(in));
       case "check" -> op.setCheck(check(in));
       default ->
           throw Fields.wrong(
-              in.name("op"), "\"put\", \"delete\", \"rename\", \"patch\" or \"check\"");
+              in.name("op"), "\"put\", \"delete\", \"rename\", \"copy\", \"patch\" or \"check\"");
     }
-    return (in.has("bucket") ? op.setBucket(in.text("bucket")) : op).build();
+    if (in.has("bucket")) {
+      op.setBucket(in.text("bucket"));
+    }
+    if (op.hasCopy() && in.has("toBucket")) {
+      op.getCopyBuilder().setFromBucket(op.hasBucket() ? op.getBucket() : batchBucket);
+      op.setBucket(in.text("toBucket"));
+    }
+    return op.build();
   }
 }

@@ -41,9 +41,11 @@ final class ObjectReads {
   }
 
   private static Response answer(S3Request request, ObjectRecord record) {
-    requireUnchanged(request, record);
+    if (!ReadConditions.OF_OBJECT.isUnchanged(request, record)) {
+ throw Refusal.preconditionFailed();
+}
     Response response =
-        isCurrentAtCaller(request, record)
+        ReadConditions.OF_OBJECT.isCurrentAtCaller(request, record)
             ? Response.empty(HttpResponseStatus.NOT_MODIFIED)
             : content(request, record);
     response.add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
@@ -71,30 +73,6 @@ final class ObjectReads {
       throw Refusal.invalidArgument(parameter + " holds a control character");
     }
     response.set(parameter.substring("response-".length()), value);
-  }
-
-  private static void requireUnchanged(S3Request request, ObjectRecord record) {
-    String etags = request.get(RequestField.IF_MATCH);
-    OptionalLong since = Dates.parseHttp(request.get(RequestField.IF_UNMODIFIED_SINCE));
-    boolean changed =
-        etags != null
-            ? !Etags.matchesStrongly(etags, record.getEtag())
-            : since.isPresent() && isModifiedAfter(record, since.getAsLong());
-    if (changed) {
-      throw Refusal.preconditionFailed();
-    }
-  }
-
-  private static boolean isCurrentAtCaller(S3Request request, ObjectRecord record) {
-    String etags = request.get(RequestField.IF_NONE_MATCH);
-    OptionalLong since = Dates.parseHttp(request.get(RequestField.IF_MODIFIED_SINCE));
-    return etags != null
-        ? Etags.matchesWeakly(etags, record.getEtag())
-        : since.isPresent() && !isModifiedAfter(record, since.getAsLong());
-  }
-
-  private static boolean isModifiedAfter(ObjectRecord record, long epochSecond) {
-    return Dates.seconds(record.getModifiedMs()) > epochSecond;
   }
 
   private static Response content(S3Request request, ObjectRecord record) {
@@ -133,12 +111,16 @@ final class ObjectReads {
   private static byte[] data(ObjectRecord record, @Nullable ByteRange range) {
     ByteString body = record.getBody();
     if (body.size() != record.getSize()) {
-      throw new Refusal(
-          403,
-          "InvalidObjectState",
-          "this object's data is in Quarry; quarry-meta holds only its metadata");
+      throw dataIsElsewhere();
     }
     return (range == null ? body : body.substring((int) range.first(), (int) range.last() + 1))
         .toByteArray();
+  }
+
+  static Refusal dataIsElsewhere() {
+    return new Refusal(
+        403,
+        "InvalidObjectState",
+        "this object's data is in Quarry; quarry-meta holds only its metadata");
   }
 }

@@ -14,6 +14,8 @@ enum Operation {
   HEAD_OBJECT("HeadObject", "HEAD", Resource.OBJECT, null),
   GET_OBJECT("GetObject", "GET", Resource.OBJECT, null),
   PUT_OBJECT("PutObject", "PUT", Resource.OBJECT, null),
+  // Selected by a header, in place of PutObject.
+  COPY_OBJECT("CopyObject", "PUT", Resource.OBJECT, null),
   DELETE_OBJECT("DeleteObject", "DELETE", Resource.OBJECT, null),
   DELETE_OBJECTS("DeleteObjects", "POST", Resource.BUCKET, "delete"),
   LIST_OBJECTS_V2("ListObjectsV2", "GET", Resource.BUCKET, "list-type"),

@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import static quarry.meta.gateway.s3.Operation.COPY_OBJECT;
 import static quarry.meta.gateway.s3.Operation.CREATE_BUCKET;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECT;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECTS;
@@ -57,8 +58,8 @@ enum RequestField {
 
   // Conditions, and parts of objects.
   EXPECTED_OWNER(header("x-amz-expected-bucket-owner", Operation.values())),
-  IF_MATCH(header("if-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, DELETE_OBJECT)),
-  IF_NONE_MATCH(header("if-none-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT)),
+  IF_MATCH(header("if-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, COPY_OBJECT, DELETE_OBJECT)),
+  IF_NONE_MATCH(header("if-none-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, COPY_OBJECT)),
   IF_MODIFIED_SINCE(header("if-modified-since", HEAD_OBJECT, GET_OBJECT)),
   IF_UNMODIFIED_SINCE(header("if-unmodified-since", HEAD_OBJECT, GET_OBJECT)),
   IF_RANGE(header("if-range", HEAD_OBJECT, GET_OBJECT)),
@@ -76,8 +77,17 @@ enum RequestField {
 
   // What a put stores. Clients give other requests a content type too, with or without a body.
   CONTENT_TYPE(header("content-type", Operation.values())),
-  STORAGE_CLASS(header("x-amz-storage-class", PUT_OBJECT)),
-  METADATA(header("x-amz-meta-*", PUT_OBJECT)),
+  STORAGE_CLASS(header("x-amz-storage-class", PUT_OBJECT, COPY_OBJECT)),
+  METADATA(header("x-amz-meta-*", PUT_OBJECT, COPY_OBJECT)),
+
+  // What a copy reads.
+  COPY_SOURCE(header("x-amz-copy-source", COPY_OBJECT)),
+  SOURCE_IF_MATCH(header("x-amz-copy-source-if-match", COPY_OBJECT)),
+  SOURCE_IF_NONE_MATCH(header("x-amz-copy-source-if-none-match", COPY_OBJECT)),
+  SOURCE_IF_MODIFIED_SINCE(header("x-amz-copy-source-if-modified-since", COPY_OBJECT)),
+  SOURCE_IF_UNMODIFIED_SINCE(header("x-amz-copy-source-if-unmodified-since", COPY_OBJECT)),
+  METADATA_DIRECTIVE(header("x-amz-metadata-directive", COPY_OBJECT).only("COPY", "REPLACE")),
+  TAGGING_DIRECTIVE(header("x-amz-tagging-directive", COPY_OBJECT).only("COPY")),
 
   // The body's framing and hashes. They are checked even where the body must be empty.
   CONTENT_SHA256(header(Signature.PAYLOAD_HEADER, Operation.values())),
@@ -93,7 +103,7 @@ enum RequestField {
 
   // Settings with the values that ask for what happens here anyway.
   ACL(
-      header("x-amz-acl", PUT_OBJECT, CREATE_BUCKET)
+      header("x-amz-acl", PUT_OBJECT, COPY_OBJECT, CREATE_BUCKET)
           .only("private", "bucket-owner-full-control", "")),
   OBJECT_OWNERSHIP(header("x-amz-object-ownership", CREATE_BUCKET).only("BucketOwnerEnforced")),
   OBJECT_LOCK(header("x-amz-bucket-object-lock-enabled", CREATE_BUCKET).only("false")),

@@ -68,6 +68,7 @@ public final class S3FrontEnd implements FrontEnd {
       case GET_LOCATION -> BucketReads.emptySetting(call, "LocationConstraint");
       case GET_VERSIONING -> BucketReads.emptySetting(call, "VersioningConfiguration");
       case PUT_OBJECT -> new S3Writes(call).putObject(payload);
+      case COPY_OBJECT -> new ObjectCopy(call).start();
       case DELETE_OBJECT -> new S3Writes(call).deleteObject();
       case DELETE_OBJECTS -> new S3Writes(call).deleteObjects(payload.body());
       case CREATE_BUCKET -> new S3Writes(call).createBucket(payload.body());

@@ -28,8 +28,11 @@ final class S3Request {
   private final SortedMap<String, String> families = new TreeMap<>();
 
   S3Request(HttpRequest head, Target target) {
-    this.operation = Operation.of(head.method(), target);
     this.target = target;
+    Operation named = Operation.of(head.method(), target);
+    String source = RequestField.COPY_SOURCE.toString();
+    boolean isCopy = named == Operation.PUT_OBJECT && (head.headers().contains(source) || isInUrl(source));
+    this.operation = isCopy ? Operation.COPY_OBJECT : named;
     target.query().forEach(this::addParameter);
     for (var all = head.headers().iteratorCharSequence(); all.hasNext(); ) {
       Map.Entry<CharSequence, CharSequence> header = all.next();

@@ -27,7 +27,7 @@ import quarry.meta.protocol.wire.Write;
 /** The S3 operations that change something. One instance serves one request. */
 final class S3Writes {
   /** Each that fails means that another write to the key succeeded. */
-  private static final int MAX_ATTEMPTS = 5;
+  static final int MAX_ATTEMPTS = 5;
 
   private interface ConditionalWrite {
     /** Null stands for no condition. */
@@ -81,12 +81,8 @@ final class S3Writes {
     if (payload.body().length > Limits.INLINE_BODY_BYTES) {
       throw Operation.PUT_OBJECT.tooLarge();
     }
-    String ifNoneMatch = request.get(RequestField.IF_NONE_MATCH);
-    if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
-      throw Refusal.notImplemented("an If-None-Match on a put other than *");
-    }
     ObjectRecord record = record(payload.body());
-    Put.Builder put = Put.newBuilder().setRecord(record).setIfAbsent(ifNoneMatch != null);
+    Put.Builder put = Put.newBuilder().setRecord(record).setIfAbsent(requiresAbsence(request));
     Response response = Response.empty(OK);
     response.add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
     payload.checksums().forEach(response::add);
@@ -95,6 +91,14 @@ final class S3Writes {
     }
     submitIfMatch(
         etag -> Write.newBuilder().setPut(etag == null ? put : put.setIfMatch(etag)), response);
+  }
+
+  static boolean requiresAbsence(S3Request request) {
+    String ifNoneMatch = request.get(RequestField.IF_NONE_MATCH);
+    if (ifNoneMatch != null && !ifNoneMatch.equals(Etags.ANY)) {
+      throw Refusal.notImplemented("an If-None-Match on a put other than *");
+    }
+    return ifNoneMatch != null;
   }
 
   private ObjectRecord record(byte[] body) {
@@ -178,8 +182,7 @@ final class S3Writes {
    */
   private void compareAndWrite(String header, ConditionalWrite write, Response onSuccess) {
     if (++attempts > MAX_ATTEMPTS) {
-      throw new Refusal(
-          409, "ConditionalRequestConflict", "other writes kept changing the object; try again");
+      throw conflict();
     }
     // An earlier attempt may be why the stat fails, and only the leader knows. So it is asked all
     // the same, with a condition that is at least as strict as the caller's.
@@ -203,6 +206,11 @@ final class S3Writes {
           tryEtag(stricter, header, write, onSuccess);
           return true;
         });
+  }
+
+  static Refusal conflict() {
+    return new Refusal(
+        409, "ConditionalRequestConflict", "other writes kept changing the object; try again");
   }
 
   /** Writes if the object has this etag, and begins another round if it has another. */
