@@ -1,5 +1,11 @@
 package quarry.meta.acceptance;
 
+import java.time.Instant;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.Map;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -193,5 +199,41 @@ class AwsSdkTest {
     assertThatThrownBy(call)
         .isInstanceOfSatisfying(
             S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(status));
+  }
+
+  @Test
+  void anInlineObjectIsCopiedUnderConditionsOnBothEnds() {
+    String key = "a b+?é";
+    String etag =
+        s3.putObject(r -> r.bucket(bucket).key(key).metadata(Map.of("m", "1")), RequestBody.fromString("v")).eTag();
+    client.put(bucket, PutOp.of("in-quarry", 5, "e").location(new byte[] {1}));
+    Function<Consumer<CopyObjectRequest.Builder>, CopyObjectResponse> copy =
+        more ->
+            s3.copyObject(
+                r -> more.accept(r.sourceBucket(bucket).sourceKey(key).destinationBucket(bucket).destinationKey("b")));
+
+    assertThat(copy.apply(r -> r.copySourceIfMatch(etag).ifNoneMatch("*")).copyObjectResult().eTag()).isEqualTo(etag);
+    assertThat(s3.headObject(r -> r.bucket(bucket).key("b")).metadata()).containsOnlyKeys("m");
+    Map<Consumer<CopyObjectRequest.Builder>, Integer> refused =
+        Map.of(
+            r -> r.ifNoneMatch("*"), 412,
+            r -> r.ifMatch("other"), 412,
+            r -> r.copySourceIfMatch("other"), 412,
+            r -> r.copySourceIfNoneMatch(etag), 412,
+            r -> r.copySourceIfUnmodifiedSince(Instant.EPOCH), 412,
+            r -> r.sourceKey("missing"), 404,
+            r -> r.sourceKey("in-quarry"), 403,
+            r -> r.sourceKey("b"), 400,
+            r -> r.sourceVersionId("7"), 400);
+    refused.forEach(
+        (more, status) ->
+            assertThatThrownBy(() -> copy.apply(more))
+                .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(status)));
+    assertThat(copy.apply(r -> r.sourceKey("b").ifMatch(etag).metadataDirective("REPLACE").metadata(Map.of("n", "2"))).copyObjectResult().eTag()).isEqualTo(etag);
+
+    var found = s3.getObjectAsBytes(r -> r.bucket(bucket).key("b"));
+    assertThat(found.asUtf8String()).isEqualTo("v");
+    assertThat(found.response().metadata()).containsOnlyKeys("n");
+    assertThat(client.describeBucket(bucket).value().usesObjectModel()).isFalse();
   }
 }

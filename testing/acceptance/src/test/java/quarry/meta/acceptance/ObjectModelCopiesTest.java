@@ -1,5 +1,10 @@
 package quarry.meta.acceptance;
 
+import quarry.meta.client.ChangeStream;
+import quarry.meta.client.RenameOp;
+import quarry.meta.client.CopyOp;
+import quarry.meta.protocol.wire.Change;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -30,6 +35,8 @@ import quarry.meta.protocol.wire.BucketRecord;
 @Tag("slow")
 class ObjectModelCopiesTest {
   private static final ByteString POLICY = ByteString.copyFromUtf8("\0é".repeat(7000));
+
+  private static final ByteString BLOB = ByteString.copyFromUtf8("blob");
 
   private interface Check {
     void on(QuarryClient client, Cli cli) throws Exception;
@@ -102,6 +109,31 @@ class ObjectModelCopiesTest {
     client.createBucket("reused", BucketUpdate.of().owner("gone").setting("policy", POLICY));
     client.deleteBucket("reused");
     client.createBucket("reused", BucketUpdate.of().quotaBytes(1));
+    client.createBucket("counted-1", BucketUpdate.of().countBlobs(true));
+    client.createBucket("counted-2", BucketUpdate.of().countBlobs(true).quotaObjects(2));
+    client.put("counted-1", PutOp.of("a", 5, "e").location(BLOB));
+    client.copy("counted-2", CopyOp.of("a", "b").from("counted-1"));
+    client.copy("counted-2", CopyOp.of("b", "c"));
+    client.createBucket("uncounted");
+    client.put("uncounted", PutOp.of("a", 5, "e").location(POLICY.substring(0, 9)));
+    client.copy("uncounted", CopyOp.of("a", "b"));
+    client.rename("uncounted", RenameOp.of("b", "c").keepModified());
+  }
+
+  private static void checkCounts(QuarryClient client) {
+    client.readIndex();
+    ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
+    client.delete("counted-2", "c");
+    client.delete("counted-1", "a");
+    long last = client.delete("counted-2", "b").index();
+    List<Change> changes = new ArrayList<>();
+    while (stream.cursor().index() < last) {
+      stream.next(Duration.ZERO).forEach(entry -> changes.addAll(entry.getChangesList()));
+    }
+    assertThat(changes)
+        .extracting(Change::getFreesList)
+        .containsExactly(List.of(), List.of(), List.of(BLOB));
+    assertThat(client.describeBucket("uncounted").value().usesObjectModel()).isTrue();
   }
 
   private void checkRestore(String name, List<BucketRecord> source, Object... from)
@@ -118,6 +150,7 @@ class ObjectModelCopiesTest {
           assertThat(rowsOf(name + ".jsonl")).isEqualTo(rowsOf("live.jsonl"));
           assertThat(cli.run("put", "over-quota/c", "--size", 1, "--etag", "e").code())
               .isEqualTo(4);
+          checkCounts(client);
         });
   }
 
@@ -137,6 +170,7 @@ class ObjectModelCopiesTest {
     assertThat(client.stat("plain", "c").object().orElseThrow().attributes().toStringUtf8())
         .isEqualTo("later");
     assertThat(client.describeBucket("over-quota").value().quotaBytes()).isEmpty();
+    checkCounts(client);
   }
 
   /** A bucket that was never updated may get a new id from a restore. */

@@ -117,6 +117,7 @@ final class RightsTable {
           write("update_bucket {owner: ''}", ""),
           write("update_bucket {quota_bytes: -1}", ""),
           write("create_bucket {initial {quota_objects: -1}}", ""),
+          write("copy {from_bucket: '" + OWN + "' key: 'x' to: 'y'}", "copy {'bucket': '" + OWN + "', 'key': 'x', 'toBucket': 'BUCKET', 'to': 'y'}"),
           write("patch {key: 'x'}", "patch {'bucket': 'BUCKET', 'key': 'x', 'attributes': ''}"),
           new Row(
               Role.WRITE,

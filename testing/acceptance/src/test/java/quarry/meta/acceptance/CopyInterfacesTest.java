@@ -1,0 +1,180 @@
+package quarry.meta.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.CopyOp;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+
+/**
+ * Copies and counted blobs through JSON and the command line. The cluster is its own, since a shared
+ * blob shuts older readers out of the stream.
+ */
+@Tag("slow")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class CopyInterfacesTest {
+  private LocalCluster cluster;
+  private QuarryClient client;
+  private Cli cli;
+  private JsonCaller json;
+  private String from = "";
+  private String to = "";
+  private long start;
+
+  @BeforeAll
+  void startCluster(@TempDir Path dir) throws IOException, InterruptedException {
+    cluster = LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(1).small());
+    client = QuarryClient.builder(cluster.describe().addresses()).build();
+    cli = new Cli(dir);
+  }
+
+  @BeforeEach
+  void makeBuckets() throws Exception {
+    from = "from-" + client.readIndex();
+    to = "to-" + client.readIndex();
+    json = new JsonCaller(cluster.describe().listeners().getFirst(), from);
+    json.ok("create-bucket", "'countBlobs':true");
+    cli.ok("mb", to, "--count-blobs");
+    client.put(from, PutOp.of("a", 5, "e").location(from.getBytes(UTF_8)).contentType("a/b"));
+    start = client.readIndex();
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    client.close();
+    cluster.discard();
+  }
+
+  @Test
+  void theLastHolderFreesTheBlobInJsonAndInWatch() throws Exception {
+    json.ok("copy", "'key':'a','toBucket':'" + to + "','to':'b','ifMatch':'e','ifAbsent':true");
+    cli.ok("cp", to + "/b", from + "/c");
+    json.ok(
+        "batch",
+        "'ops':[{'op':'copy','key':'c','toBucket':'%s','to':'d'},{'op':'delete','key':'a'}]"
+            .formatted(to));
+    for (String path : List.of(to + "/b", from + "/c", to + "/d")) {
+      cli.ok("rm", path);
+    }
+
+    JsonNode page = json.postOnly("changes", "'objectModel':true,'afterIndex':" + start).body();
+    List<JsonNode> lines =
+        cli.ok("watch", "--after", start, "--trust-index", "--limit", 7, "--object-model", "--json")
+            .jsonLines();
+
+    assertThat(page.findParents("frees")).extracting(each -> each.get("key").asText()).containsExactly("d");
+    assertThat(page.findValue("frees").get(0).binaryValue()).asString(UTF_8).isEqualTo(from);
+    assertThat(lines).filteredOn(line -> line.has("frees")).containsExactly(lines.getLast());
+    assertThat(lines.getLast().get("frees")).isEqualTo(page.findValue("frees"));
+  }
+
+  @Test
+  void aCopyTestsBothEndsAndReplacesOnlyWhatIsGiven() throws Exception {
+    client.put(to, PutOp.of("b", 1, "old"));
+    String copy = "'key':'a','toBucket':'" + to + "','to':'b',";
+    for (String condition :
+        List.of("'ifMatch':'x'", "'ifVersion':1", "'ifAbsent':true", "'ifTargetMatch':'e'")) {
+      assertThat(json.outcome("copy", copy + condition)).isEqualTo("412 PreconditionFailed");
+    }
+    assertThat(cli.run("cp", from + "/a", to + "/b", "--if-absent").code()).isEqualTo(4);
+    assertThat(json.outcome("copy", "'key':'none','to':'b'")).isEqualTo("404 NoSuchKey");
+
+    json.ok("copy", copy + "'ifTargetMatch':'old','storageClass':'GLACIER'");
+    cli.ok("cp", to + "/b", to + "/c", "--meta", "by=me");
+
+    assertThat(stat(to, "b").contentType()).isEqualTo("a/b");
+    ObjectInfo last = stat(to, "c");
+    assertThat(List.of(last.storageClass(), last.contentType(), last.location().toStringUtf8()))
+        .containsExactly("GLACIER", "", from);
+    assertThat(last.userMetadata()).containsOnlyKeys("by");
+  }
+
+  @Test
+  void whatCouldMisleadAnOlderCollectorNeedsTheObjectModel() throws Exception {
+    json.ok("copy", "'key':'a','to':'b'");
+    String pin = json.ok("open-pin", "").get("pin").asText();
+    String knowing = json.ok("open-pin", "'objectModel':true").get("pin").asText();
+
+    assertThat(
+            List.of(
+                json.outcome("changes", "'afterIndex':" + start),
+                json.outcome("delete", "'key':'a','returnPrevious':true"),
+                json.outcome("list", "'fullRecords':true,'pin':'" + pin + "'")))
+        .containsOnly("400 NeedsObjectModel");
+    for (Cli.Run run :
+        List.of(
+            cli.run("watch", from, "--after", start, "--trust-index", "--limit", 1),
+            cli.run("rm", from + "/a", "--return-previous"),
+            cli.run("ls", from, "--pinned", "--full-records", "--json"))) {
+      assertThat(run.code()).isEqualTo(2);
+      assertThat(run.err()).contains("--object-model");
+    }
+
+    json.ok("list", "'fullRecords':true,'pin':'" + knowing + "'");
+    cli.ok("ls", from, "--pinned", "--full-records", "--json", "--object-model");
+    json.ok("delete", "'key':'a','returnPrevious':true,'objectModel':true");
+    cli.ok("rm", from + "/b", "--return-previous", "--object-model");
+  }
+
+  @Test
+  void aFolderIsCopiedAndEachCopyCountsInFullInLedgerview() {
+    for (String part : List.of("d/x", "d/y")) {
+      client.batch(from, IntStream.range(0, 600).mapToObj(i -> CopyOp.of("a", part + i)).toList());
+    }
+
+    assertThat(cli.ok("cp", "-r", from + "/d/", to + "/e/").out()).contains("Copied 1,200");
+    assertThat(cli.run("cp", "-r", from + "/d/", from + "/d/e/").err()).contains("overlap");
+
+    assertThat(cli.ok("stat-bucket", to, "--json").json().toString())
+        .contains("\"bytes\":6000", "\"countBlobs\":true", "\"objectModel\":true");
+    cli.ok("ledgerview", "verify");
+    assertThat(cli.ok("ledgerview", "usage").out()).containsPattern(to + ".*1,?200");
+  }
+
+  @Test
+  void anImportStoresNothingWhereTheBlobsWouldBeCountedOtherwise(@TempDir Path dir)
+      throws IOException {
+    client.createBucket("filled");
+    client.put("filled", PutOp.of("old", 1, "e"));
+    client.createBucket("empty", BucketUpdate.of().owner("ann"));
+    String rows =
+        """
+        {"bucket":"%1$s","createdMs":1,"bucketConfig":{"%2$s":true}}
+        {"bucket":"%1$s","key":"k","size":1,"etag":"e","location":"eA=="}
+        """;
+    Path file = dir.resolve("rows.jsonl");
+
+    for (List<String> refused : List.of(List.of("filled", "countBlobs"), List.of(to, "objectModel"))) {
+      Files.writeString(file, rows.formatted(refused.toArray()));
+      assertThat(cli.run("import", file, "--state-dir", dir).err()).contains("No object was stored");
+      assertThat(client.stat(refused.getFirst(), "k").exists()).isFalse();
+    }
+    Files.writeString(file, rows.formatted("empty", "countBlobs"));
+    cli.ok("import", file, "--state-dir", dir);
+
+    assertThat(client.describeBucket("empty").value().countsBlobs()).isTrue();
+    assertThat(client.describeBucket("empty").value().owner()).isEqualTo("ann");
+  }
+
+  private ObjectInfo stat(String bucket, String key) {
+    return client.stat(bucket, key).object().orElseThrow();
+  }
+}

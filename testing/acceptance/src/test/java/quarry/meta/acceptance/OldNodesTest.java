@@ -1,0 +1,61 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.acceptance.MixedCluster.Build;
+import quarry.meta.launcher.LocalCluster;
+
+/** This build's commands and mirror, against nodes that all run release 0.3.0. */
+@Tag("slow")
+class OldNodesTest {
+  @Test
+  void whatNeedsNothingNewWorksAndTheRestAsksForTheUpgrade(@TempDir Path dir) throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, 1, 1)) {
+      Cli cli = new Cli(dir.resolve("c"));
+      cluster.stop(LocalCluster.LEDGERVIEW);
+      cluster.start(LocalCluster.LEDGERVIEW, Build.NEW);
+      cli.ok("mb", "logs");
+      long start = cluster.client.readIndex();
+      cli.ok("put", "logs/a", "--size", 5, "--etag", "e", "--location", "blob");
+      cli.ok("mv", "logs/a", "logs/b", "--return-previous", "--object-model");
+
+      List<String> cursors =
+          cli.ok("watch", "logs", "--after", start, "--trust-index", "--limit", 3, "--json", "--object-model")
+              .jsonLines()
+              .stream()
+              .map(line -> line.get("cursor").asText())
+              .toList();
+      assertThat(cursors).hasSize(3);
+      assertThat(cli.ok("watch", "--after", cursors.get(1), "--limit", 1, "--object-model").out())
+          .contains("logs/b")
+          .hasLineCount(1);
+      assertThat(cli.ok("stat-bucket", "logs").out()).contains("logs");
+      assertThat(cli.ok("ls", "logs", "--pinned", "--full-records", "--json", "--object-model").out())
+          .contains("YmxvYg==");
+      cli.ok("backup", dir.resolve("all.qmb"));
+      cli.ok("export", dir.resolve("all.jsonl"));
+      Path rows = Files.writeString(dir.resolve("rows.csv"), "bucket,key,size\nfresh,k,7\n");
+      cli.ok("import", rows, "--state-dir", dir, "--revive");
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .untilAsserted(() -> assertThat(cli.run("ledgerview", "usage").out()).contains("fresh"));
+      cli.ok("ledgerview", "verify");
+
+      for (Cli.Run run :
+          List.of(
+              cli.run("cp", "logs/b", "logs/c"),
+              cli.run("mv", "logs/b", "logs/c", "--keep-modified"),
+              cli.run("mb", "counted", "--count-blobs"),
+              cli.run("update-bucket", "logs", "--owner", "ann"))) {
+        assertThat(run.err()).contains("quarry-meta upgrade");
+      }
+    }
+  }
+}
