@@ -331,7 +331,7 @@ paths:
               allOf:
                 - $ref: "#/components/schemas/ObjectWrite"
                 - $ref: "#/components/schemas/Copy"
-            example: {bucket: example-logs, key: d=1/part-1, toBucket: example-logs, to: _SUCCESS, storageClass: GLACIER}
+            example: {bucket: example-logs, key: _SUCCESS, toBucket: example-logs, to: d=1/part-1, storageClass: GLACIER}
       responses:
         "200": {$ref: "#/components/responses/Written"}
         default: {$ref: "#/components/responses/Error"}

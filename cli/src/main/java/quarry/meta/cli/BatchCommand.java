@@ -33,7 +33,8 @@ final class BatchCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) throws IOException {
     String name = ObjectPath.bucket(bucket);
-    Batch batch = JsonBatch.parse(name, SmallFiles.read(file, MAX_FILE_BYTES, "split it").toByteArray());
+    Batch batch =
+        JsonBatch.parse(name, SmallFiles.read(file, MAX_FILE_BYTES, "split it").toByteArray());
     Write.Builder write = Write.newBuilder().setBucket(name).setBatch(batch);
     Reply reply = client.send(Request.newBuilder().setWrite(write).build()).join();
     if (reply.getError() != ErrorCode.OK) {

@@ -46,7 +46,11 @@ final class BucketSettingOptions {
   private @Nullable Boolean countBlobs;
 
   boolean isEmpty() {
-    return owner == null && countBlobs == null && quotaBytes == null && quotaObjects == null && settings.isEmpty();
+    return owner == null
+        && countBlobs == null
+        && quotaBytes == null
+        && quotaObjects == null
+        && settings.isEmpty();
   }
 
   BucketUpdate toUpdate() throws IOException {

@@ -43,6 +43,11 @@ final class Failures {
         name = "QuotaExceeded";
         code = ExitCode.CONFLICT;
       }
+      case QuarryException refused when refused.needsObjectModel() -> {
+        name = "NeedsObjectModel";
+        code = ExitCode.BAD_INPUT;
+        message += " (here, --object-model)";
+      }
       case QuarryException refused -> {
         name = nameOf(refused.code());
         code = ExitCode.of(refused.code());

@@ -1,12 +1,12 @@
 package quarry.meta.cli;
 
-import quarry.meta.client.Session;
-import quarry.meta.client.Op;
-import picocli.CommandLine.Mixin;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.client.Displaced;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.Op;
+import quarry.meta.client.Session;
 
 /** The {@code --return-previous} option of the commands that write one object. */
 final class PreviousOption {

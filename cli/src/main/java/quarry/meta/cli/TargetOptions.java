@@ -22,7 +22,10 @@ final class TargetOptions {
 
   /** Refuses these and the source's conditions, if they can hold for only one object. */
   void requireFitForFolder(ConditionOptions source) {
-    if (source.ifMatch != null || source.ifVersion != null || ifMatch != null || ifVersion != null) {
+    if (source.ifMatch != null
+        || source.ifVersion != null
+        || ifMatch != null
+        || ifVersion != null) {
       throw new IllegalArgumentException(
           "An etag or a version is of one object, so not for --recursive");
     }

@@ -1,14 +1,14 @@
 package quarry.meta.cli;
 
-import java.util.stream.Collectors;
-import java.util.Base64;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -68,7 +68,8 @@ final class WatchCommand extends ClientCommand {
 
   @Option(
       names = "--object-model",
-      description = "Also print changes to buckets' settings, and to buckets whose records share blobs.")
+      description =
+          "Also print changes to buckets' settings, and to buckets whose records share blobs.")
   private boolean objectModel;
 
   @Option(
@@ -165,7 +166,8 @@ final class WatchCommand extends ClientCommand {
     }
     if (after == null) {
       // Only a page gives the log's hash, without which the first cursor shown would be bare.
-      ChangeStream now = client.withObjectModel().changesAfter(cursorAt(client, client.readIndex()));
+      ChangeStream now =
+          client.withObjectModel().changesAfter(cursorAt(client, client.readIndex()));
       now.next(Duration.ZERO);
       return new WatchPosition(now.cursor());
     }
@@ -251,7 +253,9 @@ final class WatchCommand extends ClientCommand {
             .collect(Collectors.joining());
     String by = change.getBy().isEmpty() ? "" : "  by " + Texts.escape(change.getBy());
     output.print(
-        () -> "%d  %-13s  %s%s%s%s%s%s".formatted(index, kind(change), path, size, moved, config, frees, by),
+        () ->
+            "%d  %-13s  %s%s%s%s%s%s"
+                .formatted(index, kind(change), path, size, moved, config, frees, by),
         () -> json(index, path, change));
   }
 

@@ -1,6 +1,5 @@
 package quarry.meta.backup;
 
-import quarry.meta.client.BucketDetails;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
@@ -29,7 +29,8 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
             .map(session::resumeSnapshot)
             .filter(earlier -> earlier.cursor().clusterId().equals(session.cursor().clusterId()))
             .filter(PinnedSource::isHeld)
-            .orElseGet(() -> session.withObjectModel().snapshot(Limits.SCAN_RANGES, Pins.MAX_LEASE));
+            .orElseGet(
+                () -> session.withObjectModel().snapshot(Limits.SCAN_RANGES, Pins.MAX_LEASE));
     if (snapshot.isLimited()) {
       snapshot.close();
       throw new IllegalArgumentException(

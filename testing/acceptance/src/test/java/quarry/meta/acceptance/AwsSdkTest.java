@@ -1,22 +1,20 @@
 package quarry.meta.acceptance;
 
-import java.time.Instant;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.Map;
-import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
-import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +36,8 @@ import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -205,14 +205,24 @@ class AwsSdkTest {
   void anInlineObjectIsCopiedUnderConditionsOnBothEnds() {
     String key = "a b+?é";
     String etag =
-        s3.putObject(r -> r.bucket(bucket).key(key).metadata(Map.of("m", "1")), RequestBody.fromString("v")).eTag();
+        s3.putObject(
+                r -> r.bucket(bucket).key(key).metadata(Map.of("m", "1")),
+                RequestBody.fromString("v"))
+            .eTag();
     client.put(bucket, PutOp.of("in-quarry", 5, "e").location(new byte[] {1}));
     Function<Consumer<CopyObjectRequest.Builder>, CopyObjectResponse> copy =
         more ->
             s3.copyObject(
-                r -> more.accept(r.sourceBucket(bucket).sourceKey(key).destinationBucket(bucket).destinationKey("b")));
+                r ->
+                    more.accept(
+                        r.sourceBucket(bucket)
+                            .sourceKey(key)
+                            .destinationBucket(bucket)
+                            .destinationKey("b")));
 
-    assertThat(copy.apply(r -> r.copySourceIfMatch(etag).ifNoneMatch("*")).copyObjectResult().eTag()).isEqualTo(etag);
+    assertThat(
+            copy.apply(r -> r.copySourceIfMatch(etag).ifNoneMatch("*")).copyObjectResult().eTag())
+        .isEqualTo(etag);
     assertThat(s3.headObject(r -> r.bucket(bucket).key("b")).metadata()).containsOnlyKeys("m");
     Map<Consumer<CopyObjectRequest.Builder>, Integer> refused =
         Map.of(
@@ -228,8 +238,18 @@ class AwsSdkTest {
     refused.forEach(
         (more, status) ->
             assertThatThrownBy(() -> copy.apply(more))
-                .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(status)));
-    assertThat(copy.apply(r -> r.sourceKey("b").ifMatch(etag).metadataDirective("REPLACE").metadata(Map.of("n", "2"))).copyObjectResult().eTag()).isEqualTo(etag);
+                .isInstanceOfSatisfying(
+                    S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(status)));
+    assertThat(
+            copy.apply(
+                    r ->
+                        r.sourceKey("b")
+                            .ifMatch(etag)
+                            .metadataDirective("REPLACE")
+                            .metadata(Map.of("n", "2")))
+                .copyObjectResult()
+                .eTag())
+        .isEqualTo(etag);
 
     var found = s3.getObjectAsBytes(r -> r.bucket(bucket).key("b"));
     assertThat(found.asUtf8String()).isEqualTo("v");

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.CopyOp;
+import quarry.meta.client.Cursor;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -25,8 +26,8 @@ import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 
 /**
- * Copies and counted blobs through JSON and the command line. The cluster is its own, since a shared
- * blob shuts older readers out of the stream.
+ * Copies and counted blobs through JSON and the command line. The cluster is its own, since a
+ * shared blob shuts older readers out of the stream.
  */
 @Tag("slow")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -75,12 +76,14 @@ class CopyInterfacesTest {
       cli.ok("rm", path);
     }
 
-    JsonNode page = json.postOnly("changes", "'objectModel':true,'afterIndex':" + start).body();
+    JsonNode page = json.postOnly("changes", "'objectModel':true," + afterStart()).body();
     List<JsonNode> lines =
         cli.ok("watch", "--after", start, "--trust-index", "--limit", 7, "--object-model", "--json")
             .jsonLines();
 
-    assertThat(page.findParents("frees")).extracting(each -> each.get("key").asText()).containsExactly("d");
+    assertThat(page.findParents("frees"))
+        .extracting(each -> each.get("key").asText())
+        .containsExactly("d");
     assertThat(page.findValue("frees").get(0).binaryValue()).asString(UTF_8).isEqualTo(from);
     assertThat(lines).filteredOn(line -> line.has("frees")).containsExactly(lines.getLast());
     assertThat(lines.getLast().get("frees")).isEqualTo(page.findValue("frees"));
@@ -115,7 +118,7 @@ class CopyInterfacesTest {
 
     assertThat(
             List.of(
-                json.outcome("changes", "'afterIndex':" + start),
+                endOfStream(),
                 json.outcome("delete", "'key':'a','returnPrevious':true"),
                 json.outcome("list", "'fullRecords':true,'pin':'" + pin + "'")))
         .containsOnly("400 NeedsObjectModel");
@@ -162,9 +165,11 @@ class CopyInterfacesTest {
         """;
     Path file = dir.resolve("rows.jsonl");
 
-    for (List<String> refused : List.of(List.of("filled", "countBlobs"), List.of(to, "objectModel"))) {
+    for (List<String> refused :
+        List.of(List.of("filled", "countBlobs"), List.of(to, "objectModel"))) {
       Files.writeString(file, rows.formatted(refused.toArray()));
-      assertThat(cli.run("import", file, "--state-dir", dir).err()).contains("No object was stored");
+      assertThat(cli.run("import", file, "--state-dir", dir).err())
+          .contains("No object was stored");
       assertThat(client.stat(refused.getFirst(), "k").exists()).isFalse();
     }
     Files.writeString(file, rows.formatted("empty", "countBlobs"));
@@ -172,6 +177,22 @@ class CopyInterfacesTest {
 
     assertThat(client.describeBucket("empty").value().countsBlobs()).isTrue();
     assertThat(client.describeBucket("empty").value().owner()).isEqualTo("ann");
+  }
+
+  /** Pages without changes may come first. */
+  private String endOfStream() throws Exception {
+    JsonCaller.Answer answer = json.post("changes", afterStart());
+    while (answer.status() == 200) {
+      assertThat(answer.body().get("entries")).isEmpty();
+      answer = json.post("changes", "'cursor':" + answer.body().get("cursor"));
+    }
+    return answer.outcome();
+  }
+
+  private String afterStart() {
+    return "'cursor':'"
+        + new Cursor(client.clusterId(), client.historyId(), start, 0).token()
+        + "'";
   }
 
   private ObjectInfo stat(String bucket, String key) {

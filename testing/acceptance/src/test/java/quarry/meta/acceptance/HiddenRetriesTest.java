@@ -74,6 +74,24 @@ class HiddenRetriesTest {
   }
 
   @Test
+  void aRepeatedCopySparesALaterObject() {
+    client.put(BUCKET, PutOp.of("source", 0, "copied"));
+
+    losingTheFirstAnswer(
+        s3 ->
+            s3.copyObject(
+                r ->
+                    r.sourceBucket(BUCKET)
+                        .sourceKey("source")
+                        .destinationBucket(BUCKET)
+                        .destinationKey("copy")
+                        .ifNoneMatch("*")),
+        () -> put("copy", "later"));
+
+    assertThat(etagOf("copy")).isEqualTo("later");
+  }
+
+  @Test
   void aWriteIsNotRefusedForWhatItsFirstAttemptDid() {
     put("own", "old");
     List<Consumer<S3Client>> calls =

@@ -1,10 +1,5 @@
 package quarry.meta.acceptance;
 
-import quarry.meta.client.ChangeStream;
-import quarry.meta.client.RenameOp;
-import quarry.meta.client.CopyOp;
-import quarry.meta.protocol.wire.Change;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,14 +17,18 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.archive.Archive;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ChangeStream;
+import quarry.meta.client.CopyOp;
 import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.RenameOp;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.Change;
 
 /** What the object model adds survives every kind of copy of a running cluster. */
 @Timeout(200)
@@ -92,6 +92,18 @@ class ObjectModelCopiesTest {
     checkRestore("from-backup", source, dir.resolve("all.qmb"));
     checkRestore("from-archive", source, "--archive", archive);
     run("imported", this::checkImport);
+    Cli.PLAIN.ok(
+        "load",
+        dir.resolve("live.jsonl"),
+        "--dir",
+        dir.resolve("loaded"),
+        "--voters",
+        1,
+        "--listeners",
+        1,
+        "--base-port",
+        LoopbackPorts.findFree(9));
+    run("loaded", (client, _) -> checkCounts(client));
   }
 
   private static void fill(QuarryClient client) {

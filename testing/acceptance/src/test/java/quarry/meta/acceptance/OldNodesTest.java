@@ -27,7 +27,17 @@ class OldNodesTest {
       cli.ok("mv", "logs/a", "logs/b", "--return-previous", "--object-model");
 
       List<String> cursors =
-          cli.ok("watch", "logs", "--after", start, "--trust-index", "--limit", 3, "--json", "--object-model")
+          cli
+              .ok(
+                  "watch",
+                  "logs",
+                  "--after",
+                  start,
+                  "--trust-index",
+                  "--limit",
+                  3,
+                  "--json",
+                  "--object-model")
               .jsonLines()
               .stream()
               .map(line -> line.get("cursor").asText())
@@ -37,7 +47,8 @@ class OldNodesTest {
           .contains("logs/b")
           .hasLineCount(1);
       assertThat(cli.ok("stat-bucket", "logs").out()).contains("logs");
-      assertThat(cli.ok("ls", "logs", "--pinned", "--full-records", "--json", "--object-model").out())
+      assertThat(
+              cli.ok("ls", "logs", "--pinned", "--full-records", "--json", "--object-model").out())
           .contains("YmxvYg==");
       cli.ok("backup", dir.resolve("all.qmb"));
       cli.ok("export", dir.resolve("all.jsonl"));

@@ -117,7 +117,9 @@ final class RightsTable {
           write("update_bucket {owner: ''}", ""),
           write("update_bucket {quota_bytes: -1}", ""),
           write("create_bucket {initial {quota_objects: -1}}", ""),
-          write("copy {from_bucket: '" + OWN + "' key: 'x' to: 'y'}", "copy {'bucket': '" + OWN + "', 'key': 'x', 'toBucket': 'BUCKET', 'to': 'y'}"),
+          write(
+              "copy {from_bucket: '" + OWN + "' key: 'x' to: 'y'}",
+              "copy {'bucket': '" + OWN + "', 'key': 'x', 'toBucket': 'BUCKET', 'to': 'y'}"),
           write("patch {key: 'x'}", "patch {'bucket': 'BUCKET', 'key': 'x', 'attributes': ''}"),
           new Row(
               Role.WRITE,
@@ -129,6 +131,10 @@ final class RightsTable {
                   + OWN
                   + "' check {key: 'x' if_absent: true}}}}",
               ""),
+          new Row(
+              Role.WRITE,
+              "write {bucket: '" + OWN + "' copy {from_bucket: 'BUCKET' key: 'x' to: 'y'}}",
+              "copy {'bucket': 'BUCKET', 'key': 'x', 'toBucket': '" + OWN + "', 'to': 'y'}"),
           write("begin_migration {}", ""),
           write("finish_migration {}", ""),
           write("delete_bucket {}", "delete-bucket {'bucket': 'BUCKET'}"),

@@ -170,8 +170,20 @@ class RightsTest {
               bucket -> s3.headObject(r -> r.bucket(bucket).key("k")),
               bucket -> s3.putObject(r -> r.bucket(bucket).key("k"), RequestBody.fromString("v")),
               bucket -> s3.getObjectAsBytes(r -> r.bucket(bucket).key("k")),
-              bucket -> s3.copyObject(r -> r.sourceBucket(bucket).sourceKey("k").destinationBucket(RightsTable.OWN).destinationKey("x")),
-              bucket -> s3.copyObject(r -> r.sourceBucket(RightsTable.OWN).sourceKey("k").destinationBucket(bucket).destinationKey("x")),
+              bucket ->
+                  s3.copyObject(
+                      r ->
+                          r.sourceBucket(bucket)
+                              .sourceKey("k")
+                              .destinationBucket(RightsTable.OWN)
+                              .destinationKey("x")),
+              bucket ->
+                  s3.copyObject(
+                      r ->
+                          r.sourceBucket(RightsTable.OWN)
+                              .sourceKey("k")
+                              .destinationBucket(bucket)
+                              .destinationKey("x")),
               bucket -> s3.deleteObject(r -> r.bucket(bucket).key("x")),
               bucket -> s3.deleteObjects(r -> r.bucket(bucket).delete(d -> d.objects(absent))),
               bucket -> s3.createBucket(r -> r.bucket(bucket + "-new")),

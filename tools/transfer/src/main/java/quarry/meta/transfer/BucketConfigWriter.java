@@ -1,9 +1,9 @@
 package quarry.meta.transfer;
 
-import quarry.meta.client.BucketDetails;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.AsyncSession;
+import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.UpdateBucket;

@@ -19,7 +19,8 @@ import quarry.meta.protocol.wire.UpdateBucket;
  */
 final class BucketConfigs {
   private static final String RULE =
-      "bucketConfig must be a JSON object with any of owner, quotaBytes, quotaObjects, settings, countBlobs and objectModel";
+      "bucketConfig must be a JSON object with any of owner, quotaBytes, quotaObjects, settings,"
+          + " countBlobs and objectModel";
 
   private BucketConfigs() {}
 

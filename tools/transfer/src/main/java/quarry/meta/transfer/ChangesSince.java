@@ -60,6 +60,8 @@ record ChangesSince(QuarryClient client, long sinceMs) {
   }
 
   private ChangeStream after(long index) {
-    return client.withObjectModel().changesAfter(new Cursor(client.clusterId(), client.historyId(), index, 0));
+    return client
+        .withObjectModel()
+        .changesAfter(new Cursor(client.clusterId(), client.historyId(), index, 0));
   }
 }

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.files.Parallel;
 import quarry.meta.namespace.BulkSource;
 import quarry.meta.namespace.Loader;
+import quarry.meta.namespace.codec.BlobRows;
+import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -80,7 +83,8 @@ public final class FileLoad implements BulkSource {
   @Override
   public long writeTo(BulkSource.Target target) throws IOException {
     try (SortedInput input =
-        new SortedInput(scratch, Math.clamp(inputs.size(), 1, Parallel.cores()))) {
+            new SortedInput(scratch, Math.clamp(inputs.size(), 1, Parallel.cores()));
+        BlobCounter blobs = new BlobCounter(scratch)) {
       InputReader.read(inputs, options, observer, input);
       synchronized (this) {
         report = input.dropped();
@@ -89,7 +93,8 @@ public final class FileLoad implements BulkSource {
       int ranges =
           Math.clamp(input.size() / LEAST_RANGE_ROWS, 1, RANGES_PER_CORE * Parallel.cores());
       input.readRanges(
-          ranges, keys -> target.write(loader -> writeObjects(keys, input.size(), loader)));
+          ranges, keys -> target.write(loader -> writeObjects(keys, input, blobs, loader)));
+      target.write(blobs::writeTo);
     }
     return 1;
   }
@@ -105,23 +110,38 @@ public final class FileLoad implements BulkSource {
           }
         });
     loader.addConfigs(configs, asOfMs + 1);
+    configs.forEach(
+        (name, config) -> {
+          if (BucketConfigs.shares(config)) {
+            byte[] key = BlobRows.markKey(ByteString.copyFromUtf8(name)).bytes();
+            loader.add(OtherRows.toWire(key, BlobRows.mark()));
+          }
+        });
   }
 
-  private void writeObjects(SortedKeys keys, long allRows, Loader loader) throws IOException {
+  private void writeObjects(SortedKeys keys, SortedInput input, BlobCounter blobs, Loader loader)
+      throws IOException {
     while (keys.hasMore()) {
       Chunk chunk = keys.next();
-      chunk.objects.forEach(
-          (name, rows) -> {
-            ByteString bucket = ByteString.copyFromUtf8(name);
-            rows.forEach(key -> write(bucket, admit(key, chunk.leftOut), chunk.leftOut, loader));
-          });
-      count(chunk.leftOut, allRows);
+      for (Map.Entry<String, List<KeyRows>> each : chunk.objects.entrySet()) {
+        ByteString bucket = ByteString.copyFromUtf8(each.getKey());
+        boolean countsBlobs =
+            requireNonNull(input.buckets.get(each.getKey())).config.getCountBlobs();
+        for (KeyRows key : each.getValue()) {
+          ByteString location = write(bucket, admit(key, chunk.leftOut), chunk.leftOut, loader);
+          if (countsBlobs) {
+            blobs.addHolder(location);
+          }
+        }
+      }
+      count(chunk.leftOut, input.size());
     }
   }
 
-  private void write(ByteString bucket, KeyRows key, ImportCounts counts, Loader loader) {
+  /** Returns the location of the record that it stored, if any. */
+  private ByteString write(ByteString bucket, KeyRows key, ImportCounts counts, Loader loader) {
     if (key.rows().isEmpty()) {
-      return;
+      return ByteString.EMPTY;
     }
     // Nearly every key has one row, which has nothing to be settled against.
     KeyState state = key.rows().size() == 1 ? key.rows().getFirst().state() : settle(key, counts);
@@ -134,6 +154,7 @@ public final class FileLoad implements BulkSource {
           bucket, state.record(), asOfMs, state.dated() ? state.record().getModifiedMs() : asOfMs);
       counts.stored(state);
     }
+    return state.record().getLocation();
   }
 
   private static KeyState settle(KeyRows key, ImportCounts counts) {

@@ -59,7 +59,9 @@ final class LoggedDeletes {
     this.buckets = buckets;
     this.followsKeys = followsKeys;
     this.changes =
-        client.withObjectModel().changesAfter(new Cursor(client.clusterId(), client.historyId(), afterIndex, 0));
+        client
+            .withObjectModel()
+            .changesAfter(new Cursor(client.clusterId(), client.historyId(), afterIndex, 0));
   }
 
   /** Reads the removals of the same buckets, from the log's first entry up to now. */

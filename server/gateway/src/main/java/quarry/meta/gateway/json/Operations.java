@@ -99,7 +99,12 @@ final class Operations {
   }
 
   private static void objectWrite(String name, BiConsumer<Fields, Write.Builder> operation) {
-    write(name, operation.andThen((in, out) -> out.setReturnPrevious(in.flag("returnPrevious")).setObjectModel(in.flag("objectModel"))));
+    write(
+        name,
+        operation.andThen(
+            (in, out) ->
+                out.setReturnPrevious(in.flag("returnPrevious"))
+                    .setObjectModel(in.flag("objectModel"))));
   }
 
   private static void admin(String name, BiConsumer<Fields, Admin.Builder> operation) {

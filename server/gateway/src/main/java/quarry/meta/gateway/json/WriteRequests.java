@@ -1,7 +1,5 @@
 package quarry.meta.gateway.json;
 
-import quarry.meta.protocol.wire.Write;
-import quarry.meta.protocol.wire.Copy;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -9,6 +7,7 @@ import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Check;
+import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.MetadataEntry;
@@ -17,6 +16,7 @@ import quarry.meta.protocol.wire.Patch;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Write;
 
 /** Translates the fields of writes. Limits are the node's to check. */
 final class WriteRequests {
@@ -136,7 +136,10 @@ final class WriteRequests {
 
   private static Copy.Builder copy(Fields in) {
     Copy.Builder copy =
-        Copy.newBuilder().setKey(in.utf8("key")).setTo(in.utf8("to")).setIfAbsent(in.flag("ifAbsent"));
+        Copy.newBuilder()
+            .setKey(in.utf8("key"))
+            .setTo(in.utf8("to"))
+            .setIfAbsent(in.flag("ifAbsent"));
     conditions(in, copy::setIfMatch, copy::setIfVersion);
     targetConditions(in, copy::setIfTargetMatch, copy::setIfTargetVersion);
     if (in.has("storageClass")) {
@@ -155,7 +158,9 @@ final class WriteRequests {
 
   private static List<MetadataEntry> userMetadata(Fields in) {
     return in.textMapOrEmpty("userMetadata").entrySet().stream()
-        .map(each -> MetadataEntry.newBuilder().setName(each.getKey()).setValue(each.getValue()).build())
+        .map(
+            each ->
+                MetadataEntry.newBuilder().setName(each.getKey()).setValue(each.getValue()).build())
         .toList();
   }
 

@@ -9,7 +9,6 @@ import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.EnumSet;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Response;
@@ -42,8 +41,8 @@ final class ObjectReads {
 
   private static Response answer(S3Request request, ObjectRecord record) {
     if (!ReadConditions.OF_OBJECT.isUnchanged(request, record)) {
- throw Refusal.preconditionFailed();
-}
+      throw Refusal.preconditionFailed();
+    }
     Response response =
         ReadConditions.OF_OBJECT.isCurrentAtCaller(request, record)
             ? Response.empty(HttpResponseStatus.NOT_MODIFIED)

@@ -31,7 +31,8 @@ final class S3Request {
     this.target = target;
     Operation named = Operation.of(head.method(), target);
     String source = RequestField.COPY_SOURCE.toString();
-    boolean isCopy = named == Operation.PUT_OBJECT && (head.headers().contains(source) || isInUrl(source));
+    boolean isCopy =
+        named == Operation.PUT_OBJECT && (head.headers().contains(source) || isInUrl(source));
     this.operation = isCopy ? Operation.COPY_OBJECT : named;
     target.query().forEach(this::addParameter);
     for (var all = head.headers().iteratorCharSequence(); all.hasNext(); ) {
