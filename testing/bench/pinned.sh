@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Starts or restarts a cluster with two cores for each listener, runs 'bench' once for each further
-# argument, and stops it. Needs 32 cores. UP_OPTIONS is passed on to 'up'. QUARRY names another build's command.
+# argument, and stops it. Needs 32 cores and 64 GiB. UP_OPTIONS is passed on to 'up'. QUARRY names another build's command.
 # An argument that starts with 'restart' kills and restarts all listeners early in its run, and needs jq. Give it last.
 # Usage: testing/bench/pinned.sh FOLDER '--keys 50000000 --reads 200000 --writes 20000 --seconds 60' ...
 set -euo pipefail
@@ -27,7 +27,10 @@ until [[ -e $dir/cluster.json ]]; do
   sleep 0.2
 done
 
-bench() { taskset -c 16-31 "$quarry" bench --dir "$dir" "$@"; }
+# The generator's pauses count as latency. With the default heap it would pause four times a second in a burst.
+bench() {
+  QUARRY_META_JAVA_OPTS=${QUARRY_META_JAVA_OPTS:--Xms12g -Xmx12g -Xmn9g} taskset -c 16-31 "$quarry" bench --dir "$dir" "$@"
+}
 listeners() { jq -r ".nodes[] | select(.role == \"listener\") | $1" "$dir/cluster.json"; }
 
 restart() {

@@ -117,7 +117,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--threads",
       paramLabel = "N",
       description =
-          "I/O threads for reads; a third as many send. Default: from the cores and rate.")
+          "I/O threads for reads; half as many send. Default: from the cores and rate.")
   @Nullable Integer threads;
 
   @Option(
@@ -190,7 +190,7 @@ public final class BenchCommand implements Callable<Integer> {
         seconds,
         seed != null ? seed : startAt != null ? startAt : new SecureRandom().nextLong(1L << 53),
         Plan.Shard.parse(shard),
-        Math.ceilDiv(ioThreads(), 3),
+        Math.ceilDiv(ioThreads(), 2),
         begin,
         maxStalenessMs);
   }

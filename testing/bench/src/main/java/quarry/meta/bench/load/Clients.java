@@ -62,7 +62,7 @@ public final class Clients implements AutoCloseable {
   /** How many I/O threads to use on this machine for a rate of reads. */
   public static int threadsFor(Workload workload, int readsPerSecond) {
     int most =
-        Math.clamp(Runtime.getRuntime().availableProcessors() * 5 / 7, 1, MAX_DEFAULT_THREADS);
+        Math.clamp(Runtime.getRuntime().availableProcessors() * 2 / 3, 1, MAX_DEFAULT_THREADS);
     return Math.clamp(
         (long) Math.ceil(readsPerSecond * workload.costInStats() / STATS_PER_THREAD), 1, most);
   }
