@@ -125,7 +125,8 @@ public final class BusiestNames {
       current = new HashMap<>();
       currentStart = now;
       samples = 0;
-      stride = 1;
+      // Starting from every request again would do most of a window's counting in a few moments.
+      stride = isRecent ? Math.max(1, stride / 4) : 1;
     }
     return now;
   }
