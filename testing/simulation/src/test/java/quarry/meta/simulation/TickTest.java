@@ -23,6 +23,16 @@ class TickTest {
   }
 
   @OnManySeeds
+  void theTickIsShortUntilTheProcessorIsFull(long seed) {
+    Reader reader = new Reader(seed);
+
+    assertThat(reader.checksForACrowd(0.5)).isBetween(90L, 105L);
+    assertThat(reader.checksForACrowd(1)).isBetween(45L, 60L);
+    assertThat(reader.checksForACrowd(0.85)).isBetween(45L, 60L);
+    assertThat(reader.checksForACrowd(0.5)).isBetween(90L, 105L);
+  }
+
+  @OnManySeeds
   void aLoneCallerSoonStopsWaitingForTheTickThatACrowdBegan(long seed) {
     Reader reader = new Reader(seed);
     reader.checksForACrowd(1);
