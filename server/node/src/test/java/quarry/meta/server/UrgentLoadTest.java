@@ -15,15 +15,22 @@ class UrgentLoadTest {
 
   @Test
   void theShareIsOfTheTimeSinceTheLastReading() {
-    load.sample(EARLIER, OptionalDouble.empty());
-    assertThat(load.sample(LATER, OptionalDouble.empty())).isEqualTo(0.5);
-    assertThat(load.sample(LATER, OptionalDouble.empty())).isZero();
+    load.sample(EARLIER, 0, OptionalDouble.empty());
+    assertThat(load.sample(LATER, 0, OptionalDouble.empty())).isEqualTo(0.5);
+    assertThat(load.sample(LATER, 0, OptionalDouble.empty())).isZero();
+  }
+
+  @Test
+  void theLoopsWorkIsUrgentWhateverTheirPriority() {
+    load.sample(EARLIER, 500, OptionalDouble.empty());
+
+    assertThat(load.sample(LATER, 525, OptionalDouble.empty())).isEqualTo(0.75);
   }
 
   @Test
   void aContainerIsJudgedByItsQuota() {
-    load.sample(EARLIER, OptionalDouble.of(0));
-    assertThat(load.sample(LATER, OptionalDouble.of(1))).isEqualTo(0.75);
+    load.sample(EARLIER, 0, OptionalDouble.of(0));
+    assertThat(load.sample(LATER, 0, OptionalDouble.of(1))).isEqualTo(0.75);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package quarry.meta.server.loop;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +45,7 @@ public final class ThreadPlacement {
           new Priority(12, List.of("merge", "rocksdb:low")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
           new Priority(
-              7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan", "search")),
+              7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan", "search", "handshake")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           new Priority(3, List.of("read-")));
 
@@ -54,6 +55,20 @@ public final class ThreadPlacement {
    */
   private static final Priority READS_ON_A_VOTER =
       new Priority(15, List.of("read-stat", "read-list", "convert"));
+
+  /**
+   * Where the loops fill every core, they and all that is not ahead of them are this much nicer
+   * than the core thread. Linux lets a waking thread go first only if it has had no more than its
+   * share, so among equals that thread would wait as long as it has just run. See journal/bursts.md.
+   */
+  private static final int LOOPS_NICENESS = 6;
+
+  /**
+   * These can be busy for long, and share the loops' priority. None starts the core thread, which
+   * would inherit that.
+   */
+  private static final List<String> BESIDE_LOOPS =
+      List.of(REQUEST_LOOPS, "urgent-merge", "bulk", "changes", COMPILER, "C1 Compiler");
 
   private record Slice(int micros, List<String> namePrefixes) {}
 
@@ -79,10 +94,15 @@ public final class ThreadPlacement {
 
   private static final Path TASKS = Path.of("/proc/self/task");
 
+  // Counted from the field after the thread's name.
+  private static final int STAT_USER_TICKS = 11;
+  private static final int STAT_NICENESS = 16;
+
   private final LinuxScheduler scheduler;
   private final boolean isVoter;
   private final int loopsToPin;
   private int lastCore = -1;
+  private boolean isStarting = true;
 
   private ThreadPlacement(LinuxScheduler scheduler, boolean isVoter, int loopsToPin) {
     this.isVoter = isVoter;
@@ -106,13 +126,14 @@ public final class ThreadPlacement {
       ThreadPlacement placement = new ThreadPlacement(new LinuxScheduler(), isVoter, loopsToPin);
       for (Set<Integer> known = Set.of(); ; Thread.sleep(INTERVAL)) {
         Set<Integer> live = threadIds();
-        if (System.nanoTime() - started < COMPILING.toNanos()) {
-          live.removeIf(thread -> nameOf(thread).startsWith(COMPILER));
-        }
         for (int thread : live) {
           if (!known.contains(thread)) {
             placement.place(thread, nameOf(thread));
           }
+        }
+        if (placement.isStarting) {
+          live.removeIf(thread -> nameOf(thread).startsWith(COMPILER));
+          placement.isStarting = System.nanoTime() - started < COMPILING.toNanos();
         }
         known = live;
       }
@@ -122,14 +143,17 @@ public final class ThreadPlacement {
   }
 
   private void place(int thread, String name) throws Throwable {
-    Priority priority = priorityOf(name);
-    if (priority != null) {
-      scheduler.lowerPriority(thread, priority.niceness);
+    Priority priority = isStarting && name.startsWith(COMPILER) ? null : priorityOf(name);
+    BitSet cores = scheduler.ownCores();
+    boolean loopsFillCores = loopsToPin > 1 && loopsToPin == cores.cardinality();
+    boolean isBehind = loopsFillCores && (priority != null || BESIDE_LOOPS.stream().anyMatch(name::startsWith));
+    int niceness = (priority == null ? 0 : priority.niceness) + (isBehind ? LOOPS_NICENESS : 0);
+    if (niceness > 0) {
+      scheduler.lowerPriority(thread, niceness);
     }
     // Set for every thread, since a new one inherits its starter's.
     scheduler.setSlice(thread, sliceNanosOf(name));
-    BitSet cores = scheduler.ownCores();
-    if (loopsToPin > 1 && loopsToPin == cores.cardinality()) {
+    if (loopsFillCores) {
       // Any other thread is set free, since one that a loop has started inherits its core.
       scheduler.setCores(thread, name.startsWith(REQUEST_LOOPS) ? nextOf(cores) : cores);
     }
@@ -158,6 +182,27 @@ public final class ThreadPlacement {
     return one;
   }
 
+  /**
+   * Returns how long the request loops that have a lowered priority have run outside the kernel, in
+   * the units of {@code /proc/stat}. That file counts it with the work that can wait.
+   */
+  public static long loweredLoopTicks() {
+    try {
+      return threadIds().stream().mapToLong(thread -> loweredLoopTicks(read(thread, "stat"))).sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Takes a thread's {@code stat} file. */
+  static long loweredLoopTicks(String stat) {
+    if (!stat.startsWith(REQUEST_LOOPS, stat.indexOf('(') + 1)) {
+      return 0;
+    }
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+    return Integer.parseInt(fields[STAT_NICENESS]) > 0 ? Long.parseLong(fields[STAT_USER_TICKS]) : 0;
+  }
+
   private static Set<Integer> threadIds() throws IOException {
     Set<Integer> ids = new TreeSet<>();
     for (Path task : DurableFiles.list(TASKS)) {
@@ -167,8 +212,12 @@ public final class ThreadPlacement {
   }
 
   private static String nameOf(int thread) {
+    return read(thread, "comm");
+  }
+
+  private static String read(int thread, String file) {
     try {
-      return Files.readString(TASKS.resolve(thread + "/comm"));
+      return Files.readString(TASKS.resolve(thread + "/" + file));
     } catch (IOException ended) {
       return "";
     }
