@@ -33,7 +33,8 @@ final class UrgentLoad {
    */
   double sample(CpuTicks cores, long loopTicks, OptionalDouble ofQuota) {
     CpuTicks spent = cores.minus(last);
-    long couldWait = spent.nice() - Math.clamp(loopTicks - lastLoopTicks, 0, Math.max(0, spent.nice()));
+    long couldWait =
+        spent.nice() - Math.clamp(loopTicks - lastLoopTicks, 0, Math.max(0, spent.nice()));
     last = cores;
     lastLoopTicks = loopTicks;
     double busy = spent.shareOf((double) (spent.all() - spent.idle() - spent.stolen()));

@@ -116,8 +116,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description =
-          "I/O threads for reads; half as many send. Default: from the cores and rate.")
+      description = "I/O threads for reads; half as many send. Default: from the cores and rate.")
   @Nullable Integer threads;
 
   @Option(

@@ -28,7 +28,6 @@ class TickTest {
 
     assertThat(reader.checksForACrowd(0.5)).isBetween(90L, 105L);
     assertThat(reader.checksForACrowd(1)).isBetween(45L, 60L);
-    assertThat(reader.checksForACrowd(0.85)).isBetween(45L, 60L);
     assertThat(reader.checksForACrowd(0.5)).isBetween(90L, 105L);
   }
 

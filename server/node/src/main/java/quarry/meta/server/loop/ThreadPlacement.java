@@ -45,7 +45,9 @@ public final class ThreadPlacement {
           new Priority(12, List.of("merge", "rocksdb:low")),
           // Work that can wait for a second gets a sixth of a core against one busy thread.
           new Priority(
-              7, List.of("rocksdb:", "store-write", COMPILER, "G1 Conc", "scan", "search", "handshake")),
+              7,
+              List.of(
+                  "rocksdb:", "store-write", COMPILER, "G1 Conc", "scan", "search", "handshake")),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           new Priority(3, List.of("read-")));
 
@@ -59,7 +61,8 @@ public final class ThreadPlacement {
   /**
    * Where the loops fill every core, they and all that is not ahead of them are this much nicer
    * than the core thread. Linux lets a waking thread go first only if it has had no more than its
-   * share, so among equals that thread would wait as long as it has just run. See journal/bursts.md.
+   * share, so among equals that thread would wait as long as it has just run. See
+   * journal/bursts.md.
    */
   private static final int LOOPS_NICENESS = 6;
 
@@ -146,7 +149,8 @@ public final class ThreadPlacement {
     Priority priority = isStarting && name.startsWith(COMPILER) ? null : priorityOf(name);
     BitSet cores = scheduler.ownCores();
     boolean loopsFillCores = loopsToPin > 1 && loopsToPin == cores.cardinality();
-    boolean isBehind = loopsFillCores && (priority != null || BESIDE_LOOPS.stream().anyMatch(name::startsWith));
+    boolean isBehind =
+        loopsFillCores && (priority != null || BESIDE_LOOPS.stream().anyMatch(name::startsWith));
     int niceness = (priority == null ? 0 : priority.niceness) + (isBehind ? LOOPS_NICENESS : 0);
     if (niceness > 0) {
       scheduler.lowerPriority(thread, niceness);
@@ -200,7 +204,9 @@ public final class ThreadPlacement {
       return 0;
     }
     String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-    return Integer.parseInt(fields[STAT_NICENESS]) > 0 ? Long.parseLong(fields[STAT_USER_TICKS]) : 0;
+    return Integer.parseInt(fields[STAT_NICENESS]) > 0
+        ? Long.parseLong(fields[STAT_USER_TICKS])
+        : 0;
   }
 
   private static Set<Integer> threadIds() throws IOException {
