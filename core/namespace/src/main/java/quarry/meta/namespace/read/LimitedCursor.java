@@ -5,14 +5,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.store.SteeredCursor;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.protocol.BucketPatterns;
 
 /** Walks only the rows of the buckets that some patterns allow, and jumps over the rest. */
-final class LimitedCursor implements StoreCursor {
+final class LimitedCursor extends SteeredCursor {
   private record Range(byte[] from, byte[] to) {}
-
-  private final StoreCursor rows;
 
   /** By their starts. They may overlap. */
   private final List<Range> ranges;
@@ -26,7 +25,7 @@ final class LimitedCursor implements StoreCursor {
   }
 
   private LimitedCursor(StoreCursor rows, byte kind, List<String> patterns) {
-    this.rows = rows;
+    super(rows);
     this.ranges =
         patterns.stream()
             .map(pattern -> rangeOf(kind, pattern))
@@ -67,30 +66,5 @@ final class LimitedCursor implements StoreCursor {
 
   private boolean isBelow(byte[] key) {
     return Arrays.compareUnsigned(rows.keyBuffer(), 0, rows.keyLength(), key, 0, key.length) < 0;
-  }
-
-  @Override
-  public byte[] keyBuffer() {
-    return rows.keyBuffer();
-  }
-
-  @Override
-  public int keyLength() {
-    return rows.keyLength();
-  }
-
-  @Override
-  public byte[] valueBuffer() {
-    return rows.valueBuffer();
-  }
-
-  @Override
-  public int valueLength() {
-    return rows.valueLength();
-  }
-
-  @Override
-  public void close() {
-    rows.close();
   }
 }

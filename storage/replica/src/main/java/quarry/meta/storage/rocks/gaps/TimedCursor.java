@@ -4,17 +4,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.store.SteeredCursor;
 import quarry.meta.namespace.store.StoreCursor;
 
 /**
  * Reports the key at which a slow move began. Time stands in for the number of deleted keys that
  * the move passed, and a report that had another cause only costs a short count.
  */
-final class TimedCursor implements StoreCursor {
+final class TimedCursor extends SteeredCursor {
   /** Over ten thousand deleted keys, and well above a read from a sound disk. */
   static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private final StoreCursor rows;
   private final LongSupplier nanoClock;
   private final Consumer<byte[]> onSlowMove;
 
@@ -22,7 +22,7 @@ final class TimedCursor implements StoreCursor {
   private final ByteWriter from = new ByteWriter(256);
 
   TimedCursor(StoreCursor rows, byte[] start, LongSupplier nanoClock, Consumer<byte[]> onSlowMove) {
-    this.rows = rows;
+    super(rows);
     this.nanoClock = nanoClock;
     this.onSlowMove = onSlowMove;
     from.raw(start);
@@ -49,30 +49,5 @@ final class TimedCursor implements StoreCursor {
       from.clear().raw(rows.keyBuffer(), 0, rows.keyLength()).u8(0);
     }
     return found;
-  }
-
-  @Override
-  public byte[] keyBuffer() {
-    return rows.keyBuffer();
-  }
-
-  @Override
-  public int keyLength() {
-    return rows.keyLength();
-  }
-
-  @Override
-  public byte[] valueBuffer() {
-    return rows.valueBuffer();
-  }
-
-  @Override
-  public int valueLength() {
-    return rows.valueLength();
-  }
-
-  @Override
-  public void close() {
-    rows.close();
   }
 }
