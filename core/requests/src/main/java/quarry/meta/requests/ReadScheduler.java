@@ -22,7 +22,7 @@ import quarry.meta.protocol.wire.Request;
  * <ol>
  *   <li>Every read waits until the node is fresh enough for it ({@link ParkedReads}).
  *   <li>A read that the loop itself answers waits for its credential's turn ({@link LoopTurns}).
- *       Most then run at once. Under overload the {@link LoadShedder} refuses some.
+ *       Most then run at once. Under overload the {@link LoadShedder} refuses some. On a voter such a read waits for the {@link ReadAllowance} instead.
  *   <li>Any other read waits for a place in its connection's {@link FairShare}. So does a read on
  *       the loop if the disk is behind, or its reply may be large.
  *   <li>A read whose reply may be large waits for memory to be reserved for that.
@@ -38,8 +38,15 @@ public final class ReadScheduler {
    *
    * @param onLoop answers a listener's quick reads; null on a voter
    * @param workers answers any read of the store on another thread
+   * @param allowance bounds a voter's quick reads
    */
-  public record Readers(@Nullable LoopReader onLoop, Consumer<Call> workers, ChangeFeed changes) {}
+  public record Readers(
+      @Nullable LoopReader onLoop, Consumer<Call> workers, ChangeFeed changes, ReadAllowance allowance) {
+    /** With an allowance that watches no commits, and so sets no limit. */
+    public Readers(@Nullable LoopReader onLoop, Consumer<Call> workers, ChangeFeed changes) {
+      this(onLoop, workers, changes, new ReadAllowance(ReadAllowance.MIN_RATE, 0));
+    }
+  }
 
   /** Behind this many, a quick read holds up its connection, which costs less than refusals. */
   static final int CROWDED_READS = ParkedReads.MAX_PARKED / 8;
@@ -48,6 +55,7 @@ public final class ReadScheduler {
   private final Readers readers;
   private final ParkedReads parked;
   private final LoopTurns turns;
+  private final PacedReads paced;
 
   // Made once, so that scheduling a read allocates nothing.
   private final Call.Condition withinLagLimit;
@@ -77,6 +85,7 @@ public final class ReadScheduler {
     this.toChanges =
         afterShareAndRoom(call -> readers.changes().read(call.request(), call::finish, loop));
     this.toWorkers = afterShareAndRoom(this::startOnWorker);
+    this.paced = new PacedReads(loop, readers.allowance(), call -> call.split(toWorkers), counters);
     this.toLoopWithRoom = afterShareAndRoom(call -> loopReader().add(call, null));
     this.toLoop = call -> loopReader().add(call, toLoopWithRoom);
   }
@@ -134,6 +143,8 @@ public final class ReadScheduler {
       toWorkers.accept(call);
     } else if (operation.isQuick() && readers.onLoop() != null) {
       turns.accept(call);
+    } else if (operation.isQuick()) {
+      paced.accept(call);
     } else {
       call.split(toWorkers);
     }

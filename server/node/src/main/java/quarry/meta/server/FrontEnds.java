@@ -20,6 +20,7 @@ import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.requests.ChangeFeed;
 import quarry.meta.requests.Forwarder;
+import quarry.meta.requests.ReadAllowance;
 import quarry.meta.requests.RequestCounters;
 import quarry.meta.requests.ranges.RangeOwnership;
 import quarry.meta.server.access.Access;
@@ -29,6 +30,7 @@ import quarry.meta.server.admin.LoggedAdmin;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.metrics.BusiestNames;
 import quarry.meta.server.metrics.NodeMetrics;
+import quarry.meta.server.net.Handshakes;
 import quarry.meta.server.net.NativePort;
 import quarry.meta.server.net.Ports;
 import quarry.meta.server.request.AdminFence;
@@ -57,6 +59,7 @@ final class FrontEnds {
   private final RequestDispatcher dispatcher;
   private final Budget budget;
   private final Ports ports;
+  private final ReadAllowance allowance = new ReadAllowance(Integer.getInteger("x.min", ReadAllowance.MIN_RATE), System.nanoTime());
   private volatile long leadingTerm;
 
   FrontEnds(
@@ -119,7 +122,8 @@ final class FrontEnds {
             counters,
             host.latencies,
             buckets,
-            ranges);
+            ranges,
+ allowance);
     dispatcher = new RequestDispatcher(config.clusterId(), parts, loops);
     // Nothing may hand work to the request loops once they have begun to stop.
     openParts.keep(host.core::halt);
@@ -152,7 +156,11 @@ final class FrontEnds {
         http(
             access,
             new S3Api(s3Node(access), forwarder, credentials, InstantSource.system())::install));
-    ports.open(Ports.NATIVE, nativePort::install);
+    EventLoopGroup greeting =
+        openParts.loops(ThreadPlacement.HANDSHAKE_LOOPS, new Sizing(config).handshakeLoops());
+    Handshakes handshakes = new Handshakes(greeting, loops, access);
+    ports.open(
+        Ports.NATIVE, greeting, (pipeline, own) -> nativePort.install(pipeline, own, handshakes));
     host.start(this::afterPoll, dispatcher::wakeReads);
     openParts.keep(new RangeWatch(host, ranges));
   }
@@ -187,6 +195,10 @@ final class FrontEnds {
 
   private void afterPoll() {
     leadingTerm = host.voter == null ? 0 : host.voter.leadingTerm();
+    if (host.voter != null) {
+      allowance.observe(
+          host.storage.log().last().getIndex(), host.replica.gate().appliedIndex(), System.nanoTime());
+    }
     changes.poll();
     discovery.poll();
     metrics.poll();

@@ -175,6 +175,13 @@ final class Sizing {
     return Math.min(Runtime.getRuntime().availableProcessors(), most);
   }
 
+  /** Half of a large machine is left to the requests of those who are already connected. */
+  int handshakeLoops() {
+    return Math.max(
+        Math.min(requestLoops(), 2),
+        Math.min(Runtime.getRuntime().availableProcessors() / 2, 2 * requestLoops()));
+  }
+
   AuditPace auditPace() {
     return isVoter() ? AuditPace.VOTER : AuditPace.LISTENER;
   }

@@ -92,10 +92,15 @@ final class Balancer {
         .stream().filter(node -> canServe(node, now)).map(node -> node.address).toList();
   }
 
-  /** Whether reads may only be waiting for a first connection, and no listener seems cut off. */
+  /** Whether reads may only be waiting for a new connection, and no listener seems cut off. */
   boolean isConnecting(long now) {
-    return remotes.all().stream().anyMatch(node -> node.isForCalls() && node.isStarting(now))
+    return remotes.all().stream().anyMatch(node -> node.isForCalls() && isOpeningUp(node, now))
         && subset.stream().noneMatch(node -> node.isUnresponsive(now));
+  }
+
+  private boolean isOpeningUp(Remote node, long now) {
+    return node.isStarting(now)
+        || (node.window.isEasingIn() && node.owedReads() >= node.window.size() && canServe(node, now));
   }
 
   /** Returns null if the read must wait. */

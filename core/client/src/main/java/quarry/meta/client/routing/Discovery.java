@@ -149,8 +149,12 @@ final class Discovery {
     }
   }
 
-  /** Asks around, because calls have nowhere to go or the leader has stalled. */
-  void search(boolean needsVoters, long now) {
+  /**
+   * Asks around, because calls have nowhere to go or the leader has stalled.
+   *
+   * @param awaitsGreeting whether a first connection is still worth waiting for
+   */
+  void search(boolean needsVoters, boolean awaitsGreeting, long now) {
     long gap = (now - searchingSince) / SEARCH_GAP_DIVISOR;
     gap = Math.max(MIN_SEARCH_GAP_NANOS, Math.min(MAX_SEARCH_GAP_NANOS, gap));
     if (searching && now - askedAt < gap) {
@@ -161,7 +165,7 @@ final class Discovery {
       searchingSince = now;
     }
     askedAt = now;
-    if (answers == 0 && !needsVoters && now - searchingSince < FEW_SEEDS_NANOS) {
+    if (answers == 0 && !needsVoters && (awaitsGreeting || now - searchingSince < FEW_SEEDS_NANOS)) {
       for (int i = 0; i < seedQueue.size() && beingAsked.size() < MIN_SOURCES; i++) {
         ask(seedQueue.get(0));
         Collections.rotate(seedQueue, -1);

@@ -68,7 +68,7 @@ public final class Dispatcher {
     identity.onCall(call);
     router.start(call);
     if (router.discovery.answers() == 0 && call.node == null) {
-      router.discovery.search(!call.isRead(), now);
+      router.discovery.search(!call.isRead(), remotes.isAnyStarting(now), now);
     }
   }
 
@@ -98,7 +98,7 @@ public final class Dispatcher {
     Remote leader = router.leader();
     if (router.needsDiscovery()
         || (leader != null && leader.stallNanos(now) > LEADER_STALL_NANOS)) {
-      router.discovery.search(router.needsVoters(), now);
+      router.discovery.search(router.needsVoters(), remotes.isAnyStarting(now), now);
     } else if (busy) {
       router.discovery.refresh(() -> router.balancer.serving(now), now);
     }
@@ -336,6 +336,9 @@ public final class Dispatcher {
       foreign.remove(link.remote.address);
       link.heard(now);
       link.remote.onOpen(now);
+      if (link.remote.owedReads() == 0) {
+        link.remote.window.onConnected();
+      }
       link.remote.expect(router.discovery.nodeAt(link.remote.address), now);
       advance();
     }

@@ -32,6 +32,9 @@ final class Link implements Network.Events {
   /** As long as a node waits. A fleet that kept abandoning its handshakes would finish none. */
   private static final long SLOW_GREETING_NANOS = MILLISECONDS.toNanos(10_000);
 
+  /** A node that is busy with a fleet's handshakes gets this long. Dialling others adds to them. */
+  private static final long QUEUED_NANOS = MILLISECONDS.toNanos(5000);
+
   /** No attempt has this id, so an answer to it is only a sign of life. */
   static final long UNHEEDED_ID = 0;
 
@@ -45,6 +48,7 @@ final class Link implements Network.Events {
   private boolean open;
   private boolean closed;
   private boolean timedOut;
+  private boolean queued;
   private int owed;
   private long quietSince;
 
@@ -108,7 +112,8 @@ final class Link implements Network.Events {
 
   /** How long a greeting or ping has gone unanswered. */
   long silenceNanos(long now) {
-    return probing && !closed ? now - probedAt : 0;
+    long excusedNanos = queued && !open ? QUEUED_NANOS : 0;
+    return probing && !closed ? Math.max(0, now - probedAt - excusedNanos) : 0;
   }
 
   void poll(long now) {
@@ -116,7 +121,7 @@ final class Link implements Network.Events {
       arriving = false;
       heard(now);
     }
-    long limit = remote.isSlowToGreet() ? SLOW_GREETING_NANOS : DEAD_AFTER_NANOS;
+    long limit = open ? DEAD_AFTER_NANOS : SLOW_GREETING_NANOS;
     if (silenceNanos(now) > limit) {
       timedOut = true;
       close("no answer for " + limit / 1_000_000 + " ms");
@@ -161,6 +166,11 @@ final class Link implements Network.Events {
   @Override
   public void onArriving() {
     arriving = open;
+  }
+
+  @Override
+  public void onQueued() {
+    queued = true;
   }
 
   @Override

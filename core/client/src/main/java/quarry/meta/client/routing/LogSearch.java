@@ -103,7 +103,11 @@ final class LogSearch {
             .allMatch(
                 address ->
                     waits.spentNanos - waits.sinceNanos.getOrDefault(address, 0L) >= waitNanos
-                        && (refused.contains(address) || remotes.get(address, now).isDown()));
+                        && (refused.contains(address) || isAway(remotes.get(address, now), now)));
+  }
+
+  private static boolean isAway(Remote node, long now) {
+    return node.isDown() || (node.firstLink() == null && node.isUnresponsive(now));
   }
 
   /** Returns the connection to the next node, or null if the call must wait. */

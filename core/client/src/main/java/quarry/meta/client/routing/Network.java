@@ -51,6 +51,9 @@ public interface Network {
     /** More of a reply has come, which is not whole yet. */
     default void onArriving() {}
 
+    /** The node has shown that it is running, though the connection is not open yet. */
+    default void onQueued() {}
+
     /** The connection ended, or could not be made. */
     void onClosed(String reason);
 

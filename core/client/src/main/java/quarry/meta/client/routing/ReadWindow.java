@@ -16,27 +16,46 @@ final class ReadWindow {
   /** A thousand clients at this many still give a listener under half a second of work. */
   private static final int MIN_READS = 32;
 
-  /** Answers slower than this halve the window in one round trip, and others double it. */
+  /** Answers slower than this halve the window in one round trip, and quick ones double it. */
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
 
   /** As long as a node's lag limit, since an overloaded node may fall silent or behind. */
   private static final long BUSY_NANOS = MILLISECONDS.toNanos(2000);
 
   private double size = MAX_READS;
+
+  /** Bounds the window after a new connection, and doubles in each round trip. */
+  private int easing = MAX_READS;
+
   private boolean wasBusy;
   private long busyAt;
 
   int size() {
-    return (int) size;
+    return Math.min(easing, (int) size);
+  }
+
+  /** A node that has just started is slow, and its answers show how much more it can take. */
+  void onConnected() {
+    easing = MIN_READS;
+  }
+
+  boolean isEasingIn() {
+    return easing < (int) size;
   }
 
   /** {@code owed} is how many other reads the node still owes. */
   void onAnswered(long latencyNanos, int owed, long now) {
+    if (latencyNanos <= SLOW_NANOS) {
+      easing = Math.min(MAX_READS, easing + 1);
+    } else if (isEasingIn()) {
+      size = easing;
+    }
     if (owed >= size * 3 / 4) {
       onBusy(now);
     }
-    size =
-        latencyNanos > SLOW_NANOS ? Math.max(MIN_READS, size - 0.5) : Math.min(MAX_READS, size + 1);
+    // Doubling right up to the limit would overshoot it twofold, again and again.
+    double step = latencyNanos > SLOW_NANOS ? -0.5 : latencyNanos > SLOW_NANOS / 2 ? 0.125 : 1;
+    size = Math.max(MIN_READS, Math.min(MAX_READS, size + step));
   }
 
   void onBusy(long now) {

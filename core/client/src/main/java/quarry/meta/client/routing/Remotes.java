@@ -40,6 +40,10 @@ final class Remotes {
     return byAddress.get(address);
   }
 
+  boolean isAnyStarting(long now) {
+    return byAddress.values().stream().anyMatch(remote -> remote.isStarting(now));
+  }
+
   void hint(String address, List<String> ips) {
     network.hint(address, ips);
   }

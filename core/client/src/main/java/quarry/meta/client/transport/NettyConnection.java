@@ -194,6 +194,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     } else {
       welcomed = true;
       nodesNewestLevel = welcome.getNewestLevel();
+      events.onQueued();
       firstGreetings.onGreeted(this, () -> open(welcome));
     }
   }
@@ -249,6 +250,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   public boolean isFull() {
     return (pending != null && pending.readableBytes() >= MAX_PENDING_BYTES)
         || (channel != null && !channel.isWritable());
+  }
+
+  boolean isShakingHands() {
+    return !welcomed && !closed;
   }
 
   private void stopTimer() {

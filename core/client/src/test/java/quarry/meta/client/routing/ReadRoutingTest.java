@@ -173,6 +173,18 @@ class ReadRoutingTest {
   }
 
   @Test
+  void aNewConnectionGetsFewReadsUntilItsNodeHasAnswered() {
+    ScriptedCluster one = new ScriptedCluster(1, DEFAULTS);
+    one.node("l1").answersEveryMs = 40;
+    List<Result> backlog = Stream.generate(() -> one.start(STAT)).limit(5000).toList();
+    one.run(30);
+    assertThat(one.node("l1").reads).hasSize(32);
+    one.run(400);
+    assertAnsweredWithin(backlog, 400);
+    assertThat(one.node("v1").dials + one.node("v3").dials).isZero();
+  }
+
+  @Test
   void followersServeWhileEveryListenerRefuses() {
     List.of("l1", "l2", "l3")
         .forEach(name -> cluster.node(name).script = request -> Replies.unavailable("cut off"));

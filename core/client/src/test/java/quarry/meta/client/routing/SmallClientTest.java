@@ -64,6 +64,30 @@ class SmallClientTest {
   }
 
   @Test
+  void itWaitsForNodesThatAreBusyWithHandshakesAndDialsNoOthers() {
+    cluster = seededWith("v1", "v2", "v3");
+    cluster.nodes.values().forEach(node -> node.paused = true);
+    Result read = cluster.start(STAT);
+    List<Node> seeds = List.copyOf(connected());
+    greetAfterQueueing(seeds, 4000);
+    List<Node> listeners = connected().stream().filter(node -> !seeds.contains(node)).toList();
+    greetAfterQueueing(listeners, 4000);
+
+    assertThat(cluster.finish(read).from).startsWith("l");
+    assertThat(cluster.nodes.values().stream().mapToInt(node -> node.dials).sum()).isEqualTo(4);
+  }
+
+  private void greetAfterQueueing(List<Node> nodes, int ms) {
+    nodes.forEach(node -> node.connections.forEach(Network.Events::onQueued));
+    cluster.run(ms);
+    for (Node node : nodes) {
+      node.paused = false;
+      node.connections.forEach(events -> events.onOpen(node.clusterId, node.name));
+    }
+    cluster.run(10);
+  }
+
+  @Test
   void aSeedOfAnEarlierHistoryDoesNotHoldIt() {
     cluster = seededWith("l1", "v2");
     cluster.historyId = 1;

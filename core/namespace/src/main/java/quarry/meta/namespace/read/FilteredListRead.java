@@ -81,7 +81,7 @@ final class FilteredListRead implements Read {
   /** Returns the last name that it looked at, or null if nothing is left to look at. */
   private @Nullable ByteString walk(StoreView rows, PrefixRange range) {
     int maxKeys = Limits.pageKeys(list);
-    try (StoreCursor cursor = rows.cursor(range.from(), range.to())) {
+    try (StoreCursor cursor = rows.listingCursor(range.from(), range.to())) {
       if (!list.getFullRecords()) {
         cursor.wantOnlyHeads();
       }

@@ -32,7 +32,7 @@ final class ListRange {
   }
 
   StoreCursor open(StoreView rows) {
-    return rows.cursor(from, to);
+    return rows.listingCursor(from, to);
   }
 
   /** Leaves out everything up to and including this key or common prefix. */

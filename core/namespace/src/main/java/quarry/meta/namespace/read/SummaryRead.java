@@ -100,7 +100,7 @@ final class SummaryRead implements Read {
   /** Returns whether the range has more. It looks one key past the range, within the prefix. */
   private boolean walk(StoreView rows, PrefixRange range) {
     byte[] to = range.to();
-    try (StoreCursor row = rows.cursor(range.from(), whole.to())) {
+    try (StoreCursor row = rows.listingCursor(range.from(), whole.to())) {
       row.wantOnlyHeads();
       boolean found = row.next();
       while (found

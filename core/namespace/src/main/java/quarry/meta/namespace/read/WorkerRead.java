@@ -79,7 +79,7 @@ final class WorkerRead implements ReadContext, Fetch {
 
   @Override
   public StoreCursor cursor(byte[] from, byte[] to) {
-    return view.rows().cursor(from, to);
+    return view.rows().listingCursor(from, to);
   }
 
   @Override

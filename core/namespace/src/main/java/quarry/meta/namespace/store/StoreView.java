@@ -16,6 +16,14 @@ public interface StoreView extends AutoCloseable {
   StoreCursor cursor(byte[] from, byte[] to);
 
   /**
+   * The same, but even in a lasting view it may jump over ranges that the store has counted as
+   * empty. Audits and backups must see every row for themselves, and do not use it.
+   */
+  default StoreCursor listingCursor(byte[] from, byte[] to) {
+    return cursor(from, to);
+  }
+
+  /**
    * Estimates how much lies from {@code from} and below {@code to}, in any unit that is roughly
    * proportional to rows. A store on disk answers from its indexes, without reading the rows.
    */

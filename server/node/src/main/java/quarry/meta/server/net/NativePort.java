@@ -69,14 +69,9 @@ public final class NativePort {
     this.access = access;
   }
 
-  public void install(ChannelPipeline pipeline, ConnectionBudget budget) {
-    access.protect(Access.Link.NATIVE_IN, pipeline);
-    ChannelHandlerContext tls = pipeline.context(SslHandler.class);
-    if (tls != null) {
-      pipeline.addBefore(tls.name(), null, new RevocationCounter(access));
-    }
+  public void install(ChannelPipeline pipeline, ConnectionBudget budget, Handshakes handshakes) {
     ChannelHandler decoder = Frames.decoder(HELLO_BYTES);
-    pipeline.addLast(decoder, new Greeter(decoder, budget));
+    handshakes.begin(pipeline, () -> pipeline.addLast(decoder, new Greeter(decoder, budget)));
   }
 
   static ChannelFuture sendFrame(Channel channel, MessageLite message) {

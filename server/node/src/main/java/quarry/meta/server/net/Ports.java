@@ -50,10 +50,17 @@ public final class Ports {
   /** Binds one of the ports. The installer is called on the loop of each new connection. */
   public void open(int offset, BiConsumer<ChannelPipeline, ConnectionBudget> installer)
       throws IOException {
+    open(offset, loops, installer);
+  }
+
+  /** The same, with connections that begin on other loops. */
+  public void open(
+      int offset, EventLoopGroup first, BiConsumer<ChannelPipeline, ConnectionBudget> installer)
+      throws IOException {
     InetSocketAddress address = new InetSocketAddress(host, firstPort + offset);
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loops)
+            .group(first)
             .channel(Sockets.serverChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)

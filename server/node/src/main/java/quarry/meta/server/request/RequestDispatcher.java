@@ -19,6 +19,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ChangeFeed;
 import quarry.meta.requests.HistoryGuard;
 import quarry.meta.requests.Loop;
+import quarry.meta.requests.ReadAllowance;
 import quarry.meta.requests.ReadScheduler;
 import quarry.meta.requests.RequestCounters;
 import quarry.meta.requests.WritePath;
@@ -52,7 +53,8 @@ public final class RequestDispatcher implements RequestHandler {
       RequestCounters counters,
       Latencies latencies,
       BusiestNames buckets,
-      RangeOwnership ranges) {}
+      RangeOwnership ranges,
+ ReadAllowance allowance) {}
 
   private final String clusterId;
   private final Parts parts;
@@ -72,7 +74,8 @@ public final class RequestDispatcher implements RequestHandler {
           new ReadScheduler.Readers(
               pool == null ? null : ListenerReads.newReader(loop, parts, pool),
               new WorkerQueues(own, parts),
-              parts.changes());
+              parts.changes(),
+ parts.allowance());
       ReadScheduler scheduler =
           new ReadScheduler(own, parts.gate(), parts.requestCheck(), readers, parts.counters());
       schedulers.add(scheduler);

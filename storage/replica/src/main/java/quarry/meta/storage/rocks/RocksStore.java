@@ -225,7 +225,7 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public @Nullable StoreView lastingView() {
-    return recent.lastingView();
+    return opened.readOnly() ? recent.lastingView() : deleted.lastingView(recent::lastingView);
   }
 
   @Override

@@ -17,6 +17,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ChangeFeed;
 import quarry.meta.requests.Loop;
+import quarry.meta.requests.ReadAllowance;
 import quarry.meta.requests.ReadScheduler;
 import quarry.meta.requests.RequestCounters;
 import quarry.meta.simulation.check.ServedRead;
@@ -29,10 +30,14 @@ public final class ReadPort {
 
   private static final int CHANGE_PAGE_BYTES = 600;
 
+  /** Low, so that a simulation's few reads are enough to be held back at a voter. */
+  private static final int MIN_READS_PER_SECOND = 100;
+
   private final Cluster cluster;
   private final Node node;
   private final ChangeFeed changes;
   private final ReadScheduler scheduler;
+  private final ReadAllowance allowance;
   private final FairShare slowShare;
   private int slowCallerPauses;
   private long heardAt;
@@ -55,12 +60,13 @@ public final class ReadPort {
             Directory::getDefaultInstance,
             2,
             Limits.FRAME_BYTES);
+    allowance = new ReadAllowance(MIN_READS_PER_SECOND, loop.nanos());
     scheduler =
         new ReadScheduler(
             loop,
             gate,
             replica::requestCheck,
-            SimReads.readers(cluster, node, changes),
+            SimReads.readers(cluster, node, changes, allowance),
             new RequestCounters());
     slowShare = new FairShare(() -> slowCallerPauses == 0);
   }
@@ -92,6 +98,7 @@ public final class ReadPort {
   }
 
   void poll() {
+    allowance.observe(node.log().last().getIndex(), node.replica().gate().appliedIndex(), node.machine().clock().nanos());
     changes.poll();
   }
 

@@ -5,6 +5,7 @@ import quarry.meta.namespace.read.Reads;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ChangeFeed;
+import quarry.meta.requests.ReadAllowance;
 import quarry.meta.requests.ReadScheduler;
 import quarry.meta.simulation.world.Probe;
 
@@ -18,11 +19,12 @@ final class SimReads implements LoopReader.Host {
     this.node = node;
   }
 
-  static ReadScheduler.Readers readers(Cluster cluster, Node node, ChangeFeed changes) {
+  static ReadScheduler.Readers readers(Cluster cluster, Node node, ChangeFeed changes, ReadAllowance allowance) {
     return new ReadScheduler.Readers(
         node.state().newReader(new SimReads(cluster, node)),
         call -> call.finish(node.namespace().read(call.request())),
-        changes);
+        changes,
+ allowance);
   }
 
   @Override

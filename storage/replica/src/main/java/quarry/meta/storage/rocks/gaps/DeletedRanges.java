@@ -21,7 +21,7 @@ import quarry.meta.namespace.store.StoreView;
 /**
  * Passes a store's writes through a {@link Census}, and gives views whose cursors jump over its
  * gaps. Counting slows writes down, and most voters answer no lists. So it runs only while objects
- * are being listed. A range that was emptied before then is counted once a cursor has been slow in
+ * are being listed, and after a mass delete. A range that was emptied before then is counted once a cursor has been slow in
  * it.
  */
 public final class DeletedRanges {
@@ -32,6 +32,12 @@ public final class DeletedRanges {
 
   /** A voter that answers no lists still opens a few, as when a bucket is deleted. */
   static final int MIN_CURSORS_PER_PERIOD = 16;
+
+  /** A mass delete is under way if most of this many changes of objects are deletes. */
+  private static final int CHANGES_PER_SAMPLE = 4096;
+
+  /** Its first list may come long after it. */
+  static final long AFTER_MASS_DELETE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final Consumer<List<Row>> writer;
   private final Supplier<StoreView> views;
@@ -48,6 +54,9 @@ public final class DeletedRanges {
   private long index;
   private long periodStartNanos;
   private boolean isListed;
+  private long keepUntilNanos;
+  private int changes;
+  private int deletes;
 
   /**
    * Takes a store that is written only through this object.
@@ -67,6 +76,7 @@ public final class DeletedRanges {
     this.nanoClock = nanoClock;
     this.census = new Census(cellRows);
     this.periodStartNanos = nanoClock.getAsLong();
+    this.keepUntilNanos = periodStartNanos;
   }
 
   /** Writes to the store, and keeps the counts exact. */
@@ -79,6 +89,7 @@ public final class DeletedRanges {
       census.clear();
       throw e;
     }
+    noteDeletes(rows);
     noteCursors();
     if (isListed) {
       census.apply(rows, index);
@@ -88,13 +99,35 @@ public final class DeletedRanges {
 
   /** Returns the rows as they are now. */
   public synchronized StoreView view() {
-    return new View(views.get(), index);
+    return new View(views.get(), index, false);
+  }
+
+  /** The same from another source, which may have none. Only its listing cursors jump. */
+  public synchronized @Nullable StoreView lastingView(Supplier<@Nullable StoreView> source) {
+    StoreView rows = source.get();
+    return rows == null ? null : new View(rows, index, true);
   }
 
   /** Drops every count, and every count that is wanted. */
   public synchronized void forget() {
     suspected.set(null);
     census.clear();
+  }
+
+  private void noteDeletes(List<Row> rows) {
+    for (Row row : rows) {
+      if (row.key()[0] == Keys.OBJECT) {
+        deletes += row.value() == null ? 1 : 0;
+        if (++changes == CHANGES_PER_SAMPLE) {
+          if (deletes > CHANGES_PER_SAMPLE / 2) {
+            isListed = true;
+            keepUntilNanos = nanoClock.getAsLong() + AFTER_MASS_DELETE_NANOS;
+          }
+          changes = 0;
+          deletes = 0;
+        }
+      }
+    }
   }
 
   private void noteCursors() {
@@ -104,7 +137,7 @@ public final class DeletedRanges {
     if (now - periodStartNanos >= PERIOD_NANOS) {
       periodStartNanos = now;
       cursors.set(0);
-      if (!hasEnough) {
+      if (!hasEnough && now - keepUntilNanos >= 0) {
         isListed = false;
         census.clear();
       }
@@ -162,8 +195,10 @@ public final class DeletedRanges {
   private final class View implements StoreView {
     private final StoreView rows;
     private final long viewIndex;
+    private final boolean isLasting;
 
-    View(StoreView rows, long viewIndex) {
+    View(StoreView rows, long viewIndex, boolean isLasting) {
+      this.isLasting = isLasting;
       this.rows = rows;
       this.viewIndex = viewIndex;
     }
@@ -180,6 +215,11 @@ public final class DeletedRanges {
 
     @Override
     public StoreCursor cursor(byte[] from, byte[] to) {
+      return isLasting ? rows.cursor(from, to) : listingCursor(from, to);
+    }
+
+    @Override
+    public StoreCursor listingCursor(byte[] from, byte[] to) {
       if (from.length == 0 || from[0] != Keys.OBJECT) {
         return rows.cursor(from, to);
       }

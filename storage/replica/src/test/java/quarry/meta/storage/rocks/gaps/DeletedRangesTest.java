@@ -7,6 +7,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeSet;
@@ -39,7 +41,7 @@ class DeletedRangesTest {
         writeSome(rig, random);
         rig.countOnce(() -> writeSome(rig, random));
         StoreView stored = rig.store.view();
-        StoreView jumping = rig.ranges.view();
+        StoreView jumping = step % 2 == 0 ? rig.ranges.view() : rig.pin();
         checks.add(() -> compare(stored, jumping, random));
         checks.getLast().run();
         checks.get(random.nextInt(checks.size())).run();
@@ -55,6 +57,28 @@ class DeletedRangesTest {
     deleteMost(rig, order);
 
     assertThat(rig.deletesPassedByAList()).isLessThan(DELETED / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ascending", "descending", "random"})
+  void theFirstListAfterAMassDeleteJumpsOverMostOfIt(String order) {
+    Rig rig = new Rig(16);
+    deleteMost(rig, order);
+    rig.nanos += 2 * DeletedRanges.PERIOD_NANOS;
+    rig.set(List.of(), true);
+    // At most two samples pass before the delete is noticed.
+    assertThat(rig.deletesPassedByAList()).isLessThan(2 * 4096);
+  }
+
+  @Test
+  void aPinsListsJumpAndItsScansDoNot() {
+    Rig rig = new Rig(16);
+    rig.beListed();
+    deleteMost(rig, "random");
+    StoreView pin = rig.pin();
+    rig.set(List.of(DELETED + 200), true);
+    assertThat(rig.deletesPassedBy(pin::listingCursor)).isLessThan(DELETED / 100);
+    assertThat(rig.deletesPassedBy(pin::cursor)).isEqualTo(DELETED);
   }
 
   @Test
@@ -93,6 +117,10 @@ class DeletedRangesTest {
   private static Rig slowlyListedOnce() {
     Rig rig = new Rig(16);
     deleteMost(rig, "random");
+    rig.nanos += DeletedRanges.AFTER_MASS_DELETE_NANOS;
+    rig.set(List.of(), true);
+    rig.counts.forEach(Runnable::run);
+    rig.counts.clear();
     rig.nanosPerReading = TimedCursor.SLOW_NANOS;
     assertThat(rig.deletesPassedByAList()).isEqualTo(DELETED);
     return rig;
@@ -122,7 +150,7 @@ class DeletedRangesTest {
     int from = random.nextInt(400);
     byte[] to = key(from + 1 + random.nextInt(400));
     try (StoreCursor model = expected.cursor(key(from), to);
-        StoreCursor cursor = actual.cursor(key(from), to)) {
+        StoreCursor cursor = actual.listingCursor(key(from), to)) {
       for (int at = from; ; at = number(model.copyKey()) + 1) {
         byte[] target = key(at + random.nextInt(20));
         boolean seek = random.nextInt(4) == 0;
@@ -186,9 +214,17 @@ class DeletedRangesTest {
       }
     }
 
+    StoreView pin() {
+      return Objects.requireNonNull(ranges.lastingView(Wading::new));
+    }
+
     int deletesPassedByAList() {
+      return deletesPassedBy(ranges.view()::cursor);
+    }
+
+    int deletesPassedBy(BiFunction<byte[], byte[], StoreCursor> open) {
       deletesPassed = 0;
-      try (StoreCursor cursor = ranges.view().cursor(key(0), key(1 << 30))) {
+      try (StoreCursor cursor = open.apply(key(0), key(1 << 30))) {
         assertThat(cursor.next()).isTrue();
         assertThat(cursor.copyKey()).isEqualTo(key(DELETED));
       }
