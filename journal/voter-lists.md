@@ -19,7 +19,11 @@ That matters when voters stand in for listeners.
 into cells of 256 rows. Each write keeps the counts exact, and cursors jump over empty cells. Cursors return the same rows as before, so no reply, token or stored format changes.
 
 Counting runs while at least 16 cursors a minute are opened on objects. A cursor whose move takes 5 ms also asks for a count from that key, which covers earlier deletes and restarts.
-A write that does not say whether its key existed drops every count. Lasting views and read-only stores never use the counts.
+A write that does not say whether its key existed drops every count. Read-only stores never use the counts.
+
+Counting also begins when over half of 4,096 changes of objects are deletes, and goes on for ten minutes. The mix, at about a third, does not start it.
+A lasting view has two kinds of cursor. Pinned lists and summaries use the one that jumps. Backups and audits use the other, since a wrong count must not shape them.
+Both came after the figures below, and were not timed. In `DeletedRangesTest`, a first list passes under 8,192 of 50,000 deletes in each order, and a pinned list under 500. Both passed all before.
 
 ## Figures
 
@@ -37,8 +41,8 @@ Timing each move took a page of 1,000 from 0.39 and 0.46 ms to 0.41 and 0.58.
 
 ## What remains
 
-- A voter that nobody listed during the deletes is slow until one list and one count have passed them. Counting whenever bulk deletes arrive would close most of that.
-- Pinned lists and scans still step over every deleted key. They could use the same gaps, if audits and backups had a view of their own that did not.
+- A first list is still slow after a restart, more than ten minutes after the deletes, or if they were never most of the writes.
+- Scans and audits still step over every deleted key, on purpose. So does a pin whose range was emptied before it but counted after it.
 - The bound is for each row found, and not for each page. If one key in every cell survives, nothing is skipped.
 - The counts take at most 4 MiB, which covers about four million keys.
 - The simulator has a model in place of RocksDB, so it does not run this code. `DeletedRangesTest` compares old and new views with a model, with writes during each count. No cluster was timed.

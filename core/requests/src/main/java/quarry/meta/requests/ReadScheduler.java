@@ -22,7 +22,8 @@ import quarry.meta.protocol.wire.Request;
  * <ol>
  *   <li>Every read waits until the node is fresh enough for it ({@link ParkedReads}).
  *   <li>A read that the loop itself answers waits for its credential's turn ({@link LoopTurns}).
- *       Most then run at once. Under overload the {@link LoadShedder} refuses some. On a voter such a read waits for the {@link ReadAllowance} instead.
+ *       Most then run at once. Under overload the {@link LoadShedder} refuses some. On a voter such
+ *       a read waits for the {@link ReadAllowance} instead.
  *   <li>Any other read waits for a place in its connection's {@link FairShare}. So does a read on
  *       the loop if the disk is behind, or its reply may be large.
  *   <li>A read whose reply may be large waits for memory to be reserved for that.
@@ -41,7 +42,10 @@ public final class ReadScheduler {
    * @param allowance bounds a voter's quick reads
    */
   public record Readers(
-      @Nullable LoopReader onLoop, Consumer<Call> workers, ChangeFeed changes, ReadAllowance allowance) {
+      @Nullable LoopReader onLoop,
+      Consumer<Call> workers,
+      ChangeFeed changes,
+      ReadAllowance allowance) {
     /** With an allowance that watches no commits, and so sets no limit. */
     public Readers(@Nullable LoopReader onLoop, Consumer<Call> workers, ChangeFeed changes) {
       this(onLoop, workers, changes, new ReadAllowance(ReadAllowance.MIN_RATE, 0));

@@ -59,7 +59,8 @@ final class FrontEnds {
   private final RequestDispatcher dispatcher;
   private final Budget budget;
   private final Ports ports;
-  private final ReadAllowance allowance = new ReadAllowance(Integer.getInteger("x.min", ReadAllowance.MIN_RATE), System.nanoTime());
+  private final ReadAllowance allowance =
+      new ReadAllowance(ReadAllowance.MIN_RATE, System.nanoTime());
   private volatile long leadingTerm;
 
   FrontEnds(
@@ -123,7 +124,7 @@ final class FrontEnds {
             host.latencies,
             buckets,
             ranges,
- allowance);
+            allowance);
     dispatcher = new RequestDispatcher(config.clusterId(), parts, loops);
     // Nothing may hand work to the request loops once they have begun to stop.
     openParts.keep(host.core::halt);
@@ -156,8 +157,7 @@ final class FrontEnds {
         http(
             access,
             new S3Api(s3Node(access), forwarder, credentials, InstantSource.system())::install));
-    EventLoopGroup greeting =
-        openParts.loops(ThreadPlacement.HANDSHAKE_LOOPS, new Sizing(config).handshakeLoops());
+    EventLoopGroup greeting = openParts.loops("handshake", new Sizing(config).handshakeLoops());
     Handshakes handshakes = new Handshakes(greeting, loops, access);
     ports.open(
         Ports.NATIVE, greeting, (pipeline, own) -> nativePort.install(pipeline, own, handshakes));
@@ -197,7 +197,9 @@ final class FrontEnds {
     leadingTerm = host.voter == null ? 0 : host.voter.leadingTerm();
     if (host.voter != null) {
       allowance.observe(
-          host.storage.log().last().getIndex(), host.replica.gate().appliedIndex(), System.nanoTime());
+          host.storage.log().last().getIndex(),
+          host.replica.gate().appliedIndex(),
+          System.nanoTime());
     }
     changes.poll();
     discovery.poll();

@@ -98,9 +98,12 @@ final class Balancer {
         && subset.stream().noneMatch(node -> node.isUnresponsive(now));
   }
 
+  private static boolean awaitsFirstAnswers(Remote node) {
+    return node.window.isEasingIn() && node.owedReads() >= node.window.size();
+  }
+
   private boolean isOpeningUp(Remote node, long now) {
-    return node.isStarting(now)
-        || (node.window.isEasingIn() && node.owedReads() >= node.window.size() && canServe(node, now));
+    return node.isStarting(now) || (awaitsFirstAnswers(node) && canServe(node, now));
   }
 
   /** Returns null if the read must wait. */

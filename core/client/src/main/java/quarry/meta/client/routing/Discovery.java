@@ -165,7 +165,9 @@ final class Discovery {
       searchingSince = now;
     }
     askedAt = now;
-    if (answers == 0 && !needsVoters && (awaitsGreeting || now - searchingSince < FEW_SEEDS_NANOS)) {
+    if (answers == 0
+        && !needsVoters
+        && (awaitsGreeting || now - searchingSince < FEW_SEEDS_NANOS)) {
       for (int i = 0; i < seedQueue.size() && beingAsked.size() < MIN_SOURCES; i++) {
         ask(seedQueue.get(0));
         Collections.rotate(seedQueue, -1);

@@ -32,8 +32,11 @@ final class Link implements Network.Events {
   /** As long as a node waits. A fleet that kept abandoning its handshakes would finish none. */
   private static final long SLOW_GREETING_NANOS = MILLISECONDS.toNanos(10_000);
 
-  /** A node that is busy with a fleet's handshakes gets this long. Dialling others adds to them. */
-  private static final long QUEUED_NANOS = MILLISECONDS.toNanos(5000);
+  /**
+   * A node whose machine has answered may be busy with a fleet's handshakes, and dialling others
+   * would add to them. So it gets this much longer, though it may only be paused.
+   */
+  private static final long QUEUED_NANOS = MILLISECONDS.toNanos(4000);
 
   /** No attempt has this id, so an answer to it is only a sign of life. */
   static final long UNHEEDED_ID = 0;

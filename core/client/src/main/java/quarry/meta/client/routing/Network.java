@@ -51,7 +51,7 @@ public interface Network {
     /** More of a reply has come, which is not whole yet. */
     default void onArriving() {}
 
-    /** The node has shown that it is running, though the connection is not open yet. */
+    /** The node's machine has taken the connection, which may now wait its turn for TLS. */
     default void onQueued() {}
 
     /** The connection ended, or could not be made. */

@@ -22,6 +22,9 @@ final class ReadWindow {
   /** As long as a node's lag limit, since an overloaded node may fall silent or behind. */
   private static final long BUSY_NANOS = MILLISECONDS.toNanos(2000);
 
+  /** One burst, which leaves as a whole. */
+  private static final int FIRST_READS = 128;
+
   private double size = MAX_READS;
 
   /** Bounds the window after a new connection, and doubles in each round trip. */
@@ -36,7 +39,7 @@ final class ReadWindow {
 
   /** A node that has just started is slow, and its answers show how much more it can take. */
   void onConnected() {
-    easing = MIN_READS;
+    easing = FIRST_READS;
   }
 
   boolean isEasingIn() {

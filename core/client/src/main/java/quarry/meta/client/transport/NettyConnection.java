@@ -116,6 +116,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
 
   private void greet(Channel socket) {
     socket.pipeline().addLast(this);
+    if (socket.pipeline().get(SslHandler.class) != null) {
+      events.onQueued();
+    }
     Hello.Builder hello =
         Hello.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
@@ -194,7 +197,6 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     } else {
       welcomed = true;
       nodesNewestLevel = welcome.getNewestLevel();
-      events.onQueued();
       firstGreetings.onGreeted(this, () -> open(welcome));
     }
   }
@@ -250,10 +252,6 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   public boolean isFull() {
     return (pending != null && pending.readableBytes() >= MAX_PENDING_BYTES)
         || (channel != null && !channel.isWritable());
-  }
-
-  boolean isShakingHands() {
-    return !welcomed && !closed;
   }
 
   private void stopTimer() {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import quarry.meta.protocol.RevocationCount;
 import quarry.meta.client.routing.Network;
 import quarry.meta.protocol.wire.Reply;
 
@@ -20,9 +19,6 @@ import quarry.meta.protocol.wire.Reply;
  * behind the tasks already queued: at once for a lone caller, and in large writes under load.
  */
 final class NettyNetwork implements Network {
-  /** Leaves time for a probe, before the node would be taken for unresponsive. */
-  private static final long SLOW_HANDSHAKE_MS = 400;
-
   private final EventLoop loop;
   private final Targets targets;
   private final List<String> unheardSeeds;
@@ -43,33 +39,13 @@ final class NettyNetwork implements Network {
 
   @Override
   public Connection open(String address, Events events) {
-    CompletableFuture<Targets.Target> target = targets.find(address);
-    NettyConnection connection = dial(target, events);
-    if (targets.trust() != null) {
-      loop.schedule(
-          () -> askIfRunning(connection, target, events), SLOW_HANDSHAKE_MS, TimeUnit.MILLISECONDS);
-    }
+    NettyConnection connection = dial(targets.find(address), events);
     if (firstGreetings.awaits(connection)) {
       unheardSeeds.remove(address);
       // Behind the other first dials, and while they shake hands.
       loop.execute(() -> unheardSeeds.forEach(this::countAt));
     }
     return connection;
-  }
-
-  /** A node answers a probe ahead of the handshakes that wait, and a paused one does not. */
-  private void askIfRunning(
-      NettyConnection connection, CompletableFuture<Targets.Target> target, Events events) {
-    if (connection.isShakingHands()) {
-      RevocationProbe.ask(bootstrap(), target)
-          .thenAcceptAsync(
-              count -> {
-                if (count != RevocationCount.UNKNOWN) {
-                  events.onQueued();
-                }
-              },
-              loop);
-    }
   }
 
   private List<NettyConnection> dialUnheardSeeds() {

@@ -175,10 +175,10 @@ class ReadRoutingTest {
   @Test
   void aNewConnectionGetsFewReadsUntilItsNodeHasAnswered() {
     ScriptedCluster one = new ScriptedCluster(1, DEFAULTS);
-    one.node("l1").answersEveryMs = 40;
+    one.node("l1").delayMs = 40;
     List<Result> backlog = Stream.generate(() -> one.start(STAT)).limit(5000).toList();
     one.run(30);
-    assertThat(one.node("l1").reads).hasSize(32);
+    assertThat(one.node("l1").reads).hasSize(128);
     one.run(400);
     assertAnsweredWithin(backlog, 400);
     assertThat(one.node("v1").dials + one.node("v3").dials).isZero();

@@ -69,9 +69,9 @@ class SmallClientTest {
     cluster.nodes.values().forEach(node -> node.paused = true);
     Result read = cluster.start(STAT);
     List<Node> seeds = List.copyOf(connected());
-    greetAfterQueueing(seeds, 4000);
+    greetAfterQueueing(seeds, 1400);
     List<Node> listeners = connected().stream().filter(node -> !seeds.contains(node)).toList();
-    greetAfterQueueing(listeners, 4000);
+    greetAfterQueueing(listeners, 1400);
 
     assertThat(cluster.finish(read).from).startsWith("l");
     assertThat(cluster.nodes.values().stream().mapToInt(node -> node.dials).sum()).isEqualTo(4);

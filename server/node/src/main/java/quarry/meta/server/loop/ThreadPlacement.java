@@ -28,8 +28,6 @@ public final class ThreadPlacement {
   /** How the names of the request loops begin. */
   public static final String REQUEST_LOOPS = "request";
 
-  public static final String HANDSHAKE_LOOPS = "handshake";
-
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPlacement.class);
 
   private static final String COMPILER = "C2 Compiler";

@@ -54,7 +54,7 @@ public final class RequestDispatcher implements RequestHandler {
       Latencies latencies,
       BusiestNames buckets,
       RangeOwnership ranges,
- ReadAllowance allowance) {}
+      ReadAllowance allowance) {}
 
   private final String clusterId;
   private final Parts parts;
@@ -75,7 +75,7 @@ public final class RequestDispatcher implements RequestHandler {
               pool == null ? null : ListenerReads.newReader(loop, parts, pool),
               new WorkerQueues(own, parts),
               parts.changes(),
- parts.allowance());
+              parts.allowance());
       ReadScheduler scheduler =
           new ReadScheduler(own, parts.gate(), parts.requestCheck(), readers, parts.counters());
       schedulers.add(scheduler);

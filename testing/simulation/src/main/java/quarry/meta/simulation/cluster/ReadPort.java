@@ -98,7 +98,10 @@ public final class ReadPort {
   }
 
   void poll() {
-    allowance.observe(node.log().last().getIndex(), node.replica().gate().appliedIndex(), node.machine().clock().nanos());
+    allowance.observe(
+        node.log().last().getIndex(),
+        node.replica().gate().appliedIndex(),
+        node.machine().clock().nanos());
     changes.poll();
   }
 

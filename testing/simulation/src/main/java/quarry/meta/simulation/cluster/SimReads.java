@@ -19,12 +19,13 @@ final class SimReads implements LoopReader.Host {
     this.node = node;
   }
 
-  static ReadScheduler.Readers readers(Cluster cluster, Node node, ChangeFeed changes, ReadAllowance allowance) {
+  static ReadScheduler.Readers readers(
+      Cluster cluster, Node node, ChangeFeed changes, ReadAllowance allowance) {
     return new ReadScheduler.Readers(
         node.state().newReader(new SimReads(cluster, node)),
         call -> call.finish(node.namespace().read(call.request())),
         changes,
- allowance);
+        allowance);
   }
 
   @Override

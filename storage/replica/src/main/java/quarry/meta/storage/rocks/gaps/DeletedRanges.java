@@ -21,8 +21,8 @@ import quarry.meta.namespace.store.StoreView;
 /**
  * Passes a store's writes through a {@link Census}, and gives views whose cursors jump over its
  * gaps. Counting slows writes down, and most voters answer no lists. So it runs only while objects
- * are being listed, and after a mass delete. A range that was emptied before then is counted once a cursor has been slow in
- * it.
+ * are being listed, and after a mass delete. A range that was emptied before then is counted once a
+ * cursor has been slow in it.
  */
 public final class DeletedRanges {
   private static final Logger LOG = LoggerFactory.getLogger(DeletedRanges.class);
