@@ -12,6 +12,8 @@ import static quarry.meta.namespace.Requests.utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigInteger;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -24,17 +26,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.state.UsageJournal;
+import quarry.meta.namespace.store.StoreView;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.BucketTotals;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.OpenPin;
+import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
@@ -53,8 +60,10 @@ class BucketUsageTest {
     node.write(put("a", "123"));
     node.write(put("b", "12345"));
     node.write(put("b", "54321"));
-    assertThat(Payload.decode(node.log.getLast().bytes()).effects()).as("no new totals").hasSize(1);
     node.write(put("a", "1"));
+    assertThat(Payload.decode(node.log.getLast().bytes()).effects())
+        .as("no row of totals")
+        .hasSize(1);
     assertThat(totals()).isEqualTo("2 objects, 6 bytes");
     node.write(rename("a", "b"));
     assertThat(totals()).isEqualTo("1 objects, 1 bytes");
@@ -64,6 +73,56 @@ class BucketUsageTest {
     assertThat(totals()).isEqualTo("3 objects, 27670116110564327421 bytes");
     Stream.of("x", "y").forEach(key -> node.write(delete(key)));
     assertThat(totals()).isEqualTo("1 objects, " + Long.MAX_VALUE + " bytes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60, 600})
+  void totalsStayExactAndTheirJournalShortAcrossChangesOfLeader(int unloggedChanges) {
+    node =
+        new TestNode(
+            new WriteLimits(
+                9999, 1 << 20, 1 << 20, 4, 9, 9, 9, Duration.ofDays(1), unloggedChanges),
+            1 << 20);
+    List<String> buckets = List.of(BUCKET, "two", "three");
+    buckets.forEach(bucket -> node.write(createBucket().setBucket(bucket)));
+    Random random = new Random(unloggedChanges);
+    for (int turn = 0; turn < 6000; turn++) {
+      // The checked bucket also rests, so that a new leader inherits what its row lacks.
+      String bucket = buckets.get(random.nextInt(turn / 500 % 2, 3));
+      String key = "k" + random.nextInt(5);
+      switch (random.nextInt(6)) {
+        case 0, 1 -> node.submit(request(sized(key, random.nextLong() >>> 1).setBucket(bucket)));
+        case 2 -> node.submit(request(delete(key).setBucket(bucket)));
+        case 3 -> node.finishReads();
+        case 4 -> node.commitOne();
+        default -> node.apply(random.nextInt(4));
+      }
+      if (random.nextInt(100) == 0) {
+        node.namespace.requestFlush();
+      } else if (random.nextInt(200) == 0) {
+        node.crashAndLead(random.nextInt(3));
+      }
+      assertThat(totals()).isEqualTo(summed());
+    }
+    try (StoreView rows = node.store.view()) {
+      assertThat(UsageJournal.replay(rows, 0, new HashMap<>()))
+          .isLessThan(100 + 2L * unloggedChanges);
+    }
+  }
+
+  @Test
+  void aPinKeepsItsTotals() {
+    node.write(sized("a", 5));
+    Request.Builder read = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance());
+    long pin = Requests.body(node.read(read.build()), Pin.parser()).getPinId();
+    BucketTotals pinned = details().getTotals();
+    node.write(sized("b", 7));
+
+    assertThat(totals()).isEqualTo("2 objects, 12 bytes");
+    read.getListBucketsBuilder().setPinId(pin).setDetails(true);
+    assertThat(
+            Requests.body(node.read(read.build()), BucketPage.parser()).getBuckets(0).getTotals())
+        .isEqualTo(pinned);
   }
 
   @Test

@@ -70,7 +70,8 @@ class NamespaceModelTest {
               9,
               999,
               999,
-              Duration.ofDays(1));
+              Duration.ofDays(1),
+              100);
       node = new TestNode(limits, 1L << random.nextInt(21));
       session = node.openSession();
     }

@@ -30,7 +30,7 @@ import quarry.meta.protocol.wire.WriteResult;
 class WritePipelineTest {
   /** Four held keys, three sessions, four answers each and six in all. */
   private static final WriteLimits TIGHT =
-      new WriteLimits(4, 1 << 20, 1 << 20, 1, 3, 4, 6, Duration.ofSeconds(10));
+      new WriteLimits(4, 1 << 20, 1 << 20, 1, 3, 4, 6, Duration.ofSeconds(10), 9999);
 
   private final TestNode node = TestNode.with();
 
@@ -208,7 +208,8 @@ class WritePipelineTest {
   @Test
   void shortBatchesOfLargeRecordsAreRefusedOnceTheyFillTheLeadersMemoryButTheFirstGoesOn() {
     TestNode large =
-        new TestNode(new WriteLimits(9999, 400_000, 1 << 20, 4, 3, 4, 6, Duration.ofDays(1)), 0);
+        new TestNode(
+            new WriteLimits(9999, 400_000, 1 << 20, 4, 3, 4, 6, Duration.ofDays(1), 9999), 0);
     large.write(Requests.createBucket());
     Batch.Builder[] batches = {Batch.newBuilder(), Batch.newBuilder()};
     for (int i = 0; i < 200; i++) {

@@ -20,7 +20,7 @@ import quarry.meta.protocol.wire.WriteResult;
 /** Who may use a session, and which one goes when there are too many. */
 class WriteSessionsTest {
   private static final WriteLimits THREE_SESSIONS =
-      new WriteLimits(100, 1 << 20, 1 << 20, 1, 3, 100, 100, Duration.ofSeconds(10));
+      new WriteLimits(100, 1 << 20, 1 << 20, 1, 3, 100, 100, Duration.ofSeconds(10), 9999);
 
   private final TestNode node = new TestNode(THREE_SESSIONS, 1 << 20);
 

@@ -60,6 +60,13 @@ public final class Operations {
     /** It may read many keys for each that it lists, so it waits among the scans. */
     static final Operation<?> FILTERED_LIST = listing(Queue.SCANS).build();
 
+    /** Its totals may take a pass over the recent writes. */
+    static final Operation<?> DETAILED_BUCKET =
+        read(Request::getStatBucket, Queue.LISTS)
+            .bucket(StatBucket::getBucket)
+            .replyBytes(stat -> DETAILED_BUCKET_BYTES + SETTINGS_BYTES)
+            .build();
+
     /** Its splits take many reads of the store. */
     static final Operation<?> PIN_OF_PREFIX = pinOpening(Queue.SCANS).build();
   }
@@ -72,6 +79,8 @@ public final class Operations {
       return SlowForms.FILTERED_LIST;
     } else if (request.hasOpenPin() && request.getOpenPin().hasBucket()) {
       return SlowForms.PIN_OF_PREFIX;
+    } else if (request.hasStatBucket() && request.getStatBucket().getDetails()) {
+      return SlowForms.DETAILED_BUCKET;
     }
     OperationCase asked = request.getOperationCase();
     Operation<?> operation = TABLE[asked.ordinal()];
@@ -114,10 +123,7 @@ public final class Operations {
               .rules(Operations::checkTombstoneKeys)
               .replyBytes(read -> (1L + read.getKeysCount()) * TOMBSTONE_BYTES);
       case STAT_BUCKET ->
-          read(Request::getStatBucket, Queue.STATS)
-              .quick()
-              .bucket(StatBucket::getBucket)
-              .replyBytes(stat -> stat.getDetails() ? DETAILED_BUCKET_BYTES + SETTINGS_BYTES : 0);
+          read(Request::getStatBucket, Queue.STATS).quick().bucket(StatBucket::getBucket);
       case LIST_OBJECTS ->
           listing(Queue.LISTS)
               .quick()

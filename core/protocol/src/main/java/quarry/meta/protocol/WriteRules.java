@@ -103,11 +103,11 @@ final class WriteRules {
   }
 
   private static void copy(Copy copy) throws InvalidRequest {
-    rename(Writes.asRename(known(copy)));
+    known(known(copy).getDescription());
+    rename(Writes.asRename(copy));
     if (copy.hasFromBucket()) {
       FieldRules.bucket(copy.getFromBucket());
     }
-    known(copy.getDescription());
     FieldRules.record(Writes.copied(copy, ObjectRecord.getDefaultInstance()));
   }
 

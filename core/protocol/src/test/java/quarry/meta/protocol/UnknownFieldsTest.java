@@ -74,7 +74,7 @@ class UnknownFieldsTest {
     for (FieldDescriptor field : empty.getDescriptorForType().getFields()) {
       switch (field.getName()) {
         case "bucket", "etag", "name" -> named.setField(field, "name");
-        case "key" -> named.setField(field, copyFromUtf8("key"));
+        case "key", "to" -> named.setField(field, copyFromUtf8("key"));
         default -> {}
       }
     }

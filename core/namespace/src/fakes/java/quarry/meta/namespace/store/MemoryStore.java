@@ -2,9 +2,10 @@ package quarry.meta.namespace.store;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,14 +71,21 @@ public final class MemoryStore implements OrderedStore {
 
   @Override
   public List<byte[]> splits(int ranges) {
-    List<byte[]> keys = new ArrayList<>();
+    // By bytes, as the real stores go.
+    NavigableMap<Long, byte[]> byStart = new TreeMap<>();
+    long bytes = 0;
     try (StoreCursor cursor = view().cursor(new byte[0], new byte[] {-1})) {
       while (cursor.next()) {
-        keys.add(cursor.copyKey());
+        byStart.put(bytes, cursor.copyKey());
+        bytes += cursor.keyLength() + cursor.valueLength();
       }
     }
-    int parts = Math.min(ranges, keys.size());
-    return IntStream.range(1, parts).mapToObj(i -> keys.get(i * keys.size() / parts)).toList();
+    long total = bytes;
+    int parts = Math.min(ranges, byStart.size());
+    return IntStream.range(1, parts)
+        .mapToObj(i -> byStart.floorEntry(i * total / parts).getValue())
+        .distinct()
+        .toList();
   }
 
   @Override

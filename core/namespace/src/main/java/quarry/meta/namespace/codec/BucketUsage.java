@@ -45,6 +45,16 @@ public record BucketUsage(long id, Amount totals, @Nullable RowKey countedBelow)
     return countedBelow == null || key.compareTo(countedBelow) < 0;
   }
 
+  /**
+   * Adds what the row lacks, if anything. The row of a bucket that is being counted lacks nothing.
+   */
+  public BucketUsage plus(@Nullable Amount unlogged) {
+    if (unlogged != null && isCounted()) {
+      totals.add(unlogged);
+    }
+    return this;
+  }
+
   public BucketUsage withId(long newId) {
     return new BucketUsage(newId, totals, countedBelow);
   }

@@ -29,6 +29,20 @@ public interface RowCodec {
 
     /** The same for bytes. It is never negative. */
     long countedBytes(byte[] value);
+
+    default int objectsGained(Effect effect) {
+      byte[] before = effect.before();
+      byte[] after = effect.after();
+      return (after == null ? 0 : countedObjects(after))
+          - (before == null ? 0 : countedObjects(before));
+    }
+
+    default long bytesGained(Effect effect) {
+      byte[] before = effect.before();
+      byte[] after = effect.after();
+      return (after == null ? 0 : countedBytes(after))
+          - (before == null ? 0 : countedBytes(before));
+    }
   }
 
   /** The codec of a kind whose rows can hold a blob. Each belongs to a bucket. */

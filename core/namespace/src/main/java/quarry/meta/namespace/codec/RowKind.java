@@ -41,12 +41,14 @@ public enum RowKind {
   SETTING('t', Owner.CLUSTER, RowCodec.OPAQUE),
   /** Exists while a bucket is marked complete. */
   COMPLETE_MARK('u', Owner.BUCKET, RowCodec.OPAQUE),
-  /** A bucket's id and totals. A load from a backup works them out again. */
+  /** A bucket's id, and its totals as last logged. A load from a backup works them out again. */
   BUCKET_USAGE('v', Owner.BUCKET, RowCodec.OPAQUE),
   /** How much is known of a bucket's deletes. */
   DELETE_TRACKING('w', Owner.BUCKET, RowCodec.OPAQUE),
   /** A deleted key that an import must not bring back. */
   TOMBSTONE('x', Owner.BUCKET, RowCodec.OPAQUE),
+  /** How far the totals are logged, and after that row the changes to them since, by payload. */
+  USAGE_JOURNAL('y', Owner.CLUSTER, RowCodec.OPAQUE),
   /** The row that says where the replica stands, and after it the log's earlier eras, by index. */
   POSITION('z', Owner.CLUSTER, RowCodec.OPAQUE),
 

@@ -7,6 +7,7 @@ import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.Operations;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -28,6 +29,9 @@ public final class Reads {
   private final Tokens tokens;
   private final long maxReplyBytes;
 
+  /** For the newest views. Its readers take turns, so that it only ever moves forward. */
+  private final UnloggedTotals unlogged = new UnloggedTotals();
+
   public Reads(AppliedState state, Pins pins, Tokens tokens, long maxReplyBytes) {
     this.maxReplyBytes = maxReplyBytes;
     this.state = state;
@@ -37,6 +41,15 @@ public final class Reads {
 
   public Reply read(Request request) {
     long pinId = Operations.of(request).pinId(request);
+    if (pinId == 0 && UnloggedTotals.areWantedBy(request)) {
+      synchronized (unlogged) {
+        return read(request, 0);
+      }
+    }
+    return read(request, pinId);
+  }
+
+  private Reply read(Request request, long pinId) {
     NamespaceView view = pinId == 0 ? newestView(request) : pins.acquire(pinId);
     if (view == null) {
       return pinId == 0 ? CLOSED : PIN_LOST;
@@ -79,7 +92,7 @@ public final class Reads {
     return switch (request.getOperationCase()) {
       case STAT -> new StatRead(request.getStat());
       case STAT_MANY -> new StatManyRead(request.getStatMany(), maxReplyBytes);
-      case STAT_BUCKET -> new StatBucketRead(request.getStatBucket());
+      case STAT_BUCKET -> new StatBucketRead(request.getStatBucket(), unlogged);
       case READ_TOMBSTONES -> new TombstonesRead(request.getReadTombstones());
       case LIST_OBJECTS ->
           Operations.isFiltered(request.getListObjects())
@@ -104,10 +117,13 @@ public final class Reads {
 
   /** Its rows are not held beside it, so it may be twice as long as other replies. */
   private Reply listBuckets(NamespaceView view, Request request) {
+    ListBuckets list = request.getListBuckets();
+    UnloggedTotals totals = list.getPinId() == 0 ? unlogged : new UnloggedTotals();
     ByteString page =
         Scans.buckets(
             view.rows(),
-            request.getListBuckets(),
+            list,
+            list.getDetails() ? totals.at(view) : null,
             request.getCallerBucketsList(),
             2 * maxReplyBytes);
     return page == null ? Replies.tooLarge() : ReadReplies.ok(view.index(), page);

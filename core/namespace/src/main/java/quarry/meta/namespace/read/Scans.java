@@ -2,7 +2,9 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Amount;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.MalformedException;
@@ -38,7 +40,11 @@ final class Scans {
    * null once it is too long.
    */
   static @Nullable ByteString buckets(
-      StoreView rows, ListBuckets request, List<String> patterns, long maxBytes) {
+      StoreView rows,
+      ListBuckets request,
+      @Nullable Map<ByteString, Amount> unlogged,
+      List<String> patterns,
+      long maxBytes) {
     int left = Limits.pageBuckets(request);
     byte[] prefix = Keys.bucket(request.getPrefixBytes());
     byte[] from = Keys.max(prefix, Keys.after(Keys.bucket(request.getStartAfterBytes())));
@@ -61,7 +67,7 @@ final class Scans {
         page.addBuckets(
             StatBucketRead.describe(
                 Records.decodeBucket(name, cursor.valueBuffer(), cursor.valueLength()),
-                request.getDetails(),
+                unlogged,
                 rows));
       }
     }

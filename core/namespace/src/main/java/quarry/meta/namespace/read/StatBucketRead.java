@@ -1,12 +1,15 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Amount;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.Replies;
@@ -18,8 +21,11 @@ import quarry.meta.protocol.wire.StatBucket;
 final class StatBucketRead implements Read {
   private final ByteString name;
   private final boolean details;
+  private final UnloggedTotals unlogged;
 
-  StatBucketRead(StatBucket request) {
+  /** With details, it must run on a worker. */
+  StatBucketRead(StatBucket request, UnloggedTotals unlogged) {
+    this.unlogged = unlogged;
     this.name = request.getBucketBytes();
     this.details = request.getDetails();
   }
@@ -27,16 +33,18 @@ final class StatBucketRead implements Read {
   @Override
   public @Nullable Reply attempt(ReadContext context) {
     Fetch rows = context.newFetch();
-    return context.untilComplete(rows, () -> reply(context.index(), rows));
+    return context.untilComplete(rows, () -> reply(context.view(), rows));
   }
 
-  private Reply reply(long index, StoreView rows) {
+  private Reply reply(NamespaceView view, StoreView rows) {
+    long index = view.index();
     byte[] row = rows.get(Keys.bucket(name));
     if (row == null) {
       return ReadReplies.noSuchBucket(index);
     }
     BucketRecord.Builder bucket =
-        describe(Records.decodeBucket(name, row, row.length), details, rows);
+        describe(
+            Records.decodeBucket(name, row, row.length), details ? unlogged.at(view) : null, rows);
     if (details) {
       bucket.putAllSettings(
           BucketConfigs.decodeSettings(rows.get(BucketConfigs.settingsKey(name).bytes())));
@@ -44,13 +52,20 @@ final class StatBucketRead implements Read {
     return Replies.ok(index, bucket.build());
   }
 
-  /** Adds what the bucket's other rows say of it. */
-  static BucketRecord.Builder describe(BucketRecord plain, boolean details, StoreView rows) {
+  /**
+   * Adds what the bucket's other rows say of it.
+   *
+   * @param unlogged null to leave out the details
+   */
+  static BucketRecord.Builder describe(
+      BucketRecord plain, @Nullable Map<ByteString, Amount> unlogged, StoreView rows) {
     ByteString name = plain.getNameBytes();
     BucketRecord.Builder bucket =
         plain.toBuilder().setComplete(CompleteBucketRead.isComplete(name, rows));
-    if (details) {
-      BucketUsage usage = BucketUsage.decode(name, rows.get(BucketUsage.key(name).bytes()));
+    if (unlogged != null) {
+      BucketUsage usage =
+          BucketUsage.decode(name, rows.get(BucketUsage.key(name).bytes()))
+              .plus(unlogged.get(name));
       byte[] config = rows.get(BucketConfigs.key(name).bytes());
       bucket.setId(usage.id()).setObjectModel(rows.get(BlobRows.markKey(name).bytes()) != null);
       if (usage.isCounted()) {

@@ -21,6 +21,7 @@ public final class AppliedState {
   private final RowCache rowCache;
   private final NamespaceViews views;
   private final ControlRows control;
+  private final UsageJournal usage;
 
   /** Held to change or publish state. Reads never take it; pins and a new leader do. */
   private final Object applyLock = new Object();
@@ -33,6 +34,7 @@ public final class AppliedState {
       StorePosition position = StorePosition.decode(rows.get(StorePosition.key()));
       this.rowCache = new RowCache(cacheBytes, position.totals().objects());
       this.control = new ControlRows(rows, position);
+      this.usage = new UsageJournal(rows);
       this.views =
           new NamespaceViews(
               store, applyLock, new NamespaceView(position, control.settings(), rows));
@@ -82,6 +84,7 @@ public final class AppliedState {
     synchronized (applyLock) {
       Settings before = control.settings();
       StorePosition position = control.addRows(payloads, lastIndex, metadata.current(), batch);
+      usage.addRows(effects, position.totals().payloads(), batch);
       store.write(batch);
       control.onWritten();
       rowCache.apply(effects, lastIndex, position.totals().objects());

@@ -28,11 +28,8 @@ final class BucketAccount {
   /** Whether its records may share blobs. */
   boolean isMarked;
 
-  /** Whether the open entry has changed the totals. */
-  boolean isUnlogged;
-
-  /** The row as it was last logged, if that is known. */
-  byte @Nullable [] logged;
+  /** Null unless this leader has changed the totals since they were last logged. */
+  TotalsLog.@Nullable Lag lag;
 
   BucketAccount(ByteString bucket, BucketUsage usage) {
     this.name = bucket;

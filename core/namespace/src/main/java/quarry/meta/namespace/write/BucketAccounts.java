@@ -3,12 +3,10 @@ package quarry.meta.namespace.write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Amount;
@@ -20,25 +18,25 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.protocol.Feature;
 
 /**
  * Keeps each bucket's totals in step with the decided writes, and holds those to its quotas. One
- * thread decides, so the totals are exact without a lock. They are logged once for each entry and
- * bucket, as the entry closes. For the pipeline's thread.
+ * thread decides, so the totals are exact without a lock. The {@link TotalsLog} logs them. For the
+ * pipeline's thread.
  */
 final class BucketAccounts {
   /**
-   * Each takes about 300 bytes. With more, all are forgotten, and each is read again when it is
-   * next needed.
+   * Each takes about 300 bytes. With more, those that are logged are forgotten, and each is read
+   * again when it is next needed.
    */
   private static final int MAX_ACCOUNTS = 131_072;
 
   private final PipelineHost host;
-  private final PendingRows pending;
+  private final TotalsLog log;
   private final UncountedChanges uncounted;
   private final Map<ByteString, BucketAccount> accounts = new HashMap<>();
-  private final List<BucketAccount> unlogged = new ArrayList<>();
 
   /** Spares a write's later rows the lookup. */
   private @Nullable BucketAccount latest;
@@ -46,9 +44,14 @@ final class BucketAccounts {
   /** Whether totals are kept. It changes only between decisions. */
   private boolean isOn;
 
-  BucketAccounts(PipelineHost host, PendingRows pending, UncountedChanges uncounted) {
+  BucketAccounts(
+      PipelineHost host,
+      AppliedState state,
+      WriteLimits limits,
+      PendingRows pending,
+      UncountedChanges uncounted) {
     this.host = host;
-    this.pending = pending;
+    this.log = new TotalsLog(state, pending, limits.unloggedChanges(), MAX_ACCOUNTS / 2);
     this.uncounted = uncounted;
   }
 
@@ -61,16 +64,14 @@ final class BucketAccounts {
   /** See {@link Transaction#usage}. */
   BucketUsage usage(ByteString bucket, Transaction txn) {
     BucketAccount account = accounts.get(bucket);
-    return BucketUsage.decode(
-        bucket,
-        account == null || !account.isUnlogged
-            ? txn.get(BucketUsage.key(bucket))
-            : account.usage.encode());
+    return account == null || account.lag == null
+        ? BucketUsage.decode(bucket, txn.get(BucketUsage.key(bucket))).plus(log.inherited(bucket))
+        : BucketUsage.decode(bucket, account.usage.encode());
   }
 
   /**
    * Reads the accounts that a write's changes need, and returns whether their quotas allow them.
-   * The rows that will hold the new totals are added to the footprint.
+   * The rows that its entry must log for them are added to the footprint.
    */
   boolean admit(List<Effect> changes, Transaction txn, Footprint footprint) {
     if (!turnOnIfDue()) {
@@ -86,7 +87,7 @@ final class BucketAccounts {
           load(changes, txn);
           account = requireNonNull(find(change.key()));
         }
-        if (!account.equals(previous)) {
+        if (!account.usage.isCounted() && !account.equals(previous)) {
           footprint.addWeight(account.weight());
           previous = account;
         }
@@ -128,39 +129,29 @@ final class BucketAccounts {
     }
   }
 
-  /** Logs the totals that the entry has changed. */
   void closeEntry(Draft draft) {
-    // The log stores each key as its difference from the one before.
-    unlogged.sort(Comparator.comparing(account -> account.row));
-    for (BucketAccount account : unlogged) {
-      if (account.isUnlogged) {
-        account.isUnlogged = false;
-        byte[] value = account.usage.encode();
-        // Most renames, and overwrites of the same size, leave it as it was.
-        if (!Arrays.equals(value, account.logged)) {
-          account.logged = value;
-          pending.add(draft.add(new Effect(account.row, null, value)));
-        }
-      }
-    }
-    unlogged.clear();
+    log.closeEntry(draft);
     if (accounts.size() > MAX_ACCOUNTS) {
-      accounts.clear();
+      accounts.values().removeIf(account -> account.lag == null);
       latest = null;
     }
   }
 
-  private void count(RowCodec.Counted codec, Effect effect, Draft draft) {
-    BucketAccount account = requireNonNull(find(effect.key()));
-    if (!account.usage.covers(effect.key())) {
-      uncounted.add(draft.number(), codec, effect);
-      return;
+  /** See {@link TotalsLog#settleInherited}. */
+  void poll(Consumer<PendingWrite> pipeline) {
+    if (turnOnIfDue()) {
+      log.settleInherited(pipeline);
     }
-    account.usage.totals().addChange(codec, effect.before(), effect.after());
-    if (!account.isUnlogged) {
-      account.isUnlogged = true;
-      unlogged.add(account);
-      draft.reserveWeight(account.weight());
+  }
+
+  private void count(RowCodec.Counted codec, Effect effect, Draft draft) {
+    BucketAccount account = of(effect.key());
+    log.onNote();
+    if (account.usage.covers(effect.key())) {
+      account.usage.totals().add(codec.objectsGained(effect), codec.bytesGained(effect));
+      log.onChanged(account, draft);
+    } else {
+      uncounted.add(draft.number(), codec, effect);
     }
   }
 
@@ -168,6 +159,8 @@ final class BucketAccounts {
     if (kind == RowKind.BUCKET && value != null) {
       accounts.put(bucket, new BucketAccount(bucket, BucketUsage.decode(bucket, null)));
       latest = null;
+    } else if (kind == RowKind.BUCKET_USAGE) {
+      log.onLogged(bucket);
     }
     BucketAccount account = accounts.get(bucket);
     if (account == null) {
@@ -178,10 +171,9 @@ final class BucketAccounts {
       account.isMarked = value != null;
     } else if (kind == RowKind.BUCKET_USAGE) {
       account.usage = BucketUsage.decode(bucket, value);
-      account.logged = value;
-      account.isUnlogged = false;
+      account.lag = null;
     } else if (value == null) {
-      account.isUnlogged = false;
+      account.lag = null;
       accounts.remove(bucket);
       latest = null;
     }

@@ -25,6 +25,7 @@ public final class Epoch {
   private final Decider decider;
   private final ClassSurvey survey;
   private final UsageSurvey usageSurvey;
+  private final BucketAccounts accounts;
   private final OldRecordBytes old;
   private final PendingRows pending = new PendingRows();
   private final BucketRows buckets = new BucketRows();
@@ -54,7 +55,7 @@ public final class Epoch {
     this.survey = new ClassSurvey(state, settings, totals.objects(), host, this::submit);
     RemovalHorizon removals = new RemovalHorizon(host, settings, start.totals());
     UncountedChanges uncounted = new UncountedChanges();
-    BucketAccounts accounts = new BucketAccounts(host, pending, uncounted);
+    this.accounts = new BucketAccounts(host, state, limits, pending, uncounted);
     this.drafts =
         new Drafts(
             number,
@@ -110,6 +111,7 @@ public final class Epoch {
   public void decideReady() {
     survey.poll();
     usageSurvey.poll();
+    accounts.poll(this::submit);
     startGathered();
     undecided.decideReady(this::refuseUnread);
     retireApplied();

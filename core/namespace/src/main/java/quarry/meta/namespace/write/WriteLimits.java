@@ -14,6 +14,8 @@ import quarry.meta.protocol.Limits;
  * @param sessionAnswers unsettled writes in one session; more are refused
  * @param totalAnswers beyond this many in all sessions together, the longest idle expires
  * @param sessionIdle a session may expire when it has not written for this long
+ * @param unloggedChanges a bucket's totals are logged once they are this many changes, of any
+ *     bucket, behind
  */
 public record WriteLimits(
     int heldKeys,
@@ -23,7 +25,8 @@ public record WriteLimits(
     int sessions,
     int sessionAnswers,
     int totalAnswers,
-    Duration sessionIdle) {
+    Duration sessionIdle,
+    int unloggedChanges) {
 
   /** Holds a third of a second of peak load, and keeps the session table under about 40 MiB. */
   public static final WriteLimits DEFAULT =
@@ -35,7 +38,8 @@ public record WriteLimits(
           65_536,
           Limits.UNSETTLED_WRITES,
           524_288,
-          Duration.ofMinutes(10));
+          Duration.ofMinutes(10),
+          524_288);
 
   public WriteLimits {
     Limits.require(sessionAnswers <= totalAnswers, "one session's outcomes must fit among all");
@@ -51,7 +55,8 @@ public record WriteLimits(
         sessions,
         sessionAnswers,
         totalAnswers,
-        sessionIdle);
+        sessionIdle,
+        unloggedChanges);
   }
 
   /** Of the records that held writes have read. Each is copied twice more, into the entry. */

@@ -24,7 +24,7 @@ record ChangeReader(String clusterId, List<String> buckets) {
 
   Caller.Result<Page> read(Caller caller, Session session, long after) {
     return caller.record(
-        () -> fetch(session.changesAfter(new Cursor(clusterId, after))),
+        () -> fetch(session.withObjectModel().changesAfter(new Cursor(clusterId, after))),
         new Page(after, List.of()),
         (call, page) -> new Event.Changes(call, after, page.last, page.changes));
   }

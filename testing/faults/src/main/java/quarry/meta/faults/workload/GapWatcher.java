@@ -66,7 +66,12 @@ final class GapWatcher implements Actor {
   private boolean hasEntryAfter(Archive archive, Point from) {
     Cursor cursor = new Cursor(archive.clusterId(), archive.historyId(), from.index(), from.hash());
     try {
-      return session.at(advertised).fullEntriesAfter(cursor).nextPage(Duration.ZERO).getLastIndex()
+      return session
+              .at(advertised)
+              .withObjectModel()
+              .fullEntriesAfter(cursor)
+              .nextPage(Duration.ZERO)
+              .getLastIndex()
           > from.index();
     } catch (QuarryException e) {
       return false;

@@ -10,12 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.CheckOp;
@@ -26,7 +22,6 @@ import quarry.meta.client.Op;
 import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.QuarryException;
 import quarry.meta.client.RenameOp;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
@@ -71,17 +66,11 @@ final class QuotaRaces implements Actor {
   @Override
   public void step() {
     if (!isSeeded) {
-      attempt(this::seed);
+      Races.attempt(this::seed);
       return;
     }
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Stream.generate(seeds::split)
-          .limit(RACERS)
-          .map(random -> CompletableFuture.runAsync(() -> race(random), threads))
-          .toList()
-          .forEach(CompletableFuture::join);
-    }
-    attempt(this::audit);
+    Races.run(RACERS, CALLS_PER_RACER, seeds, this::write);
+    Races.attempt(this::audit);
   }
 
   /** Safe to repeat. */
@@ -99,12 +88,6 @@ final class QuotaRaces implements Actor {
       session.batch(buckets.getFirst(), ops);
     }
     isSeeded = true;
-  }
-
-  private void race(RandomGenerator random) {
-    for (int i = 0; i < CALLS_PER_RACER; i++) {
-      attempt(() -> write(random));
-    }
   }
 
   private void write(RandomGenerator random) {
@@ -167,13 +150,5 @@ final class QuotaRaces implements Actor {
 
   private static PutOp tokenAt(String key) {
     return PutOp.of(key, 10, "token").modified(TOKEN_TIME);
-  }
-
-  private static void attempt(Runnable calls) {
-    try {
-      calls.run();
-    } catch (QuarryException _) {
-      // Faults, quotas and conditions refuse most calls here. The audit judges what is left.
-    }
   }
 }

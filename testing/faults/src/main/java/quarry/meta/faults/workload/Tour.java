@@ -89,7 +89,9 @@ final class Tour implements Actor {
 
   private static long readChanges(JsonApi api, long index, Freshness freshness) {
     return api.send(
-        "changes", Map.of("afterIndex", index, "trustIndex", true, "maxBytes", 1), freshness);
+        "changes",
+        Map.of("afterIndex", index, "trustIndex", true, "maxBytes", 1, "objectModel", true),
+        freshness);
   }
 
   @Override

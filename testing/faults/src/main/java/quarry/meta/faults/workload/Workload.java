@@ -218,6 +218,8 @@ public final class Workload implements AutoCloseable {
         BucketRaces.PERIOD);
     traffic.start(
         new QuotaRaces(buckets.getFirst(), client, recorder, random.split()), QuotaRaces.PERIOD);
+    traffic.start(
+        new BlobRaces(buckets.getFirst(), client, recorder, random.split()), BlobRaces.PERIOD);
   }
 
   /** Adds hundreds of workers that never rest, until the crew is stopped. */

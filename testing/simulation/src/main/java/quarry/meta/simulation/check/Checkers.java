@@ -17,6 +17,7 @@ public final class Checkers {
   private final OneHistory oneHistory;
   private final ExactBuckets exactBuckets;
   private final ExactlyOnce exactlyOnce;
+  private final FreedBlobs freedBlobs;
   private final long maxLagNanos;
   private Consumer<Entry> commitWatcher = _ -> {};
 
@@ -29,6 +30,7 @@ public final class Checkers {
     oneHistory = new OneHistory(world, history);
     exactlyOnce = new ExactlyOnce(history);
     exactBuckets = new ExactBuckets(history);
+    freedBlobs = new FreedBlobs(world);
   }
 
   public History history() {
@@ -71,6 +73,7 @@ public final class Checkers {
       durableWrites.beforeCommit(entry);
       History.Step step = history.add(entry);
       oneHistory.checkChanges(step);
+      freedBlobs.onCommitted(step);
       exactlyOnce.onCommitted(entry.getIndex(), step);
       commitWatcher.accept(entry);
     } else {

@@ -40,6 +40,7 @@ final class ExactBuckets {
       String target = History.path(bucket, Writes.target(op));
       switch (op.getOpCase()) {
         case PUT -> after.objects().put(target, op.getPut().getRecord());
+        case COPY -> after.objects().put(target, after.sourceOf(op.getCopy(), bucket));
         case DELETE -> after.objects().remove(target);
         case RENAME ->
             after

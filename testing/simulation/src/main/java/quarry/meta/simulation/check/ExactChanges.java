@@ -30,6 +30,9 @@ final class ExactChanges {
     Map<Long, List<Change>> actual = new TreeMap<>();
     page.getEntriesList().forEach(entry -> actual.put(entry.getIndex(), entry.getChangesList()));
     expected.values().removeIf(List::isEmpty);
+    if (!asked.getObjectModel()) {
+      actual.forEach((index, seen) -> FreedBlobs.checkOldReader(seen, history.step(index)));
+    }
     long hash = page.getCursor().getHash();
     Violation.unless(
         (asked.getFullEntries() || actual.equals(expected))

@@ -16,6 +16,7 @@ import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
@@ -60,6 +61,15 @@ public final class History {
 
     long bytesIn(String bucket) {
       return in(bucket).values().stream().mapToLong(ObjectRecord::getSize).sum();
+    }
+
+    boolean holds(ByteString blob) {
+      return objects.values().stream().anyMatch(record -> record.getLocation().equals(blob));
+    }
+
+    /** Returns what a copy into a bucket reads. */
+    ObjectRecord sourceOf(Copy copy, String bucket) {
+      return get(copy.hasFromBucket() ? copy.getFromBucket() : bucket, copy.getKey());
     }
 
     /** Empty for a missing object. */

@@ -7,6 +7,7 @@ import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.Check;
+import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Patch;
@@ -26,6 +27,8 @@ final class OpRules {
     return switch (op.getOpCase()) {
       case PUT -> decide(op.getPut(), target);
       case RENAME -> decide(op.getRename(), contents.get(bucket, op.getRename().getKey()), target);
+      case COPY ->
+          decide(Writes.asRename(op.getCopy()), contents.sourceOf(op.getCopy(), bucket), target);
       case PATCH ->
           test(
               target,
@@ -76,7 +79,28 @@ final class OpRules {
               || IntStream.range(0, step.changes().size()).anyMatch(i -> isEffect(op, step, i)),
           OneHistory.NAME,
           () -> op + " succeeded, but its entry has " + step.changes());
+      Violation.unless(
+          !op.hasCopy()
+              || IntStream.range(0, step.changes().size())
+                  .anyMatch(i -> isCopy(op.getCopy(), Writes.bucket(write, op), step, i)),
+          OneHistory.NAME,
+          () -> op + " succeeded, but its entry has " + step.changes());
     }
+  }
+
+  private static boolean isCopy(Copy copy, String bucket, History.Step step, int at) {
+    Change change = step.changes().get(at);
+    ObjectRecord source = step.stages().get(at).sourceOf(copy, bucket);
+    ObjectRecord after = change.getAfter();
+    return change.getBucket().equals(bucket)
+        && change.getKey().equals(copy.getTo())
+        && after.getVersion() > source.getVersion()
+        && after.equals(
+            source.toBuilder()
+                .setVersion(after.getVersion())
+                .setModifiedMs(step.timeMs())
+                .clearPlacedMs()
+                .build());
   }
 
   private static boolean isEffect(BatchOp op, History.Step step, int at) {

@@ -60,7 +60,8 @@ public record Setup(
                 (int) dice.scale(2, 16),
                 (int) dice.scale(4, 256),
                 1024,
-                Duration.ofNanos(dice.scale(500 * World.MILLIS, 60 * World.SECONDS))),
+                Duration.ofNanos(dice.scale(500 * World.MILLIS, 60 * World.SECONDS)),
+                (int) dice.scale(1, 2_000)),
             0);
     return setup.withZones(setup.syncNanos % 4 == 0 ? 2 : 0);
   }

@@ -11,6 +11,7 @@ import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Check;
+import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.DeleteBucket;
@@ -38,6 +39,9 @@ public final class Requests {
 
   /** It has owners and quotas. */
   private static final String LIMITED_BUCKET = "limited";
+
+  /** They count blobs. */
+  private static final List<String> COUNTING_BUCKETS = List.of("counts-a", "counts-b");
 
   /** Deletes of keys that never exist: enough that other writes may pass the batch. */
   private static final List<BatchOp> BULK_PADDING =
@@ -94,6 +98,9 @@ public final class Requests {
   /** A write that the history's format level allows, with versions from its newest state. */
   Request anyWrite(History history) {
     History.Contents objects = history.contentsAt(history.lastIndex());
+    if (history.isAtThirdLevel() && dice.chance(0.25)) {
+      return request(onSharedBlobs(objects));
+    }
     boolean isLimited = history.isAtThirdLevel() && dice.chance(0.3);
     Write.Builder write = isLimited ? onLimitedBucket(objects) : anyFirstLevelWrite();
     if (history.isAtSecondLevel() && !isLimited) {
@@ -215,7 +222,46 @@ public final class Requests {
       case 10 -> write.getDeleteBuilder().setKey(bytes("kept"));
       default -> write.setPut(put(key, false).toBuilder().setIfExists(dice.chance(0.2)));
     }
+    write.setObjectModel(true);
     return write.setReturnPrevious(!Writes.operations(write.build()).isEmpty() && dice.chance(0.5));
+  }
+
+  /** No copy has the key of a put, since it has that put's etag. */
+  private Write.Builder onSharedBlobs(History.Contents objects) {
+    boolean counts = dice.chance(0.8);
+    String bucket = counts ? dice.pick(COUNTING_BUCKETS) : LIMITED_BUCKET;
+    String other = counts ? dice.pick(COUNTING_BUCKETS) : bucket;
+    Write.Builder write = Write.newBuilder().setBucket(bucket);
+    if (!objects.buckets().contains(bucket)) {
+      write.getCreateBucketBuilder().getInitialBuilder().setCountBlobs(counts);
+      return write;
+    }
+    ByteString source = bytes(dice.pick(List.of("blob", "blob", "copy1", "copy2")));
+    Copy.Builder copy =
+        Copy.newBuilder()
+            .setFromBucket(other)
+            .setKey(source)
+            .setTo(bytes("copy" + dice.between(1, 2)));
+    switch (dice.between(0, 9)) {
+      case 0, 1, 2 -> {
+        Put.Builder put = put(bytes("blob"), false).toBuilder();
+        put.getRecordBuilder().setLocation(bytes("at-" + put.getRecord().getEtag()));
+        write.setPut(put);
+      }
+      case 3, 4 -> write.getDeleteBuilder().setKey(source);
+      case 5 -> write.setCopy(copy.setIfVersion(objects.get(other, source).getVersion()));
+      case 6 -> {
+        write.getBatchBuilder().addOpsBuilder().setCopy(copy.setKey(bytes("blob")));
+        write
+            .getBatchBuilder()
+            .addOpsBuilder()
+            .setBucket(other)
+            .getDeleteBuilder()
+            .setKey(bytes("blob"));
+      }
+      default -> write.setCopy(copy);
+    }
+    return write;
   }
 
   private Patch.Builder patch(ByteString key, ObjectRecord seen) {

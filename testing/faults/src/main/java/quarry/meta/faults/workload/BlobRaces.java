@@ -1,0 +1,163 @@
+package quarry.meta.faults.workload;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ChangeStream;
+import quarry.meta.client.CopyOp;
+import quarry.meta.client.DeleteOp;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.Session;
+import quarry.meta.client.Snapshot;
+import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Recorder;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ErrorCode;
+
+/**
+ * Lets clients put, copy, move and delete a few keys of two buckets that count blobs, while a
+ * collector follows them. At a snapshot, each blob that the collector has met must be either held
+ * or announced free once. That holds whichever writes took effect, so their outcomes are not
+ * recorded.
+ */
+final class BlobRaces implements Actor {
+  static final Duration PERIOD = Duration.ofMillis(200);
+
+  private static final int RACERS = 4;
+  private static final int CALLS_PER_RACER = 4;
+  private static final int KEYS = 4;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Recorder recorder;
+  private final SplittableRandom seeds;
+  private final Session session;
+  private final List<String> buckets;
+
+  // What the collector knows. Only `unfreed` starts from a snapshot.
+  private final Set<ByteString> unfreed = new HashSet<>();
+  private final Set<ByteString> freed = new HashSet<>();
+  private final Deque<ChangeEntry> unjudged = new ArrayDeque<>();
+  private @Nullable ChangeStream stream;
+
+  BlobRaces(String stem, QuarryClient client, Recorder recorder, SplittableRandom seeds) {
+    this.recorder = recorder;
+    this.seeds = seeds;
+    this.session = client.newSession().withTimeout(TIMEOUT).withObjectModel();
+    this.buckets = List.of(stem + "-blobs-0", stem + "-blobs-1");
+  }
+
+  @Override
+  public void step() {
+    ChangeStream changes = stream;
+    if (changes == null) {
+      Races.attempt(this::start);
+      return;
+    }
+    Races.run(RACERS, CALLS_PER_RACER, seeds, this::write);
+    Races.attempt(() -> audit(changes));
+  }
+
+  /** Safe to repeat. */
+  private void start() {
+    for (String bucket : buckets) {
+      if (session.statBucket(bucket).isEmpty()) {
+        session.createBucket(bucket, BucketUpdate.of().countBlobs(true));
+      }
+    }
+    try (Snapshot snapshot = session.snapshot()) {
+      unfreed.clear();
+      unfreed.addAll(held(snapshot));
+      unjudged.clear();
+      stream = session.changesAfter(snapshot.cursor());
+    }
+  }
+
+  private void write(RandomGenerator random) {
+    String here = buckets.get(random.nextInt(2));
+    String there = buckets.get(random.nextInt(2));
+    String key = "k" + random.nextInt(KEYS);
+    String other = "k" + random.nextInt(KEYS);
+    switch (random.nextInt(7)) {
+      case 0, 1 -> session.put(here, PutOp.of(key, 10, "e").location(newLocation(random)));
+      case 2, 3 -> session.copy(here, CopyOp.of(other, key).from(there));
+      case 4 ->
+          session.batch(
+              here, List.of(CopyOp.of(other, key).from(there), DeleteOp.of(other).in(there)));
+      case 5 -> session.rename(here, key, other);
+      default -> session.delete(here, key);
+    }
+  }
+
+  private static ByteString newLocation(RandomGenerator random) {
+    return ByteString.copyFromUtf8(Long.toHexString(random.nextLong()));
+  }
+
+  private void audit(ChangeStream changes) {
+    long index;
+    Set<ByteString> held;
+    try (Snapshot snapshot = session.snapshot()) {
+      index = snapshot.index();
+      held = held(snapshot);
+    }
+    try {
+      while (changes.cursor().index() < index) {
+        unjudged.addAll(changes.next(TIMEOUT));
+      }
+    } catch (QuarryException e) {
+      stream = e.code() == ErrorCode.CURSOR_COMPACTED ? null : changes;
+      return;
+    }
+    List<String> problems = new ArrayList<>();
+    while (!unjudged.isEmpty() && unjudged.getFirst().getIndex() <= index) {
+      unjudged.removeFirst().getChangesList().stream()
+          .filter(change -> buckets.contains(change.getBucket()))
+          .forEach(change -> collect(change, problems));
+    }
+    if (!held.equals(unfreed)) {
+      problems.add(
+          "at index %d, %s are held, but %s are not free"
+              .formatted(index, names(held), names(unfreed)));
+    }
+    recorder.record(new Event.Audit("freed blobs", String.join("; ", problems)));
+  }
+
+  private void collect(Change change, List<String> problems) {
+    ByteString taken = change.getAfter().getLocation();
+    if (freed.contains(taken)) {
+      problems.add("a free blob is taken by " + change);
+    } else if (!taken.isEmpty()) {
+      unfreed.add(taken);
+    }
+    for (ByteString blob : change.getFreesList()) {
+      if (!unfreed.remove(blob) || !freed.add(blob)) {
+        problems.add("a blob is freed again by " + change);
+      }
+    }
+  }
+
+  private Set<ByteString> held(Snapshot snapshot) {
+    return buckets.stream()
+        .flatMap(bucket -> snapshot.listAll(ListQuery.of(bucket).fullRecords()).objects())
+        .map(ObjectInfo::location)
+        .collect(Collectors.toSet());
+  }
+
+  private static List<String> names(Set<ByteString> blobs) {
+    return blobs.stream().map(ByteString::toStringUtf8).sorted().toList();
+  }
+}
