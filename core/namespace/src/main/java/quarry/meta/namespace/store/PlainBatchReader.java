@@ -4,7 +4,8 @@ import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.store.BatchAnswers.Outcome;
 
 /**
- * Answers a batch from any view, a read at a time. It may wait for the disk, and defers nothing.
+ * Answers a batch from any view, a read at a time. It may wait for the disk, and defers nothing. It
+ * defines the right answers, against which a store's own reader is tested.
  */
 public final class PlainBatchReader implements BatchReader {
   private static final int MAX_READS = 64;

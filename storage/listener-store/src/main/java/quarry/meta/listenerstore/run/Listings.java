@@ -31,9 +31,6 @@ final class Listings {
   /** A list of this many objects reads most of each page that it enters. */
   private static final int WHOLE_PAGES_FROM = 256;
 
-  /** A page of fewer steps is merged about as fast as it is kept and found again. */
-  private static final int KEPT_FROM_STEPS = 16;
-
   /** So many lists find their starts together. */
   private static final int ROUND = Buffered.Walks.MAX_LISTS;
 
@@ -163,7 +160,7 @@ final class Listings {
     left = batch.maxKeys(list);
     isRecursive = delimiterBytes == 0;
     isByFolder = delimiterBytes == 1 && batch.bytes()[batch.delimiterAt(list)] == PageFormat.SLASH;
-    int stepsBefore = steps;
+
     boolean hasMore = false;
     try {
       hasMore = bounds.reset(batch, list) && begin(i, layers) && walk(layers.deadRows(), out);
@@ -181,9 +178,7 @@ final class Listings {
         out.raw(lastKey.array(), nameOffset, lastKey.size() - nameOffset);
       }
       answers.setFound(list, start, end);
-      if (steps - stepsBefore >= KEPT_FROM_STEPS
-          && layers.buffers().length > 0
-          && kept.isRepeated(hashes[i])) {
+      if (layers.buffers().length > 0 && kept.isRepeated(hashes[i])) {
         kept.offer(
             hashes[i], batch, list, answers, layers.buffers()[0], rangeRead(batch, list, hasMore));
       }

@@ -6,19 +6,19 @@ import quarry.meta.namespace.store.ListBounds;
 import quarry.meta.namespace.store.ReadBatch;
 
 /**
- * Keeps one thread's pages of lists that took much merging and were asked for again. A page serves
- * a later view only if its write buffer is the same, and shows that nothing has been written in the
- * page's range since. So it is never stale, and no writer need know of it.
+ * Keeps one thread's pages of lists that were asked for again. A page serves a later view only if
+ * its write buffer is the same, and shows that nothing has been written in the page's range since.
+ * So it is never stale, and no writer need know of it.
  */
 final class MergedPages {
   static final int NONE = -1;
 
-  private static final int MAX_BYTES = 8 << 20;
+  private static final int MAX_BYTES = 16 << 20;
 
   /** It takes at most one part in so many, of both the pool's size and the heap. */
   private static final int SHARE = 128;
 
-  private static final int BYTES_PER_SLOT = 2048;
+  private static final int BYTES_PER_SLOT = 1024;
   private static final long SCATTER = 0x9E3779B97F4A7C15L;
 
   /** A range of more parts is written to too often. */
