@@ -5,10 +5,12 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.rows.EntryReader;
 import quarry.meta.protocol.rows.RecordHead;
 import quarry.meta.protocol.rows.Words;
@@ -25,6 +27,18 @@ public final class ObjectPages {
 
     void prefix(byte[] prefix, int length);
   }
+
+  /** What reading grouped entries needs, which is several times as large as a usual page. */
+  private static final class Scratch {
+    private static final int BYTES = 8 << 10;
+
+    final EntryReader entry = new EntryReader();
+    final byte[] bytes = new byte[BYTES];
+    final byte[] digits = new byte[Limits.ETAG_BYTES + Words.SLACK];
+  }
+
+  /** Empty while it is in use, since a visitor may read another page. */
+  private static final FastThreadLocal<@Nullable Scratch> SCRATCH = new FastThreadLocal<>();
 
   private final CodedInputStream in;
   private final Visitor visitor;
@@ -97,10 +111,19 @@ public final class ObjectPages {
   }
 
   private void readGrouped(ByteString entries) throws IOException {
-    byte[] bytes = new byte[entries.size() + Words.SLACK];
+    Scratch spare = SCRATCH.get();
+    Scratch scratch = spare != null ? spare : new Scratch();
+    SCRATCH.set(null);
+    int room = entries.size() + Words.SLACK;
+    byte[] bytes = room <= Scratch.BYTES ? scratch.bytes : new byte[room];
     entries.copyTo(bytes, 0);
-    byte[] digits = new byte[Limits.ETAG_BYTES + Words.SLACK];
-    EntryReader entry = new EntryReader().reset(bytes, 0, entries.size());
+    readEntries(scratch.entry.reset(bytes, 0, entries.size()), scratch.digits);
+    // Lets go of a long page.
+    scratch.entry.reset(scratch.bytes, 0, 0);
+    SCRATCH.set(scratch);
+  }
+
+  private void readEntries(EntryReader entry, byte[] digits) throws IOException {
     for (int count = 0; entry.next(); count++) {
       if (count >= Limits.PAGE_KEYS) {
         throw new IOException("a page has more than " + Limits.PAGE_KEYS + " entries");
