@@ -7,13 +7,19 @@ import quarry.meta.protocol.rows.Words;
 
 /**
  * A Bloom filter of the folders in which a write buffer has keys, so that most lists need not
- * search it. One thread adds, and any thread asks about what was published to it.
+ * search it, and a note of when each was last written in. One thread adds, and any thread asks
+ * about what was published to it.
  */
 final class FolderFilter {
   /** A usual key then has some ten bits for each folder that it is the first in. */
   private static final int BUFFER_BYTES_PER_WORD = 256;
 
+  /**
+   * Pairs, which share a cache line: bits of the filter, and the {@link RowArena#end} after the
+   * last write in any folder that has its bits there.
+   */
   private final long[] words;
+
   private final KeyHash hash = new KeyHash();
   private final byte[] padded = new byte[PageFormat.MAX_KEY_BYTES + Words.SLACK];
 
@@ -23,29 +29,26 @@ final class FolderFilter {
   private int count;
 
   FolderFilter(long bufferBytes) {
-    words = new long[(int) (bufferBytes / BUFFER_BYTES_PER_WORD) + 1];
+    words = new long[2 * ((int) (bufferBytes / BUFFER_BYTES_PER_WORD) + 1)];
   }
 
-  /**
-   * Adds a key's folders, which count only after {@link #publish}.
-   *
-   * @param known how many bytes it shares with a key that has been added
-   */
-  void add(byte[] key, int known) {
+  /** Adds the folders of a key that was written, which count only after {@link #publish}. */
+  void add(byte[] key, int arenaEnd) {
     System.arraycopy(key, 0, padded, 0, key.length);
     hash.next(0);
-    for (int end = known;
-        (end = Words.indexOf(padded, end, key.length, PageFormat.SLASH) + 1) > 0; ) {
+    for (int end = 0; (end = Words.indexOf(padded, end, key.length, PageFormat.SLASH) + 1) > 0; ) {
       pending[count++] = hash.folder(padded, 0, end);
       if (count == pending.length) {
-        publish();
+        publish(arenaEnd);
       }
     }
   }
 
-  void publish() {
+  void publish(int arenaEnd) {
     for (int i = 0; i < count; i++) {
-      words[wordOf(pending[i])] |= bitsOf(pending[i]);
+      int word = wordOf(pending[i]);
+      words[word] |= bitsOf(pending[i]);
+      words[word + 1] = arenaEnd;
     }
     count = 0;
   }
@@ -54,8 +57,13 @@ final class FolderFilter {
     return (bitsOf(folder) & ~words[wordOf(folder)]) == 0;
   }
 
+  /** Whether no key in a folder, at any depth, has been written since an {@link RowArena#end}. */
+  boolean isUnchanged(long folder, int arenaEnd) {
+    return words[wordOf(folder) + 1] <= arenaEnd;
+  }
+
   private int wordOf(long folder) {
-    return (int) (((folder >>> Integer.SIZE) * words.length) >>> Integer.SIZE);
+    return (int) (((folder >>> Integer.SIZE) * words.length) >>> Integer.SIZE) & ~1;
   }
 
   private static long bitsOf(long folder) {

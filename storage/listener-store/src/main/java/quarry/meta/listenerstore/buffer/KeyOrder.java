@@ -144,11 +144,9 @@ final class KeyOrder {
       lock.unlockWrite(stamp);
     }
     for (int i = 0; i < waiting; i++) {
-      if (!Nodes.isEqual(floors[i])) {
-        folders.add(keys[i], Nodes.matchOf(floors[i]));
-      }
+      folders.add(keys[i], arena.end());
     }
-    folders.publish();
+    folders.publish(arena.end());
     waiting = 0;
   }
 

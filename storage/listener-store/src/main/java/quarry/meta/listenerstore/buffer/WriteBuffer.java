@@ -197,6 +197,11 @@ public final class WriteBuffer {
     }
 
     @Override
+    public boolean isFolderUnchangedSince(long moment, long folder) {
+      return follows(moment) && folders.isUnchanged(folder, (int) moment);
+    }
+
+    @Override
     public boolean hasEveryBucketOf(long moment) {
       return follows(moment) && lastBucketDelete < (int) moment;
     }

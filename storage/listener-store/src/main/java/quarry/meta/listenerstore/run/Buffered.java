@@ -33,6 +33,9 @@ public interface Buffered extends Layer {
   /** Whether it is sure to hold in some parts just what this buffer held at an earlier moment. */
   boolean isUnchangedSince(long moment, int[] parts);
 
+  /** The same for the folder with this {@link KeyHash}, and those within it. */
+  boolean isFolderUnchangedSince(long moment, long folder);
+
   /**
    * Whether it is sure to show every bucket that a view with this buffer did at an earlier moment.
    */

@@ -39,6 +39,12 @@ final class FolderStarts {
     this.hashLines = new HashLines(prefetch);
   }
 
+  /** Whether a list starts at the start of a folder, and stays within it. */
+  static boolean isOfFolder(ReadBatch batch, int list) {
+    return batch.startAfterLength(list) == 0
+        && batch.bytes()[batch.keyAt(list) + batch.keyLength(list) - 1] == PageFormat.SLASH;
+  }
+
   /** Takes the numbers of some lists. The other methods take positions in that array. */
   void find(ReadBatch batch, int[] lists, int size, RunMap runs) {
     byte[] keys = batch.bytes();
@@ -46,7 +52,7 @@ final class FolderStarts {
       int at = batch.keyAt(lists[i]);
       int length = batch.keyLength(lists[i]);
       slices[i] = OTHER_LIST;
-      if (batch.startAfterLength(lists[i]) == 0 && keys[at + length - 1] == PageFormat.SLASH) {
+      if (isOfFolder(batch, lists[i])) {
         hashes[i] = KeyHash.ofFolder(keys, at, length);
         slices[i] = runs.sliceOf(keys, at, length);
       }

@@ -7,8 +7,8 @@ import quarry.meta.namespace.store.ReadBatch;
 
 /**
  * Keeps one thread's pages of lists that were asked for again. A page serves a later view only if
- * its write buffer is the same, and shows that nothing has been written in the page's range since.
- * So it is never stale, and no writer need know of it.
+ * its write buffer is the same, and shows that nothing has been written in the page's folder or
+ * range since. So it is never stale, and no writer need know of it.
  */
 final class MergedPages {
   static final int NONE = -1;
@@ -38,6 +38,9 @@ final class MergedPages {
 
     /** It is not replaced during the call in which it was found. */
     long foundIn;
+
+    /** The hash of the folder, if the list is of one. Otherwise it has parts. */
+    long folder;
 
     /** See {@link Buffered#partsOf}. */
     final int[] parts = new int[1 + MAX_PARTS];
@@ -90,7 +93,10 @@ final class MergedPages {
                 batch.bytes(),
                 batch.keyAt(list),
                 endOf(batch, list));
-    if (!isSame || !newest.isUnchangedSince(slot.moment, slot.parts)) {
+    if (!isSame
+        || !(FolderStarts.isOfFolder(batch, list)
+            ? newest.isFolderUnchangedSince(slot.moment, slot.folder)
+            : newest.isUnchangedSince(slot.moment, slot.parts))) {
       return NONE;
     }
     slot.foundIn = calls;
@@ -139,7 +145,12 @@ final class MergedPages {
 
     hashes[numberOf(hash)] = hash;
     slot.position = NONE;
-    if (newest.partsOf(range.from, range.to, slot.parts)) {
+    boolean isOfFolder = FolderStarts.isOfFolder(batch, list);
+    if (isOfFolder || newest.partsOf(range.from, range.to, slot.parts)) {
+      slot.folder =
+          isOfFolder
+              ? KeyHash.ofFolder(batch.bytes(), batch.keyAt(list), batch.keyLength(list))
+              : 0;
       int at = offsetOf(position);
       System.arraycopy(batch.bytes(), batch.keyAt(list), ring, at, termBytes);
       System.arraycopy(
