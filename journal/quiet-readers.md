@@ -29,6 +29,19 @@ The two cases took three turns of 3 s each. The figures of 0.3.0 above come from
 
 The medians differ by 0.03 cores, which is less than the noise.
 
+## With 500 separate clients, it collapsed
+
+Three voters, two listeners, Ledgerview and 500 clients of one limited credential shared four cores, with TLS and 10,000 writes a second. Each build ran once, with two samples of about 7 s in each state.
+
+| | Listeners' cores without readers; with | Median poll, which should be 1 s | Ledgerview's worst lag |
+|---|---|---|---|
+| Before | 0.45, 0.51; 1.75, 1.83 | 3.1 s, 2.6 s | 0.14 s |
+| After | 0.54, 0.45; 1.36, 1.05 | 1.0 s, 1.0 s | 0.17 s while the clients started, then 0.02 s |
+
+By the code, a reader whose wait had ended queued for a page of the last few entries. After 170 ms in that queue it was too far behind to be held again, and so needed large pages, which kept the queue long.
+Such a reader now gets its empty page at once if others are queueing, and readers up to 2 MiB behind, up from 256 KiB, catch up together in a round. The two were not measured apart.
+The 0.55 cores that remain miss the floor of 0.2. We suspect the hand-over to a decoder for each entry, and took no profile.
+
 ## A cursor from a time
 
 A binary search reads one entry at each step, from the log or the cold log. It took 1.4 ms over 120,000 entries, so the log has no index by time.

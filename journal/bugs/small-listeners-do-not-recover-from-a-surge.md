@@ -18,7 +18,7 @@ Reads starve the merges, a cold listener takes its whole share at once, and vote
 An overloaded listener stops reading, keeps its turns short, and refuses a share of its reads while they are late or its merges are behind. [listener-overload.md](../listener-overload.md) has the runs.
 A one-core listener with its store in memory was normal again a second after a surge from callers that shrink their windows, as the Java client does.
 
-What remains: callers that keep thousands of reads in flight on each of 200 connections waited 6 s for those to drain. A restart of all listeners under load was not run again, and voters refuse no read for the sake of writes.
+What remains: callers that keep thousands of reads in flight on each of 200 connections waited 6 s for those to drain. When all listeners restart under load, voters now limit their reads for the sake of writes, and clients ease listeners in. In [one small run](../many-clients.md#losing-and-restarting-every-listener), writes suffered less, but reads were slow for 15 s and some failed.
 
 ## Tests
 

@@ -213,7 +213,16 @@ public final class ChangeFeed {
   }
 
   private void onReleased(ChangePoll poll, long emptyUpTo) {
-    waiting.add(emptyUpTo > poll.afterIndex() ? poll.movedTo(emptyUpTo, hashAt(emptyUpTo)) : poll);
+    long hash = hashAt(emptyUpTo);
+    boolean mustQueue = pages.get() >= maxPages || !ready.isEmpty();
+    if (emptyUpTo <= poll.afterIndex()) {
+      waiting.add(poll);
+    } else if (!mustQueue || hash == 0 || !poll.isDue(clock.nanos())) {
+      waiting.add(poll.movedTo(emptyUpTo, hash));
+    } else if (!refuseIfLagging(poll)) {
+      // In the queue it would fall behind, and then need pages that make the queue longer.
+      poll.finish(builder.empty(emptyUpTo, hash));
+    }
   }
 
   /** Returns false if the reader must go on waiting for an entry. */

@@ -28,8 +28,11 @@ import quarry.meta.namespace.codec.Keys;
  * <p>Called on the core thread, which leaves the held readers alone while a round runs.
  */
 final class QuietReaders {
-  /** A reader that is further behind reads pages, so that it cannot hold up the others. */
-  private static final int MAX_BEHIND_BYTES = 256 << 10;
+  /**
+   * A reader that is further behind reads pages, so that it cannot hold up the others. This is
+   * about a second at 20,000 writes a second, or one pause would send them all to pages.
+   */
+  private static final int MAX_BEHIND_BYTES = 2 << 20;
 
   private static final int ROUND_BYTES = 4 << 20;
 

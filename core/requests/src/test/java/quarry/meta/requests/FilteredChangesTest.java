@@ -168,6 +168,29 @@ class FilteredChangesTest {
   }
 
   @Test
+  void aReaderWhoseWaitEndsDoesNotQueueBehindOthersPages() {
+    Reader quiet = new Reader(filtered("zzz", ""));
+    settle();
+    write(0, "abc", "a");
+    settle();
+    write(0, "abc", "b");
+    // The round for that entry ends only after the reader's wait.
+    write(0, "abc", "c");
+    pass(1000);
+    for (int i = 0; i < 3; i++) {
+      Request all = Request.newBuilder().setReadChanges(ReadChanges.getDefaultInstance()).build();
+      feed.read(all, _ -> {}, core::add);
+      step(core);
+    }
+
+    step(decoders);
+    step(core);
+
+    assertThat(quiet.replies).isOne();
+    assertThat(quiet.request.getReadChanges().getAfterIndex()).isEqualTo(log.last().getIndex() - 1);
+  }
+
+  @Test
   void oneCredentialTakesNeitherEveryPlaceNorEveryTurn() {
     List<String> served = new ArrayList<>();
     for (int i = 0; i <= ChangeFeed.MAX_WAITING; i++) {

@@ -45,4 +45,8 @@ public final class FairQueue<T> {
     ArrayDeque<T> own = queues.get(credential);
     return (own == null ? 0 : own.size()) < capacity - size;
   }
+
+  public boolean isEmpty() {
+    return queues.isEmpty();
+  }
 }
