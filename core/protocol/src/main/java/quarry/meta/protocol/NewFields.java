@@ -65,6 +65,7 @@ public final class NewFields {
           "ListBuckets.details",
           "ReadChanges.object_model",
           "OpenPin.object_model",
+          "Scan.knows_other_rows",
           "Write.object_model");
 
   /** For each message, the fields that are new or can hold a new one. */

@@ -7,6 +7,7 @@ import java.net.http.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -61,6 +62,35 @@ transfer-leader | {} | admin {transfer_leader:''}
     node.refuse(ErrorCode.UNAVAILABLE);
     assertError(post(operation, json), 503, "Unavailable");
     assertThat(node.requests).containsExactly(request(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+create-bucket | {'bucket':'b'}
+delete-bucket | {'bucket':'b'}
+put | {'bucket':'b','key':'k','size':1,'etag':'e','ifAbsent':true}
+delete | {'bucket':'b','key':'k','ifMatch':'e'}
+rename | {'bucket':'b','key':'k','to':'t','ifAbsent':true}
+batch | {'bucket':'b','ops':[{'op':'put','key':'k','size':1,'etag':'e'},{'op':'delete','key':'d'},{'op':'rename','key':'r','to':'t'}]}
+stat | {'bucket':'b','key':'k'}
+stat-many | {'bucket':'b','keys':['k']}
+stat-bucket | {'bucket':'b'}
+list | {'bucket':'b','pin':'0000000000000007','fullRecords':true}
+list-buckets | {'pin':'0000000000000007'}
+read-index | {}
+open-pin | {'ranges':2}
+scan | {'pin':'0000000000000007','fullRecords':true}
+close-pin | {'pin':'0000000000000007'}
+changes | {'afterIndex':0}
+""")
+  void whatTheSecondLevelServedNeedsNoUpgrade(String operation, String json) {
+    node.refuse(ErrorCode.UNAVAILABLE);
+    assertError(post(operation, json), 503, "Unavailable");
+    assertThat(NewFields.refusalOf(node.requests.getFirst())).isNull();
   }
 
   @Test
