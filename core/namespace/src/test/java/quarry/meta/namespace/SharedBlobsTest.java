@@ -8,6 +8,7 @@ import static quarry.meta.namespace.Requests.request;
 import static quarry.meta.namespace.Requests.utf8;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
 
 /** Copies, the counts of their blobs, and the refusals of callers that know of neither. */
 class SharedBlobsTest {
@@ -170,6 +172,25 @@ class SharedBlobsTest {
   }
 
   @Test
+  void aCopyOntoItselfDisplacesNothing() throws IOException {
+    node.write(put("a", "L").setBucket(PLAIN));
+    node.write(put("b", "M").setBucket(PLAIN));
+    Write.Builder alone = copy("a", "a").setBucket(PLAIN).setReturnPrevious(true);
+    alone.getCopyBuilder().setFromBucket(PLAIN).setStorageClass("GLACIER");
+    Write.Builder batch = Requests.write().setReturnPrevious(true);
+    batch.getBatchBuilder().addOpsBuilder().setBucket(PLAIN).setCopy(alone.getCopy());
+    batch.getBatchBuilder().getOpsBuilder(0).getCopyBuilder().clearFromBucket();
+    batch.getBatchBuilder().addOpsBuilder().setBucket(PLAIN).setDelete(delete("b").getDelete());
+
+    assertThat(displacedBy(alone)).containsExactly("");
+    assertThat(displacedBy(batch)).containsExactly("", "M");
+    node.write(put("a", "N"));
+    node.write(put("a", "O").setBucket(OTHER));
+    Write.Builder across = copy("a", "a").setBucket(OTHER).setObjectModel(true);
+    assertThat(displacedBy(across.setReturnPrevious(true))).containsExactly("O");
+  }
+
+  @Test
   void aLoadThatLacksTheCountsIsRefused() {
     byte[] config = BucketConfig.newBuilder().setId(7).setCountBlobs(true).build().toByteArray();
     Consumer<Loader> records =
@@ -214,6 +235,12 @@ class SharedBlobsTest {
       assertThat(node.read(scan.addCallerBuckets(PLAIN).build()).getError())
           .isEqualTo(ErrorCode.OK);
     }
+  }
+
+  private List<String> displacedBy(Write.Builder write) throws IOException {
+    return WriteResult.parseFrom(node.write(write).getBody()).getPreviousList().stream()
+        .map(previous -> previous.getRecord().getLocation().toStringUtf8())
+        .toList();
   }
 
   private void readAsOldCollector(String bucket) {

@@ -16,6 +16,7 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.protocol.SplitMessage;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -81,8 +82,7 @@ public final class DisplacedRecords {
     for (BatchOp op : Writes.operations(write)) {
       Effect effect =
           byKey.get(new RowKey(Keys.object(Writes.bucket(write, op), Writes.target(op))));
-      // A patched record keeps its data, which the caller must not free.
-      byte[] before = effect == null || op.hasPatch() ? null : effect.before();
+      byte[] before = effect == null || keepsData(write, op) ? null : effect.before();
       int previous = body.beginMessage(WriteResult.PREVIOUS_FIELD_NUMBER);
       if (before != null) {
         int record = body.beginMessage(StatResult.RECORD_FIELD_NUMBER);
@@ -106,5 +106,14 @@ public final class DisplacedRecords {
     } catch (IOException e) {
       throw new IllegalStateException("the pipeline's own reply is unreadable", e);
     }
+  }
+
+  /** The caller must not free the data of a record that is patched, or copied onto itself. */
+  private static boolean keepsData(Write write, BatchOp op) {
+    Copy copy = op.getCopy();
+    return op.hasPatch()
+        || (op.hasCopy()
+            && copy.getKey().equals(copy.getTo())
+            && (!copy.hasFromBucket() || copy.getFromBucket().equals(Writes.bucket(write, op))));
   }
 }
