@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,9 +93,14 @@ class RememberedAnswersTest {
     node.crashAndLead(survivors);
 
     assertThat(first.join().getError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-    assertThat(node.write(LOCK))
+    Reply retry = node.write(LOCK);
+    assertThat(retry)
         .returns(ErrorCode.OK, Reply::getError)
         .returns(survivors == 1 ? index : node.log.size(), Reply::getIndex);
+    assertThat(LongStream.rangeClosed(index, node.log.size()))
+        .as("the entries that change anything")
+        .filteredOn(at -> !LoggedChanges.of(node.log.get((int) (at - 1)).bytes()).isEmpty())
+        .containsExactly(retry.getIndex());
   }
 
   @Test

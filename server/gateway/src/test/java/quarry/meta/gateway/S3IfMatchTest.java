@@ -77,6 +77,7 @@ class S3IfMatchTest extends S3Fixture {
     int refused = ifMatch.equals("*") ? 1 : 0;
     assertThat(node.requests)
         .hasSize(refused + 4)
+        .startsWith(refused == 1 ? DELETE_IF_EXISTS : STAT)
         .endsWith(STAT, deleteOf("a"), STAT, deleteOf("b"));
     assertThat(node.ageNanos)
         .as("the time that the rounds have used up")
@@ -97,7 +98,8 @@ class S3IfMatchTest extends S3Fixture {
   void aPutRequiresTheEtagThatWasFound() {
     changesThrough("");
     s3.putObject(r -> r.bucket(BUCKET).key("k").ifMatch("*"), RequestBody.empty());
-    assertThat(node.requests).hasSize(3);
+    assertThat(node.requests).hasSize(3).element(1).isEqualTo(STAT);
+    assertThat(node.requests.getFirst().getWrite().getPut().getIfExists()).isTrue();
     assertThat(node.requests.getLast().getWrite().getPut().hasIfMatch()).isTrue();
   }
 

@@ -153,10 +153,18 @@ class BackupWriterTest {
     List<Long> cuts = Lz4Frames.cut(file(), 1);
     assertThat(cuts).hasSize(RANGES + 3);
 
+    // LZ4 ignores the top bit of the mark that ends a frame, which precedes its checksum.
+    BackupInfo intact = BackupFile.verify(file());
+    for (long cut : cuts.subList(1, cuts.size())) {
+      byte[] harmless = whole.clone();
+      harmless[(int) cut - 1 - Integer.BYTES] ^= (byte) 0x80;
+      Files.write(file(), harmless);
+      assertThat(new BackupLoad(file(), 1).check()).isEqualTo(intact);
+    }
+
     List<byte[]> damaged = new ArrayList<>();
     for (int at = 0; at < whole.length; at += 3) {
-      // LZ4 ignores the top bit of the mark that ends a frame, which precedes its checksum.
-      int bit = cuts.contains(at + 1L + Integer.BYTES) ? 0 : at % 8;
+      int bit = cuts.contains(at + 1L + Integer.BYTES) ? at % 7 : at % 8;
       damaged.add(whole.clone());
       damaged.getLast()[at] ^= (byte) (1 << bit);
       damaged.add(Arrays.copyOf(whole, at));

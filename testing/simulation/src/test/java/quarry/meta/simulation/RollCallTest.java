@@ -165,23 +165,43 @@ class RollCallTest {
   }
 
   @Test
+  void twoDamagedStoresOfThreeLoseNothingIfTheCrashUndoesTheirTrim() {
+    Story story = new Story(1, Setup.plain(3, 0).withCatchUp(2_000, 4_000, 1_000_000));
+    List<Machine> victims = writeUntilFollowersTrim(story);
+    long written = story.committed();
+    damageStores(story, victims);
+
+    assertThat(story.committed()).isGreaterThan(written);
+  }
+
+  @Test
   void twoDamagedStoresOfThreeAreFilledFromTheThird() {
     Story story = new Story(1, Setup.plain(3, 0).withCatchUp(2_000, 4_000, 1_000_000));
+    List<Machine> victims = writeUntilFollowersTrim(story);
+    // A crash could undo a trim that is not synced, and the whole log would then rebuild the store.
+    long written = story.committed();
+    story.await(() -> victims.stream().allMatch(victim -> victim.disk().lastIndex() >= written));
+    damageStores(story, victims);
+
+    assertThat(victims)
+        .allMatch(victim -> node(victim).replica().status().counters().checkpointsInstalled() == 1);
+  }
+
+  private static List<Machine> writeUntilFollowersTrim(Story story) {
     List<Machine> victims = story.followers();
     while (victims.stream().anyMatch(v -> node(v).replica().status().logBaseIndex() == 0)) {
       story.write();
     }
     story.write();
-    // A crash could undo a trim that is not synced, and the whole log would then rebuild the store.
-    long written = story.committed();
-    story.await(() -> victims.stream().allMatch(victim -> victim.disk().lastIndex() >= written));
+    return victims;
+  }
+
+  private static void damageStores(Story story, List<Machine> victims) {
     victims.forEach(Machine::kill);
     victims.forEach(victim -> victim.disk().damageState());
     victims.forEach(Machine::start);
 
     victims.forEach(story::read);
     story.write();
-    assertThat(victims)
-        .allMatch(victim -> node(victim).replica().status().counters().checkpointsInstalled() == 1);
   }
 }
