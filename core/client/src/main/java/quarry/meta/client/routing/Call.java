@@ -56,6 +56,9 @@ public abstract class Call {
   /** Set once a node has said that the changes which it asks for have left its log. */
   @Nullable LogSearch search;
 
+  /** Whether its next attempt goes to the owner of its key, and is no hedge. */
+  boolean routed;
+
   boolean done;
   @Nullable String lastProblem;
 

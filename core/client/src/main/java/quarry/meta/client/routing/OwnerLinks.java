@@ -136,7 +136,8 @@ final class OwnerLinks {
 
   private static @Nullable Link linkTo(Member member, Remote node, long now) {
     Link link = member.burstLink;
-    if (link == null || now - member.burstAt > BURST_NANOS || !link.isOpen() || link.isFull()) {
+    long burstNanos = Math.max(BURST_NANOS, node.routedReadWaitNanos());
+    if (link == null || now - member.burstAt > burstNanos || !link.isOpen() || link.isFull()) {
       member.burstLink = node.nextLink();
       member.burstAt = now;
     }

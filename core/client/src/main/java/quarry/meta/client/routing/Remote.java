@@ -161,7 +161,14 @@ final class Remote {
 
   /** How long a call that is being sent may wait for others. */
   long gatherNanos(Call call) {
-    return call.kind == Call.Kind.WRITE ? gathering.waitNanos(load - owedReads) : 0;
+    if (call.kind == Call.Kind.WRITE) {
+      return gathering.waitNanos(load - owedReads);
+    }
+    return call.routed ? routedReadWaitNanos() : 0;
+  }
+
+  long routedReadWaitNanos() {
+    return ReadGathering.waitNanos(latency.meanNanosOr(0), owedReads);
   }
 
   void onServed(Attempt attempt, long now) {

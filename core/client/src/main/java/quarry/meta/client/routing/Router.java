@@ -161,6 +161,7 @@ final class Router {
         Link second = owner != null ? owner : balancer.pickInsteadOf(attempt.link.remote, now);
         if (second != null && !second.isFull()) {
           hedging.onHedged(attempt, now);
+          attempt.call.routed = false;
           send(attempt.call, second);
         }
       }
@@ -260,6 +261,7 @@ final class Router {
 
   private @Nullable Link linkForRead(Call call) {
     Link owner = ranges.pick(call, null, now);
+    call.routed = owner != null;
     return owner != null ? owner : balancer.pick(now);
   }
 

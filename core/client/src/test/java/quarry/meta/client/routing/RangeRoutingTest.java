@@ -2,6 +2,7 @@ package quarry.meta.client.routing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -9,6 +10,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.ranges.OwnerOrder;
@@ -166,6 +169,20 @@ class RangeRoutingTest {
     read(300);
 
     assertThat(cluster.stream(stat(5), 1, 3000)).filteredOn(this::isFromOwner).hasSizeLessThan(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 8, 0", "20, 8, 4.3", "20, 7, 0", "28, 8, 6"})
+  void onlyManySlowReadsWaitForOthersAndNeverLong(int delayMs, int reads, double waitMs) {
+    cluster.nodes.values().forEach(node -> node.delayMs = delayMs);
+    read(2000);
+
+    for (int i = 0; i < reads; i++) {
+      cluster.start(stat(5));
+    }
+
+    assertThat(cluster.node(ranked(stat(5), 0)).lastWaitNanos / 1e6)
+        .isCloseTo(waitMs, within(waitMs / 8));
   }
 
   @Test
