@@ -22,6 +22,7 @@ import subprocess
 import time
 import urllib.request
 import uuid
+from collections.abc import Sequence
 from pathlib import Path
 
 QUARRY = os.environ.get("QUARRY", str(Path(__file__).resolve().parents[2] / "quarry-meta"))
@@ -102,15 +103,18 @@ class Node:
             self.group.rmdir()
 
     def metric(self, name: str) -> float:
-        """Zero while the node does not answer."""
+        return self.metrics([name])[0]
+
+    def metrics(self, names: Sequence[str]) -> list[float]:
+        """Zeros while the node does not answer."""
         if self.process and self.process.poll() is not None:
             raise SystemExit(f"{self.folder.name} ended with {self.process.returncode}; see its log")
         try:
             with urllib.request.urlopen(f"http://127.0.0.1:{self.port + 1}/metrics", timeout=5) as page:
                 rows = [line.split() for line in page.read().decode().splitlines()]
         except OSError:
-            return 0
-        return sum(float(row[1]) for row in rows if row[0] == "quarry_meta_" + name)
+            rows = []
+        return [sum(float(row[1]) for row in rows if row[0] == "quarry_meta_" + name) for name in names]
 
     def await_metric(self, name: str, least: float = 1) -> float:
         """Returns the seconds since the process started."""

@@ -8,6 +8,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -28,6 +30,20 @@ final class RangeWatch implements AutoCloseable {
 
   /** The part of each period that the leader may spend on revising the map. */
   private static final long PLANNING_NANOS = TimeUnit.MILLISECONDS.toNanos(PERIOD_MS / 2);
+
+  /**
+   * Owners that do not exist, with which testing/bench/ranges.py measures one listener of a fleet.
+   * They have no address, so clients do not route.
+   */
+  private static final List<NodeInfo> ABSENT =
+      IntStream.range(0, Integer.getInteger("quarry.absentListeners", 0))
+          .mapToObj(
+              number ->
+                  NodeInfo.newBuilder()
+                      .setId("absent-" + number)
+                      .setRanges(RangeInfo.newBuilder().setOutgrown(true).setLoaded(true))
+                      .build())
+          .toList();
 
   /** What the core thread saw at one moment. */
   private record Fleet(List<NodeInfo> listeners, boolean isServing) {}
@@ -74,7 +90,9 @@ final class RangeWatch implements AutoCloseable {
 
   private Fleet fleet() {
     return new Fleet(
-        DiscoveryReplies.readNodes(host.replica.directory()),
+        Stream.concat(
+                DiscoveryReplies.readNodes(host.replica.directory()).stream(), ABSENT.stream())
+            .toList(),
         host.replica.status().self().getServing());
   }
 

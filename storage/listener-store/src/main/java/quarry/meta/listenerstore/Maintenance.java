@@ -34,6 +34,12 @@ import quarry.meta.listenerstore.run.StoreLimits;
 final class Maintenance {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
 
+  /**
+   * Every flush reads the whole top level, and every list a page of it. So it stays in the pool
+   * while it takes at most this share. See journal/routing-by-key-range.md.
+   */
+  private static final double MAX_TOP_OF_POOL = 1 / 8.0;
+
   private interface Step {
     /** Returns false once every run is written. */
     boolean take() throws IOException;
@@ -170,7 +176,10 @@ final class Maintenance {
             toBase ? limits.runBytes() : limits.runBytes() / 4);
     List<Layer> layers = new ArrayList<>(sources);
     layers.add(touched);
-    Merge merge = new Merge(new MergedEntries(layers, null, pages), cuts, toBase, files, limits);
+    boolean staysInPool =
+        sinking.isEmpty() && !toBase && target.bytes() <= MAX_TOP_OF_POOL * pages.poolBytes();
+    Merge.Output output = staysInPool ? files.keptWhole() : files;
+    Merge merge = new Merge(new MergedEntries(layers, null, pages), cuts, toBase, output, limits);
     return new Job(
         merge::step,
         merge::close,

@@ -15,6 +15,7 @@ import quarry.meta.listenerstore.merge.Merge;
 import quarry.meta.listenerstore.merge.Preload;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.LayerView;
+import quarry.meta.listenerstore.run.KeptKeys;
 import quarry.meta.listenerstore.run.Level;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunSet;
@@ -77,6 +78,21 @@ final class RunFiles implements Merge.Output {
   public RunWriter create(boolean isBase) throws IOException {
     return new RunWriter(folder, random.getAsLong(), limits, isBase, pool, spare)
         .keeping(preload.kept());
+  }
+
+  /** Returns an output whose runs stay in the pool whole. */
+  Merge.Output keptWhole() {
+    return new Merge.Output() {
+      @Override
+      public RunWriter create(boolean isBase) throws IOException {
+        return RunFiles.this.create(isBase).keeping(KeptKeys.ALL);
+      }
+
+      @Override
+      public Run open(RunSummary summary, PagePool.Table table) {
+        return RunFiles.this.open(summary, table);
+      }
+    };
   }
 
   @Override

@@ -78,6 +78,20 @@ class KeptRowsTest {
   }
 
   @Test
+  void aFlushFindsASmallTopLevelInThePool() {
+    keep(50_000, 54_000);
+    long pages = 0;
+    for (int flush = 0; flush < 4; flush++) {
+      long before = pool.pagesRead().sum();
+      int first = flush;
+      store.write(IntStream.range(0, 200).mapToObj(i -> row(500 * i + first)).toList());
+      store.flush();
+      pages += pool.pagesRead().sum() - before;
+    }
+    assertThat(pages).isZero();
+  }
+
+  @Test
   void onlyTheRowsThatItGainsAreRead() {
     assertThat(keep(50_000, 54_000)).isGreaterThan(100);
     assertThat(keep(50_000, 54_000, 70_000, 70_500)).isBetween(12L, 20L);

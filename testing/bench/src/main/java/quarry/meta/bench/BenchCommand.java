@@ -17,6 +17,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import quarry.meta.bench.data.Dataset;
 import quarry.meta.bench.load.Clients;
+import quarry.meta.bench.load.KeyShare;
 import quarry.meta.bench.load.LedgerviewTables;
 import quarry.meta.bench.load.Loader;
 import quarry.meta.bench.load.Plan;
@@ -126,6 +127,12 @@ public final class BenchCommand implements Callable<Integer> {
           "Share the reads among N clients with default settings. Default: one large client.")
   @Nullable Integer smallClients;
 
+  @Option(
+      names = "--owned-by",
+      paramLabel = "HOST:PORT",
+      description = "Read only the key ranges that this listener owns. Default: all keys.")
+  @Nullable String ownedBy;
+
   @Mixin OutputOptions output;
 
   @Option(names = "--result", paramLabel = "FILE", description = "Save everything measured.")
@@ -166,9 +173,14 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, SQLException, InterruptedException {
     PrintWriter err = command.commandLine().getErr();
     CpuUse cpu = new CpuUse(target.processes(), seconds, err::println);
+    KeyShare read =
+        ownedBy == null
+            ? KeyShare.all(plan.dataset())
+            : KeyShare.ownedBy(ownedBy, plan.dataset(), sessions);
     RateSearch.Trial trial =
         (rate, first) ->
             new Run(plan.withReads(rate), sessions, ledgerview, err::println)
+                .reading(read)
                 .run(first ? loaded : null, cpu);
     Result result =
         search ? RateSearch.highest(reads, trial, err::println) : trial.run(reads, true);

@@ -68,6 +68,7 @@ final class OwnerGroups {
           int first = random.nextInt(members.size());
           return IntStream.range(first, first + Math.min(OFFERED_MEMBERS, members.size()))
               .mapToObj(i -> members.get(i % members.size()).getAddress())
+              .filter(address -> !address.isEmpty())
               .toList();
         });
   }

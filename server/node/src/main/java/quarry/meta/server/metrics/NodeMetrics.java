@@ -89,6 +89,7 @@ public final class NodeMetrics {
     gauge("pool_bytes", "Memory for the store's pages", pool::capacityBytes);
     gauge("pool_used_bytes", "The part of it in use", pool::usedBytes);
     counter("pages_read", "Pages read from the disk, by merges too", pool.pagesRead()::sum);
+    counter("pages_fetched", "Pages that stats and listings waited for", pool.pagesFetched()::sum);
 
     gauge(
         "store_dead_bytes",

@@ -98,6 +98,7 @@ public final class PagePool implements AutoCloseable {
   private final Replacement replacement;
   private final IntPredicate evict = this::evict;
   private final LongAdder pagesRead = new LongAdder();
+  private final LongAdder pagesFetched = new LongAdder();
 
   /** Each rises after one of its frames has left its table, and before the frame is overwritten. */
   private final AtomicLongArray stamps = new AtomicLongArray(STAMPS);
@@ -129,6 +130,11 @@ public final class PagePool implements AutoCloseable {
   /** Counts pages that reads of any kind, merges too, had to take from the disk. */
   public LongAdder pagesRead() {
     return pagesRead;
+  }
+
+  /** Counts those of {@link #pagesRead} that a stat or a listing waited for. */
+  public LongAdder pagesFetched() {
+    return pagesFetched;
   }
 
   public boolean hasRoom() {

@@ -98,6 +98,7 @@ final class PoolFetch implements Fetch, RunPages {
       long offset = (long) extent.first * PageFormat.SIZE;
       fetcher.queue.add(extent.run.file(), offset, extent.count * PageFormat.SIZE, extent);
       pool.pagesRead().add(extent.count);
+      pool.pagesFetched().add(extent.count);
     }
     while (extents.size() > REMEMBERED_EXTENTS) {
       extents.removeFirst();

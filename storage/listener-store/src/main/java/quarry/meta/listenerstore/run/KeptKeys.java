@@ -12,6 +12,8 @@ public final class KeptKeys {
   /** No page of rows is preferred to another. */
   public static final KeptKeys NONE = new KeptKeys(List.of());
 
+  public static final KeptKeys ALL = new KeptKeys(List.of(new byte[0]));
+
   private final SortedKeys bounds;
 
   /** Takes ascending keys, at which the kept keys in turn start and end. */

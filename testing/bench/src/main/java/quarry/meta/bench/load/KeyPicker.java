@@ -4,6 +4,7 @@ import java.util.SplittableRandom;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 import quarry.meta.bench.data.Dataset;
+import quarry.meta.bench.data.Directory;
 
 /** Chooses key numbers and other random values, for one thread. */
 final class KeyPicker {
@@ -14,15 +15,17 @@ final class KeyPicker {
 
   final SplittableRandom random;
   private final Dataset dataset;
+  private final KeyShare share;
   private final int keys;
   private final long hottest;
   private final Workload.Skew skew;
   private final DiscreteSampler ranks;
 
   /** The seed decides which keys are hot, so all threads and shards of a run agree on that. */
-  KeyPicker(Dataset dataset, Workload.Skew skew, long seed, SplittableRandom random) {
+  KeyPicker(Dataset dataset, KeyShare share, Workload.Skew skew, long seed, SplittableRandom random) {
     this.dataset = dataset;
-    this.keys = dataset.keys();
+    this.share = share;
+    this.keys = share.size();
     this.skew = skew;
     this.random = random;
     hottest = Math.floorMod(seed, keys);
@@ -48,7 +51,7 @@ final class KeyPicker {
   }
 
   private int byRank() {
-    return (int) ((hottest + (ranks.sample() - 1) * SCATTER) % keys);
+    return share.key((int) ((hottest + (ranks.sample() - 1) * SCATTER) % keys));
   }
 
   /** A fifth of the mix's stats ignore popularity. */
@@ -57,6 +60,10 @@ final class KeyPicker {
   }
 
   int uniform() {
-    return random.nextInt(keys);
+    return share.key(random.nextInt(keys));
+  }
+
+  boolean covers(Directory directory) {
+    return share.contains(directory.firstKey());
   }
 }

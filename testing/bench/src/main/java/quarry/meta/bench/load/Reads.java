@@ -22,6 +22,9 @@ final class Reads {
   /** Tries to find a place with a whole page after it. Small datasets may have none. */
   private static final int PAGE_DRAWS = 20;
 
+  /** Tries to find a recent write among the keys that are read, which may be a twentieth. */
+  private static final int RECENT_DRAWS = 100;
+
   private final Traffic traffic;
   private final KeyPicker picker;
   private final Supplier<Sender> sender;
@@ -68,7 +71,7 @@ final class Reads {
   }
 
   private void recentlyWritten(long due) {
-    int id = traffic.recent.pick(picker.random);
+    int id = pickRecent();
     if (id == 0) {
       hit(due);
       return;
@@ -82,6 +85,16 @@ final class Reads {
           traffic.checker.tracked(key, Traffic.record(reply), reply.getIndex());
           return reply.getError() == ErrorCode.OK ? 1 : 0;
         });
+  }
+
+  private int pickRecent() {
+    for (int draw = 0; draw < RECENT_DRAWS; draw++) {
+      int id = traffic.recent.pick(picker.random);
+      if (id == 0 || picker.covers(traffic.history.key(id).directory())) {
+        return id;
+      }
+    }
+    return 0;
   }
 
   private void miss(long due) {

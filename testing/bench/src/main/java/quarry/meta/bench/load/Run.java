@@ -31,6 +31,7 @@ public final class Run {
   private final @Nullable LedgerviewTables ledgerview;
   private final Consumer<String> progress;
   private final Marks marks;
+  private KeyShare read;
 
   public Run(
       Plan plan,
@@ -42,6 +43,13 @@ public final class Run {
     this.ledgerview = ledgerview;
     this.progress = progress;
     marks = new Marks(sessions);
+    read = KeyShare.all(plan.dataset());
+  }
+
+  /** Has the open-loop reads ask for only some of the keys. Writes still go to all. */
+  public Run reading(KeyShare share) {
+    read = share;
+    return this;
   }
 
   /**
@@ -120,7 +128,7 @@ public final class Run {
     List<Callable<Long>> tasks = new ArrayList<>();
     double shards = plan.shard().count();
     for (int sender = 0; plan.reads() > 0 && sender < plan.senders(); sender++) {
-      KeyPicker picker = traffic.newPicker();
+      KeyPicker picker = traffic.newPicker(read);
       double rate = plan.reads() / shards / plan.senders();
       tasks.add(
           new Arrivals(

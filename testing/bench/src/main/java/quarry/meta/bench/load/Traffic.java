@@ -46,8 +46,12 @@ final class Traffic {
     seeds = new SplittableRandom(Text.hash(plan.seed(), plan.shard().index()));
   }
 
-  synchronized KeyPicker newPicker() {
-    return new KeyPicker(dataset, plan.workload().skew, plan.seed(), seeds.split());
+  KeyPicker newPicker() {
+    return newPicker(KeyShare.all(dataset));
+  }
+
+  synchronized KeyPicker newPicker(KeyShare share) {
+    return new KeyPicker(dataset, share, plan.workload().skew, plan.seed(), seeds.split());
   }
 
   /**
