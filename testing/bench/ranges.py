@@ -9,6 +9,7 @@ least that a JVM needs. It needs the same rights as large.py. The folder keeps t
   own:RATE     one listener, told of nineteen others, gets reads of its own ranges
   all:RATE     the same listener gets reads of all keys
   fleet:RATE   twenty listeners, each with a copy of the first one's store
+  hot:RATE     the same, while one small table takes 30% of the reads
 """
 
 import argparse
@@ -26,9 +27,10 @@ FLEET = 20
 # The defaults in 16 GiB.
 FULL_HEAP_MIB, FULL_POOL_MIB, FULL_BUFFER_MIB = 2048, 10_600, 192
 LEAST_HEAP_MIB, RUNTIME_MIB = 256, 256
-KEYS_PER_AGEING_WRITE = 20
+KEYS_PER_AGEING_WRITE = 5
+HOT_KEYS, HOT_SHARE = 50_000, 0.3
 COUNTERS = ("reads_total", "uncached_reads_total", "pages_read_total", "pages_fetched_total",
-            "cpu_seconds_total")
+            "store_written_bytes_total", "cpu_seconds_total")
 
 
 class Study:
@@ -76,6 +78,10 @@ class Study:
         for node in listeners:
             node.await_metric("ready")
             node.await_metric("kept_ranges", int(self.options.pool_times == 1))
+        # A listener owns its ranges once it has loaded them, and the directory has said so.
+        before = -1.0
+        while before != (before := sum(node.metric("pages_read_total") for node in listeners)):
+            time.sleep(3)
         return listeners
 
     def copy_first(self) -> None:
@@ -90,49 +96,53 @@ class Study:
                     self.first.data / part, node.data / part,
                     copy_function=lambda old, new: (os.link if old.endswith(".run") else shutil.copy)(old, new))
 
-    def bench(self, *arguments: object) -> "subprocess.Popen[bytes]":
+    def bench(self, keys: int, *arguments: object) -> "subprocess.Popen[bytes]":
         return subprocess.Popen(
             ["taskset", "-c", self.options.bench_cores, QUARRY, "bench", "--seeds", self.voter.address,
-             "--keys", str(self.options.keys), "--ledgerview", "none", *map(str, arguments)])
+             "--keys", str(keys), "--ledgerview", "none", *map(str, arguments)])
 
-    def measure(self, listeners: list[Node], rate: str, *arguments: object) -> None:
+    def measure(self, listeners: list[Node], rate: int, *arguments: object, hot_rate: int = 0) -> None:
         options = self.options
         start = int(time.time()) + options.setup_seconds
-        traffic = self.bench(
-            "--reads", rate, "--writes", options.writes, "--start-at", start, "--warm-up", options.warm_up,
-            "--seconds", options.seconds, "--timeline", options.folder / "timeline.csv",
-            *arguments, *options.bench.split())
+        common = ["--start-at", start, "--warm-up", options.warm_up, "--seconds", options.seconds,
+                  *options.bench.split()]
+        traffic = [self.bench(options.keys, "--reads", rate - hot_rate, "--writes", options.writes,
+                              "--timeline", options.folder / "timeline.csv", *arguments, *common)]
+        if hot_rate:
+            traffic.append(self.bench(HOT_KEYS, "--reads", hot_rate, "--writes", 0, *common))
         samples = []
         for at in options.warm_up, options.warm_up + options.seconds:
             time.sleep(max(0, start + at - time.time()))
             samples.append([node.metrics(COUNTERS) for node in listeners])
-        if traffic.wait():
+        if any([each.wait() for each in traffic]):
             raise SystemExit("the benchmark failed")
         each = [[b - a for a, b in zip(*pair)] for pair in zip(*samples)]
-        reads, waited, pages, fetched, cpu = map(sum, zip(*each))
+        reads, waited, pages, fetched, written, cpu = map(sum, zip(*each))
         writes = len(listeners) * options.writes * options.seconds
         say(f"{reads:.0f} reads, of which {waited / reads:.2%} waited for a disk. Each took"
             f" {1e6 * cpu / reads:.1f} µs of CPU and {pages / reads:.4f} disk pages, applying included:"
             f" {fetched / reads:.4f} its own, and the rest {(pages - fetched) / max(1, writes):.3f} for each"
-            f" write. The busiest listener had {max(row[0] for row in each) * len(each) / reads:.2f} times"
+            f" write, for which merges wrote {written / 4096 / max(1, writes):.3f}."
+            f" The busiest listener had {max(row[0] for row in each) * len(each) / reads:.2f} times"
             f" the mean, and the first uses {disk_bytes(self.first.data / 'state') / options.keys:.1f} bytes"
             " of disk a key")
 
     def step(self, step: str) -> None:
         say(f"== {step}")
-        name, _, rate = step.partition(":")
-        if name == "fleet":
+        name, _, argument = step.partition(":")
+        rate = int(argument or 0)
+        if name in ("fleet", "hot"):
             if not self.others:
                 self.copy_first()
                 self.absent = 0
-            self.measure(self.serve(0), rate)
+            self.measure(self.serve(0), rate, hot_rate=int(HOT_SHARE * rate) if name == "hot" else 0)
             return
         self.drop_others()
         listeners = self.serve(FLEET - 1)
         match name:
             case "age":
-                seconds = self.options.keys // KEYS_PER_AGEING_WRITE // 30_000 + 1
-                self.bench("--reads", 0, "--writes", 30_000, "--seconds", seconds, "--warm-up", 20).wait()
+                seconds = min(3600, self.options.keys // KEYS_PER_AGEING_WRITE // 30_000 + 1)
+                self.bench(self.options.keys, "--reads", 0, "--writes", 30_000, "--seconds", seconds).wait()
             case "own":
                 self.measure(listeners, rate, "--owned-by", self.first.address)
             case "all":

@@ -37,10 +37,10 @@ public final class KeptKeys {
   /** Returns the lowest kept key at or above a key, if there is one. */
   byte @Nullable [] firstFrom(byte[] key) {
     int passed = bounds.countUpTo(key);
-    if (passed == bounds.size()) {
-      return null;
+    if (passed % 2 == 1) {
+      return key;
     }
-    return passed % 2 == 1 ? key : bounds.get(passed);
+    return passed == bounds.size() ? null : bounds.get(passed);
   }
 
   /** Returns the bounds of the keys of a run that it keeps and {@code earlier} did not. */
