@@ -39,15 +39,10 @@ public final class PagePool implements AutoCloseable {
 
   private static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-  /** {@link Rank#IDLE} pages leave one frame in this many free. */
-  private static final int RESERVED_ONE_IN = 8;
-
   private static final int NONE = Replacement.NONE;
 
   /** What a page may displace when the pool is full. */
   public enum Rank {
-    /** Nothing, and it leaves room for the next merge's hot pages. */
-    IDLE,
     /** Nothing. */
     SPARE,
     /** Another page that has been used only once, until it proves itself. */
@@ -184,7 +179,7 @@ public final class PagePool implements AutoCloseable {
 
   /** Keeps a page whose checksum has been checked. */
   public void put(Table table, int number, byte[] bytes, int offset, Rank rank) {
-    if (!admits(rank) || holds(table, number)) {
+    if ((rank == Rank.SPARE && !hasRoom()) || holds(table, number)) {
       return;
     }
     int frame = claim(table, number, rank);
@@ -268,18 +263,10 @@ public final class PagePool implements AutoCloseable {
     }
   }
 
-  private boolean admits(Rank rank) {
-    return switch (rank) {
-      case IDLE -> usedFrames < capacity - capacity / RESERVED_ONE_IN;
-      case SPARE -> hasRoom();
-      case FETCHED, HOT -> true;
-    };
-  }
-
   /** Returns a frame that no table names and nobody else will take, or {@link #NONE}. */
   private synchronized int claim(Table table, int number, Rank rank) {
     boolean isFull = !hasRoom();
-    if (table.dropped || !admits(rank)) {
+    if (table.dropped || (isFull && rank == Rank.SPARE)) {
       return NONE;
     }
     int frame = isFull ? replacement.choose(evict) : takeFree();

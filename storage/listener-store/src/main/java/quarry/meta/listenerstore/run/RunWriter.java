@@ -65,7 +65,7 @@ public final class RunWriter {
     this.packer = new RowPacker(limits.pageRows(), out, false, this::placed);
   }
 
-  /** Has the pool make room for the pages of some keys, and for no other rows. Call it first. */
+  /** Has the pool make room for the pages of some keys, and take no other rows. Call it first. */
   public RunWriter keeping(KeptKeys keys) {
     kept = keys;
     return this;
@@ -192,9 +192,7 @@ public final class RunWriter {
 
   private void keepNextPages(boolean isKept) {
     if (!kept.isEmpty()) {
-      // The next merge will soon read the rows above the base again, whoever owns them.
-      PagePool.Rank ofOthers = isBase ? null : PagePool.Rank.IDLE;
-      out.setUsualRank(isKept ? PagePool.Rank.HOT : ofOthers);
+      out.setUsualRank(isKept ? PagePool.Rank.HOT : null);
     }
   }
 
