@@ -22,7 +22,8 @@ final class KeyPicker {
   private final DiscreteSampler ranks;
 
   /** The seed decides which keys are hot, so all threads and shards of a run agree on that. */
-  KeyPicker(Dataset dataset, KeyShare share, Workload.Skew skew, long seed, SplittableRandom random) {
+  KeyPicker(
+      Dataset dataset, KeyShare share, Workload.Skew skew, long seed, SplittableRandom random) {
     this.dataset = dataset;
     this.share = share;
     this.keys = share.size();
