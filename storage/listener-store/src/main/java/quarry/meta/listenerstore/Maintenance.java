@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.listenerstore.buffer.BufferCopier;
+import quarry.meta.listenerstore.buffer.WriteBuffer;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.merge.Merge;
 import quarry.meta.listenerstore.merge.MergePolicy;
@@ -176,8 +177,11 @@ final class Maintenance {
             toBase ? limits.runBytes() : limits.runBytes() / 4);
     List<Layer> layers = new ArrayList<>(sources);
     layers.add(touched);
+    long flushed = reading.buffers().stream().mapToLong(WriteBuffer.Snapshot::bytes).sum();
     boolean staysInPool =
-        sinking.isEmpty() && !toBase && target.bytes() <= MAX_TOP_OF_POOL * pages.poolBytes();
+        sinking.isEmpty()
+            && !toBase
+            && target.bytes() + flushed <= MAX_TOP_OF_POOL * pages.poolBytes();
     Merge.Output output = staysInPool ? files.keptWhole() : files;
     Merge merge = new Merge(new MergedEntries(layers, null, pages), cuts, toBase, output, limits);
     return new Job(
