@@ -18,6 +18,7 @@ import os
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from large import QUARRY, Node, disk_bytes, say
@@ -79,8 +80,8 @@ class Study:
             node.await_metric("ready")
             node.await_metric("kept_ranges", int(self.options.pool_times == 1))
         # A listener owns its ranges once it has loaded them, and the directory has said so.
-        before = -1.0
-        while before != (before := sum(node.metric("pages_read_total") for node in listeners)):
+        before = 0.0
+        while 1.01 * before < (before := sum(node.metric("pool_used_bytes") for node in listeners)):
             time.sleep(3)
         return listeners
 
@@ -103,6 +104,8 @@ class Study:
 
     def measure(self, listeners: list[Node], rate: int, *arguments: object, hot_rate: int = 0) -> None:
         options = self.options
+        if hot_rate:
+            self.bench(HOT_KEYS, "--load-only").wait()
         start = int(time.time()) + options.setup_seconds
         common = ["--start-at", start, "--warm-up", options.warm_up, "--seconds", options.seconds,
                   *options.bench.split()]
@@ -113,7 +116,8 @@ class Study:
         samples = []
         for at in options.warm_up, options.warm_up + options.seconds:
             time.sleep(max(0, start + at - time.time()))
-            samples.append([node.metrics(COUNTERS) for node in listeners])
+            with ThreadPoolExecutor(len(listeners)) as threads:
+                samples.append(list(threads.map(lambda node: node.metrics(COUNTERS), listeners)))
         if any([each.wait() for each in traffic]):
             raise SystemExit("the benchmark failed")
         each = [[b - a for a, b in zip(*pair)] for pair in zip(*samples)]

@@ -92,6 +92,23 @@ class KeptRowsTest {
   }
 
   @Test
+  void rowsThatItNoLongerKeepsMakeWayBeforeKeptOnes() {
+    keep(50_000, 54_000);
+    for (int other = 60_000; other < 90_000; other += 3000) {
+      keep(50_000, 54_000, other, other + 3000);
+    }
+    assertThat(pagesToRead(50_000, 54_000)).isLessThan(5);
+  }
+
+  @Test
+  void keptRowsThatWerePushedOutAreReadAgainOnceTheyFit() {
+    keep(50_000, 54_000);
+    keep(50_000, 70_000);
+    keep(50_000, 54_000);
+    assertThat(pagesToRead(50_000, 54_000)).isLessThan(5);
+  }
+
+  @Test
   void onlyTheRowsThatItGainsAreRead() {
     assertThat(keep(50_000, 54_000)).isGreaterThan(100);
     assertThat(keep(50_000, 54_000, 70_000, 70_500)).isBetween(12L, 20L);

@@ -119,6 +119,9 @@ public final class Preload implements StoreMemory {
     RunSet runs = current.get();
     KeptKeys wanted = kept;
     if (!wanted.equals(seenKept) || (!wanted.isEmpty() && !runs.equals(seenRuns))) {
+      if (!wanted.equals(seenKept) && !wanted.isEmpty() && !isStopped) {
+        queuedFor.forEach((run, earlier) -> release(run, earlier.gainedIn(run, wanted)));
+      }
       seenKept = wanted;
       seenRuns = runs;
       unseen.clear();
@@ -130,9 +133,17 @@ public final class Preload implements StoreMemory {
       loaded = wanted;
       return false;
     }
-    queue(run, wanted.gainedIn(run, queuedFor.getOrDefault(run, KeptKeys.NONE)));
+    // Rows that were kept before count too, since a larger share may have pushed them out.
+    queue(run, wanted.gainedIn(run, KeptKeys.NONE));
     queuedFor.put(run, wanted);
     return true;
+  }
+
+  private void release(Run run, List<byte[]> bounds) {
+    for (int i = 0; i < bounds.size(); i += 2) {
+      int from = run.pageOf(bounds.get(i), pages);
+      pool.setWanted(run.table(), from, run.pageOf(bounds.get(i + 1), pages) + 1, false);
+    }
   }
 
   private void queue(Run run, List<byte[]> bounds) {
@@ -168,6 +179,9 @@ public final class Preload implements StoreMemory {
     }
     if (from < to) {
       read(part.run, from, to - from, part.rank);
+    }
+    if (part.rank == Rank.HOT) {
+      pool.setWanted(table, part.from, to, true);
     }
     return true;
   }

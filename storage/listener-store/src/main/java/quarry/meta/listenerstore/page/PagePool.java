@@ -145,6 +145,16 @@ public final class PagePool implements AutoCloseable {
     return table.frameOf(number) != NONE;
   }
 
+  /** Says whether some pages, as far as they are here, should be the last to go or the first. */
+  public void setWanted(Table table, int from, int to, boolean isWanted) {
+    for (int number = from; number < to; number++) {
+      int frame = table.frameOf(number);
+      if (frame != NONE) {
+        replacement.setWanted(frame, isWanted);
+      }
+    }
+  }
+
   /** Lets {@code into} copy parts of a page as it needs them. Returns false if it is not here. */
   public boolean open(Table table, int number, Page into) {
     for (int frame; (frame = table.frameOf(number)) != NONE; ) {

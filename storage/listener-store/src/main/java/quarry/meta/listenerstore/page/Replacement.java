@@ -5,7 +5,7 @@ import java.util.function.IntPredicate;
 /**
  * Chooses the frames that a full pool reuses, after S3-FIFO. Most pages are read once, so a new one
  * waits in a short queue, on probation. It joins the others, which take turns by a clock, only if
- * it is used meanwhile or soon comes back. The pool's lock guards all but {@link #countUse}.
+ * it is used meanwhile or soon comes back. The pool's lock guards all but the counts of uses.
  */
 final class Replacement {
   static final int NONE = -1;
@@ -47,6 +47,11 @@ final class Replacement {
     if (uses[frame] < MAX_USES) {
       uses[frame]++;
     }
+  }
+
+  /** Has a frame outlast, or go before, those that reads have not used. */
+  void setWanted(int frame, boolean isWanted) {
+    uses[frame] = (byte) (isWanted ? MAX_USES : 0);
   }
 
   /** Notes that a page has been fetched, and returns whether it probably was not long ago. */
