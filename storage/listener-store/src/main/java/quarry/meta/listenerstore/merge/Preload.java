@@ -155,7 +155,12 @@ public final class Preload implements StoreMemory {
       rowPages += to - from;
     }
     RunSummary summary = run.summary();
-    if (KeptKeys.isWorthItsHashes(rowPages, summary.indexAt())) {
+    if (rowPages == 0) {
+      return;
+    }
+    parts.add(new Part(run, summary.indexAt(), summary.filterAt(), Rank.HOT));
+    // Every stat asks the hash indexes above the base, wherever its row is.
+    if (!summary.isBase() || KeptKeys.isWorthItsHashes(rowPages, summary.indexAt())) {
       parts.add(new Part(run, summary.hashAt(), summary.rootAt(), Rank.HOT));
     }
   }
