@@ -34,6 +34,9 @@ Within those threads the largest items were the socket and TLS, at a tenth each.
 With 20,000 reads/s and 5,000 writes/s, and the generator on the same four cores, three copies ran at 147, 162 and 179 MB/s. No read failed or was wrong. Most seconds had a read p99 of 14 to 45 ms,
 against 9 to 37 before the first copy. Two seconds reached 150 ms, about when a receiver was killed and its folder deleted. **That run does not show the floor of 250 MB/s under traffic,** which needs separate cores.
 
+A later run logged the pace, with 1,040 MB and the same traffic. The copy ran at 253 MB/s. The pace began at 192 MiB/s, never found harm, and after half a second stayed above what was sent, so the shared cores probably bound it.
+A second copy began as the traffic ended. The pace held it at 200 MB/s for the two seconds in which it waits for samples, and then it ran at 520 to 770. `dd` wrote 1.8 GB/s. Nothing was changed.
+
 Through a proxy that adds 60 ms to the round trip, and shares the same cores, two copies ran at 187 and 192 MB/s. The old 17 MB/s is calculated.
 A proxy hides the delay from TCP. On a real link, Linux's default send buffer of 4 MiB allows at most 70 MB/s at 60 ms, so the manual says to raise it.
 

@@ -86,9 +86,69 @@ The default, a client without a zone, uses the whole fleet. That rests on the pr
 In the simulator, three zones of six listeners settle at one relayed copy between zones, which goes into the leader's. At first the tree was still getting shallower after ten seconds, because a listener
 counted the listeners of all zones as rivals for the vacancies in its own. The loss of a zone has been run only in the simulator, at 300 reads/s.
 
+## At a fiftieth of the size
+
+`testing/bench/ranges.py` ran 40 million keys, with pools of 212 MiB, buffers of about 3 MiB and 4,061 ranges, so the store had the three levels that it has at two billion. Ten million writes had aged it.
+Everything shared four cores of a machine at a load of 50 to 70, without TLS. Each figure is one window of 12 to 30 s. No answer was wrong. The cgroup allowed 724 MiB, since a JVM does not shrink with its keys.
+
+### Pages that reads wait for
+
+Twenty listeners took 5,000 reads/s from two ordinary clients, and 200 writes/s. They ran only the quick compiler, and still filled the cores: the median read took 70 to 100 ms.
+
+| | Reads that waited; pages for each read | The same while one table takes 30% | The busiest against the mean, in each |
+|---|---|---|---|
+| Before | 18%; 0.19 | 7.8%; 0.094 | 1.45; 1.72 |
+| Ranges that a listener has lost leave the pool first, and any change loads all its ranges again | 21%; 0.22. Another run had 10%; 0.11 | 7.5%; 0.081 | 1.39; 2.11 |
+| **An owner also loads its runs' indexes, and the hash indexes above the base** | **0.6%; 0.013** | 1.0%; 0.017 | 1.43; 2.08 |
+
+While a fleet starts, each listener briefly owns more than its twentieth, and that pushes out pages that were loaded once. Every stat asks the hash index of each level above the base, so those pages came back one miss at a time.
+A busy listener would get over that in seconds: a lone one at 60,000 reads/s had 0.0005 pages a read before these changes. The middle row gained nothing that we could measure here.
+It stays because two cases in `KeptRowsTest` lost about 120 pages of kept rows without it, and under five with it.
+
+We first blamed hedges, and then the rule that passes over slow owners. A client without hedges had 15% waiting, against 12%. Counters in the client showed that it passed over 0.5 to 3% of owners, while 10% of reads waited.
+
+**The busiest listener misses the floor of 1.5.** No piece of a hot range is under 100 reads/s, which is 40% of a listener's reads here. By our arithmetic that explains about 1.4, and we did not find the rest.
+
+### Pages that merges read
+
+One listener, told of nineteen that did not exist, took 20,000 writes/s. A temporary log counted each job's pages over 47 flushes.
+
+| Pages for each flush | Into the top level | Into the middle | Into the base |
+|---|---|---|---|
+| In the job's input files, indexes included | 2,110 | 3,550 | 1,200 |
+| Read from the disk, now that the top level stays in the pool | 1 | 2,650 | 1,020 |
+
+Keeping the top level thus saves about a third, for a twentieth of the pool. Whole runs read 0.37 pages a write before, and 0.25 to 0.30 after, though at different ages of the store.
+Every listener merges every write, so the floor of 0.05 needs at least seven reads on each listener for each write. Audits come on top: two of the twenty were reading about 800 pages/s without traffic, which we take for theirs.
+
+| Also considered | Verdict |
+|---|---|
+| Other owners' rows of the middle level take idle frames | Built, and removed. Rows and indexes already fill 95% of the pool, so it kept nothing |
+| Dropping other owners' indexes and filters to make that room | Not built. Reads need them when a site is lost |
+| A top level of an eighth of the pool | Not built. By the model, merges would read a third less and write a fifth more |
+
+Our first version kept nothing, because a set of keys without an upper bound counted as empty. The second let one huge flush push out kept rows, which an existing test caught.
+
+### One listener
+
+| Reads/s | Reads that waited | Pages that a read waited for | CPU for each read, applying and merging included |
+|---|---|---|---|
+| Its own ranges: 60,000; 80,000 | 0.01%; 0.05% | 0.0005; 0.0007 | 17 to 19; 15 µs |
+| All keys, 40,000, before | 48% | 0.60 | 35 µs |
+| All keys, 30,000, with the top level kept, and the idle frames | 48% | 0.58 | 42 µs |
+
+The voter and the generator filled the other two cores, so every run with a doubled second had a p99 of 65 to 1,100 ms. At 120,000 reads/s, 42% of the reads were refused while the listener used 1.1 cores.
+Ageing at 40,000 writes/s had a tenth of its writes refused too. Neither floor is shown. With all keys, a profile gave 13% to `io_submit`, 19% to taking pages and resuming reads, and 15% to merges.
+
+### Range routing in HAProxy
+
+`testing/bench/range-proxy/cost.sh` has a Lua function search 4,096 ranges and name the server, in front of nginx. PROXYRESULT
+By the profile above, an owner saves a listener about 11 µs a read, so it would probably pay. We had expected the lookup to cancel that, as the prototype's 5 to 15 µs would have.
+It is not in the proxy's configuration. Nothing yet brings the map and its owners to the proxy, the function knows neither listings nor hot ranges, and it has not run in front of listeners.
+
 ## Not done
 
 - HAProxy does not route by range, so S3 reads gain nothing.
 - A fleet whose reads all come from slow clients gains nothing. Forwarding reads between listeners would serve both cases, at the price of a second hop.
 - A merge puts kept pages straight into the pool. Its gain over reading them back afterwards was not measured by itself.
-- Nothing here ran with more than about 5 million keys.
+- Nothing here ran with more than 40 million keys. The fleet was not run again where the data fits.

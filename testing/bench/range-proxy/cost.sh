@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Prints HAProxy's CPU time for a HEAD, with and without owner.lua, in front of one nginx that
-# stands in for twenty listeners. Needs haproxy, nginx and h2load.
+# Prints HAProxy's CPU time for a request with an empty reply, with and without owner.lua, in front
+# of one nginx that stands in for twenty listeners.
+# Needs haproxy, nginx and h2load.
 # Usage: testing/bench/range-proxy/cost.sh FOLDER
 set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
@@ -28,7 +29,7 @@ for turn in plain lua plain lua plain lua; do
   } >haproxy.cfg
   RANGES=ranges haproxy -f haproxy.cfg &
   sleep 0.5
-  h2load --h1 -H ':method: HEAD' -c 64 -n $requests -i urls | grep '^status codes'
+  h2load --h1 -c 64 -n $requests -i urls | grep '^status codes'
   echo "$turn: $(awk -v n=$requests '{ printf "%.1f", $1 / n / 1000 }' /proc/$!/schedstat) µs a request"
   kill $! && wait $! || true
 done

@@ -1,4 +1,4 @@
--- An experiment, which did not pay: see journal/routing-by-key-range.md. It names the server that
+-- An experiment, which no deployment uses: see journal/routing-by-key-range.md. It names the server that
 -- owns a HEAD's key, from a file with each range's start and its owner, in ascending order.
 local starts, owners = {}, {}
 for line in io.lines(os.getenv("RANGES")) do
