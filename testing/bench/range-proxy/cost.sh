@@ -29,7 +29,9 @@ for turn in plain lua plain lua plain lua; do
   } >haproxy.cfg
   RANGES=ranges haproxy -f haproxy.cfg &
   sleep 0.5
-  h2load --h1 -c 64 -n $requests -i urls | grep '^status codes'
+  # h2load counts a status without a reason phrase as a failure.
+  curl --silent --head --noproxy '*' "$(head -1 urls)" | grep ^HTTP
+  h2load --h1 -c 64 -n $requests -i urls | grep ^requests
   echo "$turn: $(awk -v n=$requests '{ printf "%.1f", $1 / n / 1000 }' /proc/$!/schedstat) µs a request"
   kill $! && wait $! || true
 done
