@@ -95,7 +95,7 @@ class Study:
                 shutil.rmtree(node.data / part)
                 shutil.copytree(
                     self.first.data / part, node.data / part,
-                    copy_function=lambda old, new: (os.link if old.endswith(".run") else shutil.copy)(old, new))
+                    copy_function=lambda a, b: (os.link if a.endswith(".run") else shutil.copy)(a, b))
 
     def bench(self, keys: int, *arguments: object) -> "subprocess.Popen[bytes]":
         return subprocess.Popen(

@@ -33,5 +33,6 @@ for turn in plain lua plain lua plain lua; do
   curl --silent --head --noproxy '*' "$(head -1 urls)" | grep ^HTTP
   h2load --h1 -c 64 -n $requests -i urls | grep ^requests
   echo "$turn: $(awk -v n=$requests '{ printf "%.1f", $1 / n / 1000 }' /proc/$!/schedstat) µs a request"
-  kill $! && wait $! || true
+  kill $!
+  wait $! || true
 done
