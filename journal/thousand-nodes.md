@@ -46,9 +46,9 @@ A `ledgerview verify` of all rows was given up at 36%, because finishing would h
 | 100,000 | 3, 1 | By key range | 15, 52 | 31 | 25 to 26 | 78 |
 | 100,000 | 3, 4 | Anywhere | 12, 42 | 25 | 11 to 13 | 44 |
 | 400,000 | 3, 4 | Anywhere | 22, 350 | 43 | 18 to 32 | 75 |
-| **400,000** | 3, default | By key range | 34, 160 | 15 | 35 to 37 | 94 |
-| **400,000** | 3, default | By key range, gathered | 18, 96 | 14 | 38 to 42 | 78 |
-| 100,000 | 30, 1 | By key range | 1,294, 4,784 | 25 | 50 | 100 |
+| **400,000** | 3, 4 | By key range | 34, 160 | 15 | 35 to 37 | 94 |
+| **400,000** | 3, 4 | By key range, gathered | 18, 96 | 14 | 38 to 42 | 78 |
+| 100,000 | 30, 2 | By key range | 1,294, 4,784 | 25 | 50 | 100 |
 
 The floor of 400,000 at 35 ms is missed, and no run reached 35 ms at any rate. In the last row, 112 reads timed out.
 
@@ -56,7 +56,7 @@ The floor of 400,000 at 35 ms is missed, and no run reached 35 ms at any rate. I
 
 We had not expected routing to matter here. The store has 2.5 GB and a listener's pool a little less, so routing was on. Without it, a client keeps the reads of 2 ms on one
 connection. With it, they scatter over twenty or 24 owners, and each travels nearly alone. So a listener's load follows the number of client threads more than the number of reads:
-the same twenty that answered 600,000 reads/s from twelve threads were swamped by 100,000 from thirty. Their nodes then had 0.28 of a core, and the tunnels and the host had the rest.
+the same twenty that answered 600,000 reads/s from twelve threads were swamped by 100,000 from sixty. Their nodes then had 0.28 of a core, and the tunnels and the host had the rest.
 
 "Anywhere" sets `--max-listeners` below the number of owners, which turns routing off in the client. At 3,000,000 reads/s on 464 listeners, in the order run:
 
@@ -100,7 +100,7 @@ All 430 started empty in the same second, under 20,000 writes/s and 10,000 reads
 The floor is 240 and the goal 90. Meanwhile no request failed, the read p99 was 69 and the write p99 34. The first twenty had taken about 104 s from the voters, without traffic.
 
 **The large relays did not stay on top.** All fourteen were children of voters before the crowd came. When it had filled, seven still were, with 24 children each, and one had 18 children below a one-core listener.
-The other six had no children. The tree ranks subtrees by their present size, so we suppose that a relay that was slow to gain children lost its place. So 114 listeners were at the third level, though
+The other six had no children. A subtree takes the place of one less than half its size, whatever the machines, so a small listener with two children can displace a large one that has none yet. So 114 listeners were at the third level, though
 the second had room for nearly all. We therefore cannot say what such relays gain.
 
 ## The ramp
