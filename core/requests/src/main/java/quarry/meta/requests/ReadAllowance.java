@@ -13,8 +13,13 @@ public final class ReadAllowance {
 
   static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Commits count as harmed above twice their usual time plus this. */
-  private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  /**
+   * Commits count as harmed above twice their usual time plus this. Reads that are held back pile
+   * up in their clients and then fail, which a few milliseconds of a write are not worth.
+   */
+  private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long FIRST_USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** Time that was not used is made up, as far as this. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -39,7 +44,7 @@ public final class ReadAllowance {
   private long timedAt;
   private long sumNanos;
   private int samples;
-  private long usualNanos = SLACK_NANOS;
+  private long usualNanos = FIRST_USUAL_NANOS;
   private int slowPeriods;
 
   public ReadAllowance(int minRate, long nowNanos) {

@@ -40,6 +40,7 @@ public final class Dispatcher {
   private long now;
   private long submittedAt;
   private String writesGoTo = "";
+  private boolean isNew = true;
   private boolean closed;
 
   public Dispatcher(
@@ -238,6 +239,7 @@ public final class Dispatcher {
     }
     switch (verdict) {
       case ANSWER -> {
+        isNew = isNew && call.request.hasDiscover();
         if (call.isPrompt()) {
           remote.onServed(attempt, now);
         }
@@ -362,6 +364,11 @@ public final class Dispatcher {
       if (attempt.call.kind != Call.Kind.QUICK_READ && !attempt.call.stamped) {
         advance();
       }
+    }
+
+    @Override
+    public boolean isNewClient() {
+      return isNew;
     }
 
     /** A revocation is never undone, so no other node is worth waiting for. */

@@ -21,6 +21,9 @@ final class Link implements Network.Events {
     void onClosed(Link link, String reason);
 
     void onDenied(Link link, String reason);
+
+    /** Whether no call of this client has been answered yet, but for directories. */
+    boolean isNewClient();
   }
 
   /** For one connection that is quiet while its node speaks on others. */
@@ -34,7 +37,7 @@ final class Link implements Network.Events {
 
   /**
    * A node whose machine has answered may be busy with a fleet's handshakes, and dialling others
-   * would add to them. So it gets this much longer, though it may only be paused.
+   * would add to them. So a new client gives it this much longer, though it may only be paused.
    */
   private static final long QUEUED_NANOS = MILLISECONDS.toNanos(4000);
 
@@ -115,7 +118,7 @@ final class Link implements Network.Events {
 
   /** How long a greeting or ping has gone unanswered. */
   long silenceNanos(long now) {
-    long excusedNanos = queued && !open ? QUEUED_NANOS : 0;
+    long excusedNanos = queued && !open && observer.isNewClient() ? QUEUED_NANOS : 0;
     return probing && !closed ? Math.max(0, now - probedAt - excusedNanos) : 0;
   }
 
@@ -124,7 +127,9 @@ final class Link implements Network.Events {
       arriving = false;
       heard(now);
     }
-    long limit = open ? DEAD_AFTER_NANOS : SLOW_GREETING_NANOS;
+    // A node that has been cut off or has moved is found sooner by a new dial.
+    boolean isPatient = !open && (queued || !remote.hasBeenOpen());
+    long limit = isPatient ? SLOW_GREETING_NANOS : DEAD_AFTER_NANOS;
     if (silenceNanos(now) > limit) {
       timedOut = true;
       close("no answer for " + limit / 1_000_000 + " ms");

@@ -231,9 +231,8 @@ final class Remote {
     return load > 0 ? now - progressAt : 0;
   }
 
-  /** Whether a first connection has run out of time, and none has opened since. */
-  boolean isSlowToGreet() {
-    return timedOut && !everOpen;
+  boolean hasBeenOpen() {
+    return everOpen;
   }
 
   boolean isSilent() {

@@ -33,6 +33,9 @@ final class ScriptedCluster implements Network {
     boolean paused;
     boolean dead;
 
+    /** Whether it has TLS, so that its machine takes a connection even while it is paused. */
+    boolean queues;
+
     /** Whether its connections take no more. */
     boolean full;
 
@@ -276,6 +279,9 @@ final class ScriptedCluster implements Network {
       deliveries.add(() -> events.onClosed("connection refused"));
     } else {
       node.connections.add(events);
+      if (node.queues) {
+        deliveries.add(events::onQueued);
+      }
       if (!node.paused) {
         deliveries.add(() -> events.onOpen(node.clusterId, node.name));
       }

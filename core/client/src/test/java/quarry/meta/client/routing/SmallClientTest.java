@@ -148,7 +148,33 @@ class SmallClientTest {
   }
 
   @Test
-  void aSecondHandshakeGetsLongerThanTheFirst() {
+  void aRunningClientGivesPausedNodesNoLongerForTheirTls() {
+    cluster.nodes.values().forEach(node -> node.queues = true);
+    readFor(31);
+    List<Node> own = connected();
+    cluster.run(31_000);
+    own.forEach(node -> node.paused = true);
+
+    Result read = cluster.call(STAT);
+
+    assertThat(read.code()).isEqualTo(OK);
+    assertThat(read.tookMs).isLessThan(1100);
+  }
+
+  /** A lost dial is repeated ever more rarely, and only a new one looks up the name again. */
+  @Test
+  void aNodeThatWasCutOffIsDialledAgainEveryFewSeconds() {
+    cluster = new ScriptedCluster(1, RoutingOptions.of(List.of("v2")));
+    readFor(1);
+    cluster.node("l1").paused = true;
+    readFor(4);
+    int dials = cluster.node("l1").dials;
+    readFor(10);
+    assertThat(cluster.node("l1").dials - dials).isEqualTo(3);
+  }
+
+  @Test
+  void aFirstHandshakeGetsTenSeconds() {
     cluster = seededWith("v2");
     cluster.node("v2").paused = true;
     readFor(7); // The last read ends 5 s later.
