@@ -66,6 +66,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [archive](archive.md) | The archive's manifest, compression and replay, and undoing a delete | Yes |
 | [archive-in-a-bucket](archive-in-a-bucket.md) | Writing the archive straight to S3, and fencing archivers with conditional writes | Yes |
 | [listener-store](listener-store.md) | Listeners get their own store of sorted runs, read through one pool of pages | Yes, but for the layout of pages |
+| [cost-of-a-read](cost-of-a-read.md) | More of a read's waits for memory overlap, and repeated lists and known buckets are remembered | Yes. Larger batches from a connection were removed |
 | [grouped-runs](grouped-runs.md) | Rows lie in groups that lists copy from; the batch reader, the write buffer's order, and cheaper merges | Yes |
 | [small-listeners](small-listeners.md) | What bounds a listener whose store does not fit in memory: filters, probation, merges, restarts and the compiler | Yes |
 | [time-slices](time-slices.md) | Threads that a read waits for get short time slices | Yes |

@@ -166,14 +166,19 @@ final class BufferEntries extends Entries {
     }
   }
 
-  /** Keeps one if a whole leaf is void, so that a walk still notices a long stretch of deletes. */
+  /** A leaf of nothing else stays whole, so that a walk soon notices a long stretch of deletes. */
   private void dropVoid() {
+    long first = slice.entries[0];
     int kept = 0;
     for (int i = 0; i < slice.count; i++) {
       slice.entries[kept] = slice.entries[i];
       kept += slice.isVoid(kept, end) ? 0 : 1;
     }
-    slice.count = kept == 0 && slice.next != 0 ? Math.min(1, slice.count) : kept;
+    if (kept == 0 && slice.next != 0) {
+      slice.entries[0] = first;
+    } else {
+      slice.count = kept;
+    }
   }
 
   private int keyAt(int at) {
