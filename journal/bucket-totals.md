@@ -15,7 +15,7 @@ One thread decides every write, and has each old record at hand. So it can keep 
 | `c` | Data | Owner, quotas, a copy of the id | Only an updated bucket has one. So a restore keeps the ids of updated buckets, and gives the others new ones |
 | `d` | Data | Opaque settings | A 20 KB policy stays out of what writes read, and out of the change stream |
 
-The leader holds the totals in a map, and logs a bucket's row once, as the entry closes. Bytes have 128 bits, since two legal sizes can overflow 64.
+The leader holds the totals in a map, and [logs a bucket's row only now and then](#logging-totals-rarely). Bytes have 128 bits, since two legal sizes can overflow 64.
 An id is drawn from the counter of versions, which already survives restores and old disks. So a new cluster's first version is now 2.
 
 A refusal is `ACCESS_DENIED` with a cause. A client of 0.3.0 takes a new code for an unknown outcome, and `PRECONDITION_FAILED` would tell an `ifAbsent` writer that its key exists.
@@ -27,7 +27,7 @@ These were rejected on paper:
 |---|---|
 | Each write reads and puts the row, like any other | A row for each write even in one bucket, and two more entries in each read set. One such entry [had cost 400 ns](one-class-for-each-write.md#cost) |
 | The id in the bucket's own row | That row cannot be replaced, so old buckets would get none, and 0.3.0's tools would call the store damaged |
-| Each replica adds up the effects as it applies them | It would log nothing. But a read needs totals at its view's index, so each view needs its own map, and the store a journal of them. **This is the way to remove the cost below** |
+| Each replica adds up the effects as it applies them | It would log nothing. But a read needs totals at its view's index, so each view needs its own map, and the store a journal of them. **A form of it was built later** |
 
 ## Counting after an upgrade
 
@@ -39,7 +39,7 @@ No setting records that the survey has ended: each new leader looks at every buc
 
 `TotalsAfterUpgradeTest` does this to 400,000 objects that 0.3.0 wrote, under 16 writers. The survey's speed on a large store was not measured.
 
-## Cost
+## The cost of a row in each entry
 
 **It is not free.** We guessed that an entry's writes would share a few buckets. But the benchmark has a bucket for every 25 keys, up to 40,000, and an entry has about 26 writes. So nearly every write logs a row of its own.
 
@@ -63,3 +63,32 @@ That run also measured 50,000 reads/s, whose path did not change. The listener's
 
 A new leader's first write to each bucket takes a second round of reads, for the rows `v` and `c`. The leader forgets all accounts once it has more than 131,072. Neither was measured,
 and nor were peak writes or latency.
+
+## Logging totals rarely
+
+The leader now logs a bucket's row once it has lagged for 524,288 changes of any bucket. Each replica notes what the effects of an apply step add, by bucket, in one row `y` of its own store (`UsageJournal`).
+It looks nothing up to do so. A bucket's totals are its row and the notes since that was logged. The notes are in the same atomic write as the effects, so pins, crashes and checkpoints need no code for them.
+The leader logs a horizon, below which replicas delete their notes. A bucket that is still being counted is logged in each entry, as before, since replicas cannot tell which of its changes count.
+
+| Rejected on paper | Why |
+|---|---|
+| Every replica keeps all totals in memory | A cache miss for each effect on every listener, memory for each bucket, and a version of the map for each view |
+| Only voters keep notes | A listener that has restarted could give no totals until the horizon had passed its start |
+| Count small buckets when asked | A cold bucket costs disk reads, and the leader still has to learn when one stops being small |
+| A fixed ring of notes, with no horizon | The leader would have to log each row by a deadline, even a new leader that has yet to read that row |
+
+The same method as above, on a busier machine. Each turn has about 160,000 writes. The later build also counts blobs, which these buckets do not use.
+
+| 1,000,000 keys, three turns | A row in each entry | Rarely |
+|---|---|---|
+| Megabytes of log | 20.5, 19.8, 19.6 | 18.9, 18.1, 18.1 |
+| The voter's `decide`, ms | 2,220, 1,484, 1,626 | 1,970, 1,501, 1,651 |
+| The voter's `apply` | 879, 508, 556 | 725, 456, 517 |
+| The listener's `core` | 1,994, 1,315, 1,391 | 1,690, 1,234, 1,407 |
+| The voter's `request`, which did not change | 1,031, 650, 697 | 961, 698, 762 |
+
+The log is 8% smaller, where 9% would be all of the cost. With 40,000 buckets, about one write in 14 still logs a row. Against the unchanged `request`, `decide` fell by 5%, 6% and 7%, and the listener's `core` by 9%, 13% and 7%.
+The raw times show no gain in two of the three turns, so these shares are rough. The leader still looks up an account for each write, which quotas and counted blobs need.
+
+The price falls on those who ask for totals. They run on a worker and take turns, and a node's first one reads all the notes, about 10 MB. So does each page of buckets under a pin, and so does a new leader before its first write.
+None of the three was timed on a running cluster.

@@ -236,7 +236,7 @@ public final class AsyncSession {
     return scope.forward(request, hasGone);
   }
 
-  private CompletableFuture<Receipt> write(Write.Builder write) {
+  CompletableFuture<Receipt> write(Write.Builder write) {
     return scope.call(scope.request().setWrite(write), (reply, from) -> WriteCalls.receipt(reply));
   }
 

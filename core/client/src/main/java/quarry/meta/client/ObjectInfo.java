@@ -88,6 +88,11 @@ public record ObjectInfo(String key, ObjectRecord record) {
     return whole().getAttributes();
   }
 
+  /** How many parts hold its data in place of a location, or 0. See {@link Uploads#parts}. */
+  public int partCount() {
+    return whole().getPartCount();
+  }
+
   /** The object's data, if it is stored inline. */
   public Optional<ByteString> body() {
     return whole().hasBody() ? Optional.of(record.getBody()) : Optional.empty();

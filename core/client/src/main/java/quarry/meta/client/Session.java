@@ -36,6 +36,11 @@ public sealed class Session permits QuarryClient {
     return new Migrations(scope);
   }
 
+  /** The calls for multipart uploads. */
+  public Uploads uploads() {
+    return new Uploads(scope, 0);
+  }
+
   /** A view whose reads may miss writes up to this old, and so need not wait for the voters. */
   public Session withMaxStaleness(Duration bound) {
     if (bound.isNegative()) {

@@ -148,6 +148,11 @@ public final class Snapshot implements AutoCloseable {
     return new Listing(query, this::list);
   }
 
+  /** Its listings of uploads and parts reflect this snapshot. */
+  public Uploads uploads() {
+    return new Uploads(scope, pin.getPinId());
+  }
+
   public List<BucketInfo> listBuckets(String prefix) {
     return Buckets.listPinned(scope, prefix, pin.getPinId());
   }

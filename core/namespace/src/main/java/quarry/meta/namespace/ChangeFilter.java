@@ -10,6 +10,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.ScanPosition;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -55,6 +56,9 @@ public final class ChangeFilter {
       return null;
     }
     byte[] key = row.bytes();
+    if (row.kind() == RowKind.UPLOAD || row.kind() == RowKind.PART_REMOVAL) {
+      return UploadRows.positionOf(key);
+    }
     boolean isOfBucket = row.kind() == RowKind.BUCKET || row.kind() == RowKind.BUCKET_CONFIG;
     return Arrays.copyOfRange(key, 1, isOfBucket ? key.length + 1 : key.length);
   }

@@ -11,6 +11,7 @@ import java.util.Set;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
@@ -25,7 +26,7 @@ final class LoadedBlobs {
 
   private final Set<ByteString> counting = new HashSet<>();
 
-  /** The same sum by the counts. */
+  /** The same sum by the counts, less what parts hold. */
   private long counted;
 
   // Most rows are of the same bucket as the one before. No key begins with a zero.
@@ -39,6 +40,9 @@ final class LoadedBlobs {
       if (!location.isEmpty()) {
         heldIn(key)[0] += BlobRows.countKey(location).hash();
       }
+    } else if (kind == RowKind.PART) {
+      ByteString location = PartRows.countedLocation(value);
+      counted -= location.isEmpty() ? 0 : BlobRows.countKey(location).hash();
     } else if (kind == RowKind.BLOB_COUNT) {
       counted += new RowKey(key).hash() * BlobRows.decodeCount(value);
     } else if (kind == RowKind.BUCKET_CONFIG && BucketConfigs.decode(value).getCountBlobs()) {

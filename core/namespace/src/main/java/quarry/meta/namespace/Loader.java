@@ -17,7 +17,9 @@ import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.OrderedStore;
@@ -145,10 +147,10 @@ public final class Loader {
     rows.accept(new StorePosition(index, stateMetadata, totals, 0).toRow());
   }
 
-  /** Any other property needs rows that only the write path works out. */
+  /** The caller adds the rows of shared blobs. Any other property needs the write path. */
   private static void requireOnlyConfig(String bucket, UpdateBucket update) {
     UpdateBucket.Builder rest =
-        update.toBuilder().clearOwner().clearQuotaBytes().clearQuotaObjects().clearSettings();
+        update.toBuilder().clearOwner().clearQuotaBytes().clearQuotaObjects().clearSettings().clearCountBlobs().clearObjectModel();
     if (!rest.build().equals(UpdateBucket.getDefaultInstance())) {
       throw new IllegalArgumentException(
           "the bucket " + bucket + " has more than an owner, quotas and settings; use 'import'");
@@ -160,6 +162,10 @@ public final class Loader {
     if (row.key()[0] == Keys.OBJECT) {
       newestVersion = Math.max(newestVersion, Records.version(value));
       noteClass(Records.storageClass(value, value.length));
+    } else if (RowKind.of(row.key()) == RowKind.UPLOAD
+        || RowKind.of(row.key()) == RowKind.PART_REMOVAL) {
+      // An upload's id is a version, and must not be given out again while it names parts.
+      newestVersion = Math.max(newestVersion, UploadRows.idOf(row.key()));
     }
     usage.add(row.key(), value);
     blobs.add(row.key(), value);

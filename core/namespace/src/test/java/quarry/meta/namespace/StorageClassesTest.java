@@ -78,7 +78,8 @@ class StorageClassesTest {
     node.scans.clear();
     node.flushAndRestart();
     node.settle();
-    assertThat(node.scans).as("only the look at the buckets' totals").hasSize(1);
+    assertThat(node.scans).as("only the looks at totals and at parts to remove").hasSize(2);
+    node.scans.removeFirst().run();
     node.scans.removeFirst().run();
     node.settle();
     assertThat(node.scans).isEmpty();

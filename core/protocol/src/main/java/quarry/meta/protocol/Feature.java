@@ -33,6 +33,8 @@ public enum Feature {
   ZONES(FormatLevel.THIRD),
   /** The rows with each bucket's id and totals. */
   BUCKET_USAGE(FormatLevel.THIRD),
+  /** The rows of multipart uploads, which a leader must look for. */
+  UPLOADS(FormatLevel.THIRD),
   ;
 
   private final int level;

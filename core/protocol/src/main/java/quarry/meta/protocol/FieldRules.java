@@ -132,6 +132,9 @@ final class FieldRules {
             "size is " + record.getSize() + ", but the inline body has " + bytes + " bytes");
       }
     }
+    if (record.getUploadId() != 0 || record.getPartListCount() > 0) {
+      UploadRules.record(record);
+    }
     // They would be stored unchecked, past every limit.
     known(record);
   }

@@ -3,6 +3,8 @@ package quarry.meta.protocol;
 import java.time.Duration;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ListParts;
+import quarry.meta.protocol.wire.ListUploads;
 
 /** The limits that callers can see. A request past one is refused and changes nothing. */
 public final class Limits {
@@ -57,6 +59,12 @@ public final class Limits {
 
   /** Enough for markers and commit files. Larger data belongs in Quarry. */
   public static final int INLINE_BODY_BYTES = 4096;
+
+  /** Of one upload, as in S3. */
+  public static final int PARTS = 10_000;
+
+  /** Open at once for one key. A scan's page holds them all. */
+  public static final int UPLOADS_PER_KEY = 1000;
 
   /** Operations in a batch, and keys in a many-key stat. */
   public static final int BATCH_KEYS = 1000;
@@ -172,6 +180,14 @@ public final class Limits {
   /** The most entries that a listing's page gets. */
   public static int pageKeys(ListObjects list) {
     return list.hasMaxKeys() ? pageKeys(list.getMaxKeys()) : PAGE_KEYS;
+  }
+
+  public static int pageUploads(ListUploads list) {
+    return list.hasMaxUploads() ? pageKeys(list.getMaxUploads()) : PAGE_KEYS;
+  }
+
+  public static int pageParts(ListParts list) {
+    return list.hasMaxParts() ? pageKeys(list.getMaxParts()) : PAGE_KEYS;
   }
 
   static int pageKeys(int maxKeys) {

@@ -13,6 +13,8 @@ import quarry.meta.protocol.Operation.Scope;
 import quarry.meta.protocol.ranges.RangeMap;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ListParts;
+import quarry.meta.protocol.wire.ListUploads;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.ReadTombstones;
@@ -44,6 +46,7 @@ public final class Operations {
   /** With no delimiter, a listing that asks for more than this is likely to get it. */
   private static final int MAX_SHORT_KEYS = 200;
 
+  private static final int PART_BYTES = Limits.LOCATION_BYTES + Limits.ETAG_BYTES + 48;
   private static final int TOMBSTONE_BYTES = 32;
   private static final int STATS_PER_LIST = 8;
   private static final int LISTED_KEYS_PER_STAT = 8;
@@ -130,6 +133,19 @@ public final class Operations {
               .likelySmall(
                   list -> !list.getDelimiter().isEmpty() || Limits.pageKeys(list) <= MAX_SHORT_KEYS)
               .work(list -> workOfList(Limits.pageKeys(list)));
+      case LIST_UPLOADS ->
+          read(Request::getListUploads, Queue.LISTS)
+              .bucket(ListUploads::getBucket)
+              .pin(ListUploads::getPinId)
+              .rules(UploadRules::list)
+              .replyBytes(list -> Limits.FULL_PAGE_BYTES + 2L * Limits.FULL_RECORD_BYTES);
+      case LIST_PARTS ->
+          read(Request::getListParts, Queue.LISTS)
+              .bucket(ListParts::getBucket)
+              .pin(ListParts::getPinId)
+              .rules(UploadRules::list)
+              .replyBytes(
+                  list -> Limits.FULL_RECORD_BYTES + (long) Limits.pageParts(list) * PART_BYTES);
       case SUMMARIZE ->
           read(Request::getSummarize, Queue.SCANS)
               .bucket(Summarize::getBucket)

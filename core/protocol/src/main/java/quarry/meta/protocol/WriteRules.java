@@ -55,6 +55,10 @@ final class WriteRules {
       case PATCH -> patch(write.getPatch());
       case COPY -> copy(write.getCopy());
       case BATCH -> batch(write);
+      case BEGIN_UPLOAD -> UploadRules.begin(write.getBeginUpload());
+      case PUT_PART -> UploadRules.putPart(write.getPutPart());
+      case COMPLETE_UPLOAD -> UploadRules.complete(write.getCompleteUpload());
+      case ABORT_UPLOAD -> UploadRules.abort(write.getAbortUpload());
       case CREATE_BUCKET -> BucketRules.create(write.getCreateBucket());
       case DELETE_BUCKET -> known(write.getDeleteBucket());
       case UPDATE_BUCKET -> BucketRules.update(write.getUpdateBucket());

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.Stream;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.CompleteUpload;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Write;
 
@@ -88,5 +90,19 @@ public final class Writes {
           .addAllUserMetadata(copy.getDescription().getUserMetadataList());
     }
     return record.build();
+  }
+
+  /** Returns the put that has a completion's key, etag and conditions. */
+  public static Put asPut(CompleteUpload complete) {
+    Put.Builder put =
+        Put.newBuilder().setIfAbsent(complete.getIfAbsent()).setIfExists(complete.getIfExists());
+    put.getRecordBuilder().setKey(complete.getKey()).setEtag(complete.getEtag());
+    if (complete.hasIfMatch()) {
+      put.setIfMatch(complete.getIfMatch());
+    }
+    if (complete.hasIfVersion()) {
+      put.setIfVersion(complete.getIfVersion());
+    }
+    return put.build();
   }
 }

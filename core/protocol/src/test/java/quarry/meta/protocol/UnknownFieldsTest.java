@@ -75,6 +75,7 @@ class UnknownFieldsTest {
       switch (field.getName()) {
         case "bucket", "etag", "name" -> named.setField(field, "name");
         case "key", "to" -> named.setField(field, copyFromUtf8("key"));
+        case "number" -> named.setField(field, 1);
         default -> {}
       }
     }

@@ -121,6 +121,7 @@ public final class Simulation {
           done -> workload.writeThrough(client, workload.putOrCreateBucket(), done));
     }
     progress.await("an answer to every caller", crowd::isAnswered);
+    progress.await("every unheld part freed", cluster.checkers()::hasLeakedNoBlob);
     progress.awaitBudgets();
     progress.awaitEveryNode();
     cluster.leaders().forEach(node -> NoFalseSteps.check(world, node.namespace().settings()));

@@ -63,6 +63,8 @@ enum ReplyOutcome {
           NO_SUCH_BUCKET,
           BUCKET_ALREADY_EXISTS,
           BUCKET_NOT_EMPTY,
+          NO_SUCH_UPLOAD,
+          INVALID_PART,
           PRECONDITION_FAILED ->
           true;
       default -> reply.getCause() == Cause.QUOTA_EXCEEDED;

@@ -19,10 +19,6 @@ public final class BlobRows {
     return new RowKey(RowKind.BLOB_COUNT.key(location));
   }
 
-  public static ByteString locationOf(RowKey count) {
-    return ByteString.copyFrom(count.bytes(), 1, count.bytes().length - 1);
-  }
-
   public static byte[] encodeCount(long holders) {
     return new ByteWriter(Long.BYTES).varint(holders).toArray();
   }

@@ -1,5 +1,6 @@
 package quarry.meta.namespace.codec;
 
+import quarry.meta.protocol.wire.BucketObjects;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
@@ -48,9 +49,33 @@ public final class OtherRows {
     return bucket.setNameBytes(Keys.bucketOf(key)).build();
   }
 
-  /** Whether the row only counts other rows, so that writing those again makes it anew. */
+  /** Returns an open upload with its bucket and key. Null for a row of any other kind. */
+  public static @Nullable BucketObjects asUpload(StoredRow row) {
+    byte[] key = row.getKey().toByteArray();
+    return kindOf(row) != RowKind.UPLOAD
+        ? null
+        : BucketObjects.newBuilder()
+            .setBucketBytes(Keys.bucketOf(key))
+            .addObjects(UploadRows.show(row.getValue().toByteArray()).setKey(UploadRows.keyOf(key)))
+            .build();
+  }
+
+  public static boolean isPart(StoredRow row) {
+    return kindOf(row) == RowKind.PART;
+  }
+
+  /** Whether it is a part or a {@link PartRows.PartSet}. */
+  public static boolean isOfParts(StoredRow row) {
+    return isPart(row) || kindOf(row) == RowKind.PART_SET;
+  }
+
+  /** Whether it only keeps track of other rows, so that a cluster that is given those needs none. */
   public static boolean isDerived(StoredRow row) {
-    return RowKind.of(row.getKey().toByteArray()) == RowKind.BLOB_COUNT;
+    return kindOf(row) == RowKind.BLOB_COUNT || kindOf(row) == RowKind.PART_REMOVAL;
+  }
+
+  private static RowKind kindOf(StoredRow row) {
+    return RowKind.of(row.getKey().toByteArray());
   }
 
   /** Returns a row, or with no value its delete. It shares both arrays. */

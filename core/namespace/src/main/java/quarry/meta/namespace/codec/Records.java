@@ -51,6 +51,7 @@ public final class Records {
         record.getUserMetadataCount() > 0
             || !record.getContentType().isEmpty()
             || record.getPlacedMs() != 0
+            || record.getUploadId() != 0
             || !record.getAttributes().isEmpty();
     boolean hasAttributes = isDescribed || !record.getLocation().isEmpty();
     int flags = etagFlag | (hasAttributes ? HAS_ATTRIBUTES : 0) | (record.hasBody() ? HAS_BODY : 0);
@@ -215,6 +216,11 @@ public final class Records {
     return stamped;
   }
 
+  /** Whether it has a location, parts, metadata, a content type or attributes. */
+  public static boolean hasFlaggedFields(byte[] stored) {
+    return (stored[0] & HAS_ATTRIBUTES) != 0;
+  }
+
   /** Returns the location, which may be empty. It is the first of the flagged fields. */
   public static ByteString location(byte[] stored) {
     ByteReader in = new ByteReader(stored);
@@ -299,6 +305,8 @@ public final class Records {
         .setContentType(record.getContentType())
         .setAttributes(record.getAttributes())
         .setPlacedMs(record.getPlacedMs())
+        .setUploadId(record.getUploadId())
+        .setPartCount(record.getUploadId() == 0 ? 0 : record.getPartCount())
         .build()
         .toByteArray();
   }

@@ -30,6 +30,14 @@ public enum RowKind {
   OBJECT_MODEL_MARK('e', Owner.BUCKET, RowCodec.OPAQUE, FormatLevel.THIRD),
   /** How many rows hold a blob, by its location. */
   BLOB_COUNT('f', Owner.CLUSTER, RowCodec.OPAQUE, FormatLevel.THIRD),
+  /** An open multipart upload. */
+  UPLOAD('g', Owner.BUCKET, new UploadRows.Codec(), FormatLevel.THIRD),
+  /** A part, by its upload's id and its number. Copies in any bucket may come to share it. */
+  PART('h', Owner.CLUSTER, RowCodec.OPAQUE, FormatLevel.THIRD),
+  /** Which parts of a completed upload are used, and by how many objects. */
+  PART_SET('i', Owner.CLUSTER, RowCodec.OPAQUE, FormatLevel.THIRD),
+  /** Parts that are yet to be removed. It may outlast its bucket. */
+  PART_REMOVAL('j', Owner.BUCKET, new UploadRows.RemovalCodec(), FormatLevel.THIRD),
   OBJECT(Keys.OBJECT, Owner.BUCKET, new ObjectCodec(), FormatLevel.FIRST),
 
   // RowScope.REPLICAS: 'r' to 'z'.

@@ -98,6 +98,8 @@ public final class Reads {
           Operations.isFiltered(request.getListObjects())
               ? new FilteredListRead(request, tokens)
               : new ListRead(request, tokens);
+      case LIST_UPLOADS -> new UploadsRead(request.getListUploads(), tokens);
+      case LIST_PARTS -> new PartsRead(request.getListParts());
       case SUMMARIZE -> new SummaryRead(request.getSummarize(), tokens);
       case READ_KEY_RANGES -> new KeyRangesRead(request.getCallerBucketsList());
       case LIST_BUCKETS -> context -> listBuckets(context.view(), request);

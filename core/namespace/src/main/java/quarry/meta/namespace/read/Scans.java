@@ -78,6 +78,18 @@ final class Scans {
   static ByteString objects(
       NamespaceView view, Scan request, List<String> patterns, long maxBytes) {
     int limit = (int) Math.min(Limits.scanPageBytes(request.getMaxBytes()), maxBytes);
+    return request.getFullRecords()
+        ? onlyObjects(view, request, patterns, limit)
+        : UploadScans.page(
+            view.rows(),
+            request,
+            patterns,
+            limit,
+            part -> onlyObjects(view, part, patterns, limit));
+  }
+
+  private static ByteString onlyObjects(
+      NamespaceView view, Scan request, List<String> patterns, int limit) {
     byte[] from = Keys.of(Keys.OBJECT, request.getFrom());
     byte[] to =
         request.getTo().isEmpty() ? Keys.end(Keys.OBJECT) : Keys.of(Keys.OBJECT, request.getTo());

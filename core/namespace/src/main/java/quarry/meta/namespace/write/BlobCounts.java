@@ -7,70 +7,53 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.PartRows;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.codec.UploadRows;
 
 /**
- * Works out what one write does to shared blobs. It goes by the rows that the write changes, so no
- * kind of write can forget to count. The counts commit with those rows, or not at all.
+ * Works out what one write does to shared blobs and parts. It goes by the rows that the write
+ * changes, so no kind of write can forget to count. The counts commit with those rows, or not at
+ * all.
  */
 final class BlobCounts {
-  /** What the write does to one location. */
+  /** What the write does to the holders of one location, or of one upload's parts. */
   private static final class Tally {
     long gained;
     int lastDrop;
-
-    void drop(int position) {
-      gained--;
-      lastDrop = position;
-    }
   }
+
+  private final List<Effect> changes;
+  private final Map<ByteString, Tally> locations = new LinkedHashMap<>();
+  private final Map<Long, Tally> partSets = new LinkedHashMap<>();
 
   // Both by position among the write's changes.
   private final BitSet shared = new BitSet();
   private final Map<Integer, List<ByteString>> freed = new HashMap<>();
 
-  private BlobCounts() {}
+  private BlobCounts(List<Effect> changes) {
+    this.changes = changes;
+  }
 
   /** Adds the new counts to the transaction. The accounts must have admitted its changes. */
   static BlobCounts of(List<Effect> changes, BucketAccounts accounts, Transaction txn) {
-    BlobCounts counts = new BlobCounts();
-    Set<ByteString> newlyMarked =
-        changes.stream()
-            .map(Effect::key)
-            .filter(key -> key.kind() == RowKind.OBJECT_MODEL_MARK)
-            .map(key -> Keys.bucketOf(key.bytes()))
-            .collect(Collectors.toSet());
-    Map<RowKey, Tally> tallies = new LinkedHashMap<>();
-    for (int i = 0; i < changes.size(); i++) {
-      Effect change = changes.get(i);
-      if (change.key().kind().codec() instanceof RowCodec.Holder codec) {
-        BucketAccount account = accounts.of(change.key());
-        counts.shared.set(i, account.isMarked || newlyMarked.contains(account.name));
-        if (account.countsBlobs) {
-          int position = i;
-          tally(codec, change.before(), tallies).ifPresent(tally -> tally.drop(position));
-          tally(codec, change.after(), tallies).ifPresent(tally -> tally.gained++);
-        }
-      }
-    }
-    // A rename or a patch keeps its blob, and so need not read its count.
-    tallies.values().removeIf(tally -> tally.gained == 0);
-    txn.load(tallies.keySet());
-    tallies.forEach((row, tally) -> counts.write(row, tally, txn));
+    BlobCounts counts = new BlobCounts(List.copyOf(changes));
+    counts.tally(accounts);
+    counts.write(txn);
     return counts;
   }
 
   boolean isShared(int change) {
-    return shared.get(change);
+    return shared.get(change) || freed.containsKey(change);
   }
 
   List<ByteString> frees(int change) {
@@ -81,29 +64,106 @@ final class BlobCounts {
     return freed.values().stream().flatMap(List::stream).mapToInt(ByteString::size).sum();
   }
 
-  /** Returns the position of the first shared change, or -1. */
+  /** Returns the position of the first change to a record that may share its blob, or -1. */
   int firstShared() {
     return shared.nextSetBit(0);
   }
 
-  private static Optional<Tally> tally(
-      RowCodec.Holder codec, byte @Nullable [] value, Map<RowKey, Tally> tallies) {
-    return Optional.ofNullable(value)
-        .map(codec::location)
-        .filter(location -> !location.isEmpty())
-        .map(location -> tallies.computeIfAbsent(BlobRows.countKey(location), _ -> new Tally()));
+  private void tally(BucketAccounts accounts) {
+    Set<ByteString> newlyMarked =
+        changes.stream()
+            .map(Effect::key)
+            .filter(key -> key.kind() == RowKind.OBJECT_MODEL_MARK)
+            .map(key -> Keys.bucketOf(key.bytes()))
+            .collect(Collectors.toSet());
+    for (int i = 0; i < changes.size(); i++) {
+      RowKey key = changes.get(i).key();
+      if (key.kind() == RowKind.PART) {
+        tally(i, PartRows::countedLocation, locations);
+      } else if (key.kind().codec() instanceof RowCodec.Holder codec) {
+        BucketAccount account = accounts.of(key);
+        if (account.isMarked || newlyMarked.contains(account.name)) {
+          shared.set(i);
+          tally(i, value -> Records.decode(value).getUploadId(), partSets);
+        }
+        if (account.countsBlobs) {
+          tally(i, codec::location, locations);
+        }
+      }
+    }
+    locations.remove(ByteString.EMPTY);
+    partSets.remove(0L);
+    // A rename or a patch keeps its data, and so need not read any count.
+    locations.values().removeIf(tally -> tally.gained == 0);
+    partSets.values().removeIf(tally -> tally.gained == 0);
   }
 
-  private void write(RowKey row, Tally tally, Transaction txn) {
+  private <T> void tally(int position, Function<byte[], T> held, Map<T, Tally> tallies) {
+    byte[] before = changes.get(position).before();
+    byte[] after = changes.get(position).after();
+    if (before != null) {
+      Tally dropped = tallies.computeIfAbsent(held.apply(before), _ -> new Tally());
+      dropped.gained--;
+      dropped.lastDrop = position;
+    }
+    if (after != null) {
+      tallies.computeIfAbsent(held.apply(after), _ -> new Tally()).gained++;
+    }
+  }
+
+  /** Below zero a count was lost, and a leak is then the lesser harm. */
+  private void write(Transaction txn) {
+    List<RowKey> rows =
+        new ArrayList<>(locations.keySet().stream().map(BlobRows::countKey).toList());
+    partSets.forEach(
+        (id, tally) -> {
+          rows.add(PartRows.PartSet.key(id));
+          if (tally.gained < 0) {
+            rows.add(removalOf(id, tally));
+          }
+        });
+    txn.load(rows);
+    locations.forEach((location, tally) -> writeCount(location, tally, txn));
+    partSets.forEach((id, tally) -> writePartSet(id, tally, txn));
+  }
+
+  private void writeCount(ByteString location, Tally tally, Transaction txn) {
+    RowKey row = BlobRows.countKey(location);
     long holders = BlobRows.decodeCount(txn.get(row)) + tally.gained;
     if (holders > 0) {
       txn.put(row, BlobRows.encodeCount(holders));
-    } else {
+    } else if (holders == 0) {
       txn.delete(row);
-      // Below zero a count was lost, and a leak is the lesser harm.
-      if (holders == 0) {
-        freed.computeIfAbsent(tally.lastDrop, _ -> new ArrayList<>()).add(BlobRows.locationOf(row));
-      }
+      freed.computeIfAbsent(announcer(tally.lastDrop), _ -> new ArrayList<>()).add(location);
     }
+  }
+
+  private void writePartSet(long id, Tally tally, Transaction txn) {
+    RowKey row = PartRows.PartSet.key(id);
+    PartRows.PartSet parts = PartRows.PartSet.decode(txn.get(row));
+    long holders = parts.holders() + tally.gained;
+    if (holders > 0) {
+      txn.put(row, new PartRows.PartSet(holders, parts.used()).encode());
+    } else if (holders == 0) {
+      txn.delete(row);
+      txn.put(removalOf(id, tally), PartRows.Removal.ofAll());
+    }
+  }
+
+  private RowKey removalOf(long id, Tally tally) {
+    byte[] object = changes.get(tally.lastDrop).key().bytes();
+    ByteString key = ByteString.copyFrom(object).substring(Keys.nameOffset(object, object.length));
+    return UploadRows.removalKey(Keys.bucketOf(object), key, id);
+  }
+
+  /**
+   * The stream shows no part, so a write that drops one must go on to change a row that it shows.
+   */
+  private int announcer(int drop) {
+    int position = drop;
+    while (!(changes.get(position).key().kind().codec() instanceof RowCodec.Streamed)) {
+      position++;
+    }
+    return position;
   }
 }

@@ -100,7 +100,8 @@ final class BucketAccounts {
               .computeIfAbsent(account, _ -> new Amount())
               .addChange(codec, change.before(), change.after());
         }
-      } else if (change.key().kind() == RowKind.OBJECT_MODEL_MARK) {
+      } else if (change.key().kind() == RowKind.OBJECT_MODEL_MARK
+          || change.key().kind() == RowKind.PART) {
         footprint.noteSharing();
       }
     }

@@ -164,6 +164,14 @@ final class BufferedTransaction implements Transaction {
   }
 
   @Override
+  public void insert(RowKey key, byte[] value) {
+    // The read set outlasts this attempt, so it must go on taking the row for absent.
+    RowRead row = reads.row(key);
+    row.set(null);
+    footprint.add(change(row, value));
+  }
+
+  @Override
   public void delete(RowKey key) {
     set(key, null);
   }

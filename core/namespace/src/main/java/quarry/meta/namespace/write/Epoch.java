@@ -25,6 +25,7 @@ public final class Epoch {
   private final Decider decider;
   private final ClassSurvey survey;
   private final UsageSurvey usageSurvey;
+  private final PartRemover parts;
   private final BucketAccounts accounts;
   private final OldRecordBytes old;
   private final PendingRows pending = new PendingRows();
@@ -72,6 +73,7 @@ public final class Epoch {
             },
             accounts::closeEntry);
     this.usageSurvey = new UsageSurvey(state, host, drafts, accounts, uncounted, this::submit);
+    this.parts = new PartRemover(state, host, this::submit);
     this.decider =
         new Decider(
             host,
@@ -83,6 +85,7 @@ public final class Epoch {
               scans.onDecided(effect);
               accounts.onDecided(effect, drafts.open());
               survey.onDecided(effect, drafts.open());
+              parts.onDecided(effect, drafts.open());
             });
     this.undecided = new UndecidedWrites(state, host, old, pending, buckets, scans, this::decide);
   }
@@ -111,6 +114,7 @@ public final class Epoch {
   public void decideReady() {
     survey.poll();
     usageSurvey.poll();
+    parts.poll();
     accounts.poll(this::submit);
     startGathered();
     undecided.decideReady(this::refuseUnread);

@@ -33,6 +33,11 @@ public interface Transaction {
   /** Sets a row to a value, which is never empty. */
   void put(RowKey key, byte[] value);
 
+  /**
+   * As {@link #put}, without a read, for a row whose key holds a {@link #newVersion} of this write.
+   */
+  void insert(RowKey key, byte[] value);
+
   /** Logs nothing for a row that is known to be absent. */
   void delete(RowKey key);
 

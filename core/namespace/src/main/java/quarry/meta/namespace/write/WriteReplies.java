@@ -67,7 +67,9 @@ public final class WriteReplies {
       case NO_SUCH_KEY -> "the key does not exist";
       case NO_SUCH_BUCKET -> "the bucket does not exist";
       case BUCKET_ALREADY_EXISTS -> "the bucket already exists";
-      case BUCKET_NOT_EMPTY -> "the bucket still holds objects";
+      case BUCKET_NOT_EMPTY -> "the bucket still holds objects or open uploads";
+      case NO_SUCH_UPLOAD -> "the key has no open upload with this id";
+      case INVALID_PART -> "the upload lacks one of these parts, or has it with another etag";
       case PRECONDITION_FAILED -> "the condition does not hold";
       case ACCESS_DENIED -> "the write would take a bucket past its quota";
       case INVALID_ARGUMENT ->

@@ -7,13 +7,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
+import quarry.meta.client.CompleteOp;
 import quarry.meta.client.CopyOp;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListQuery;
@@ -23,17 +25,22 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.client.Upload;
+import quarry.meta.client.Uploads;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Recorder;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.PartPage;
+import quarry.meta.protocol.wire.UploadPage;
 
 /**
- * Lets clients put, copy, move and delete a few keys of two buckets that count blobs, while a
- * collector follows them. At a snapshot, each blob that the collector has met must be either held
- * or announced free once. That holds whichever writes took effect, so their outcomes are not
- * recorded.
+ * Lets clients put, upload, copy, move and delete a few keys of two buckets that count blobs, while
+ * a collector follows them. At a snapshot, each blob that the collector has met must be held, be
+ * announced free once, or be a part that soon is. That holds whichever writes took effect, so their
+ * outcomes are not recorded.
  */
 final class BlobRaces implements Actor {
   static final Duration PERIOD = Duration.ofMillis(200);
@@ -41,6 +48,10 @@ final class BlobRaces implements Actor {
   private static final int RACERS = 4;
   private static final int CALLS_PER_RACER = 4;
   private static final int KEYS = 4;
+
+  /** Log entries, of which an idle leader makes one a second, and a busy one hundreds. */
+  private static final int ENTRIES_TO_FREE_A_PART = 5000;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final Recorder recorder;
@@ -53,6 +64,14 @@ final class BlobRaces implements Actor {
   private final Set<ByteString> freed = new HashSet<>();
   private final Deque<ChangeEntry> unjudged = new ArrayDeque<>();
   private @Nullable ChangeStream stream;
+
+  /**
+   * The parts that were sent, and for those that were stored an index at which each was held.
+   * Racers add to them.
+   */
+  private final Set<ByteString> sentParts = ConcurrentHashMap.newKeySet();
+
+  private final Map<ByteString, Long> storedParts = new ConcurrentHashMap<>();
 
   BlobRaces(String stem, QuarryClient client, Recorder recorder, SplittableRandom seeds) {
     this.recorder = recorder;
@@ -83,6 +102,7 @@ final class BlobRaces implements Actor {
       unfreed.clear();
       unfreed.addAll(held(snapshot));
       unjudged.clear();
+      storedParts.clear();
       stream = session.changesAfter(snapshot.cursor());
     }
   }
@@ -92,7 +112,8 @@ final class BlobRaces implements Actor {
     String there = buckets.get(random.nextInt(2));
     String key = "k" + random.nextInt(KEYS);
     String other = "k" + random.nextInt(KEYS);
-    switch (random.nextInt(7)) {
+    switch (random.nextInt(9)) {
+      case 7, 8 -> upload(here, key, random);
       case 0, 1 -> session.put(here, PutOp.of(key, 10, "e").location(newLocation(random)));
       case 2, 3 -> session.copy(here, CopyOp.of(other, key).from(there));
       case 4 ->
@@ -100,6 +121,36 @@ final class BlobRaces implements Actor {
               here, List.of(CopyOp.of(other, key).from(there), DeleteOp.of(other).in(there)));
       case 5 -> session.rename(here, key, other);
       default -> session.delete(here, key);
+    }
+  }
+
+  /** Goes on with an open upload, in a race with whoever else does, or begins one. */
+  private void upload(String bucket, String key, RandomGenerator random) {
+    Uploads uploads = session.uploads();
+    UploadPage open = uploads.list(bucket, key).iterator().next();
+    Upload upload =
+        open.getUploadsCount() == 0
+            ? uploads.begin(bucket, PutOp.of(key, 0, ""))
+            : new Upload(bucket, key, open.getUploads(0).getUploadId());
+    for (int i = 0; i < 2; i++) {
+      ByteString blob = newLocation(random);
+      sentParts.add(blob);
+      Part.Builder part =
+          Part.newBuilder()
+              .setNumber(random.nextInt(1, 4))
+              .setSize(7)
+              .setEtag(blob.toStringUtf8())
+              .setLocation(blob);
+      storedParts.put(blob, uploads.putPart(upload, part.build()).index());
+    }
+    List<Part> parts = uploads.parts(upload).getPartsList();
+    switch (random.nextInt(4)) {
+      case 0 -> uploads.abort(upload);
+      case 1, 2 ->
+          uploads.complete(
+              upload,
+              CompleteOp.of("whole", parts.subList(random.nextInt(parts.size()), parts.size())));
+      default -> {}
     }
   }
 
@@ -128,12 +179,33 @@ final class BlobRaces implements Actor {
           .filter(change -> buckets.contains(change.getBucket()))
           .forEach(change -> collect(change, problems));
     }
+    checkParts(index, held, problems);
+    held.removeAll(sentParts);
+    unfreed.removeAll(sentParts);
     if (!held.equals(unfreed)) {
       problems.add(
           "at index %d, %s are held, but %s are not free"
               .formatted(index, names(held), names(unfreed)));
     }
     recorder.record(new Event.Audit("freed blobs", String.join("; ", problems)));
+  }
+
+  private void checkParts(long index, Set<ByteString> held, List<String> problems) {
+    storedParts.keySet().removeIf(freed::contains);
+    for (ByteString blob : held) {
+      if (freed.contains(blob)) {
+        problems.add("at index %d, %s is held and free".formatted(index, blob.toStringUtf8()));
+      } else if (sentParts.contains(blob)) {
+        storedParts.put(blob, index);
+      }
+    }
+    storedParts.forEach(
+        (blob, heldAt) -> {
+          if (index - heldAt > ENTRIES_TO_FREE_A_PART) {
+            problems.add(
+                "the part %s has leaked since index %d".formatted(blob.toStringUtf8(), heldAt));
+          }
+        });
   }
 
   private void collect(Change change, List<String> problems) {
@@ -144,17 +216,37 @@ final class BlobRaces implements Actor {
       unfreed.add(taken);
     }
     for (ByteString blob : change.getFreesList()) {
-      if (!unfreed.remove(blob) || !freed.add(blob)) {
+      if (!(unfreed.remove(blob) || sentParts.contains(blob)) || !freed.add(blob)) {
         problems.add("a blob is freed again by " + change);
       }
     }
   }
 
   private Set<ByteString> held(Snapshot snapshot) {
-    return buckets.stream()
-        .flatMap(bucket -> snapshot.listAll(ListQuery.of(bucket).fullRecords()).objects())
-        .map(ObjectInfo::location)
-        .collect(Collectors.toSet());
+    Set<ByteString> held = new HashSet<>();
+    List<PartPage> pages = new ArrayList<>();
+    for (String bucket : buckets) {
+      for (ObjectInfo object : snapshot.list(ListQuery.of(bucket).fullRecords()).objects()) {
+        if (object.partCount() == 0) {
+          held.add(object.location());
+        } else {
+          pages.add(snapshot.uploads().parts(bucket, object.key()));
+        }
+      }
+      for (UploadPage page : snapshot.uploads().list(bucket, "")) {
+        page.getUploadsList()
+            .forEach(
+                open ->
+                    pages.add(
+                        snapshot
+                            .uploads()
+                            .parts(
+                                new Upload(
+                                    bucket, open.getKey().toStringUtf8(), open.getUploadId()))));
+      }
+    }
+    pages.forEach(page -> page.getPartsList().forEach(part -> held.add(part.getLocation())));
+    return held;
   }
 
   private static List<String> names(Set<ByteString> blobs) {

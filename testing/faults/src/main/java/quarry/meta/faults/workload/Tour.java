@@ -63,6 +63,7 @@ final class Tour implements Actor {
             .filter(operation -> !NOT_READS.contains(operation))
             .filter(operation -> operation != OperationCase.STAT)
             .filter(operation -> operation != OperationCase.STAT_MANY)
+            .filter(operation -> operation != OperationCase.LIST_PARTS)
             .<Function<Freshness, Long>>map(
                 operation ->
                     freshness ->
@@ -129,6 +130,8 @@ final class Tour implements Actor {
         read.setField(part, bucket);
       } else if (part.getName().equals("after_index")) {
         read.setField(part, cursor);
+      } else if (part.getName().equals("object_model")) {
+        read.setField(part, true);
       } else if (SET_TO_ONE.contains(part.getName())) {
         read.setField(part, 1);
       }

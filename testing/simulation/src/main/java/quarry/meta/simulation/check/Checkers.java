@@ -49,6 +49,11 @@ public final class Checkers {
     return exactlyOnce;
   }
 
+  /** Whether every counted blob that nothing holds has been announced free. */
+  public boolean hasLeakedNoBlob() {
+    return freedBlobs.hasFreedAllBut(history.contentsAt(history.lastIndex()));
+  }
+
   /** The highest term that has had a leader. */
   public long highestLedTerm() {
     return oneHistory.highestLedTerm();
@@ -96,5 +101,6 @@ public final class Checkers {
     LagLimit.check(read, history, maxLagNanos);
     oneHistory.checkAnswer(read);
     exactBuckets.check(read);
+    ExactParts.check(read, history);
   }
 }

@@ -34,7 +34,8 @@ final class ExactBuckets {
   /** Whether a write whose conditions hold would grow a bucket past a quota. */
   static boolean isOverQuota(Write write, History.Contents before) {
     History.Contents after =
-        new History.Contents(before.buckets(), new TreeMap<>(before.objects()), before.configs());
+        new History.Contents(
+            before.buckets(), new TreeMap<>(before.objects()), before.configs(), before.uploads());
     for (BatchOp op : Writes.operations(write)) {
       String bucket = Writes.bucket(write, op);
       String target = History.path(bucket, Writes.target(op));

@@ -45,7 +45,9 @@ final class ExactChanges {
     List<Change> all =
         logged.stream()
             .filter(
-                change -> asked.getObjectModel() || change.getKind() != Change.Kind.BUCKET_UPDATED)
+                change ->
+                    asked.getObjectModel()
+                        || change.getKindValue() <= Change.Kind.BUCKET_DELETED_VALUE)
             .toList();
     return !asked.hasBucket()
         ? all

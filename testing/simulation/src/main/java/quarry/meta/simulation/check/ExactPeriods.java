@@ -8,7 +8,6 @@ import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.ViewRow;
-import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.simulation.world.Violation;
 
 /**
@@ -86,10 +85,11 @@ public final class ExactPeriods {
       History.Contents contents = history.contentsAt(at);
       for (String bucket : heldMs > 0 ? contents.buckets() : Set.<String>of()) {
         String owner = contents.config(bucket).getOwner();
-        for (ObjectRecord object : contents.in(bucket).values()) {
-          owed.merge(bucket, object.getSize() * heldMs, Long::sum);
-          if (!owner.isEmpty() && object.getSize() > 0) {
-            owed.merge(List.of(bucket, owner), object.getSize() * heldMs, Long::sum);
+        long bytes = contents.bytesIn(bucket);
+        if (bytes > 0) {
+          owed.merge(bucket, bytes * heldMs, Long::sum);
+          if (!owner.isEmpty()) {
+            owed.merge(List.of(bucket, owner), bytes * heldMs, Long::sum);
           }
         }
       }

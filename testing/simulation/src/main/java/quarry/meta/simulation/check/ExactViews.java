@@ -29,8 +29,8 @@ public final class ExactViews {
     Set<ViewRow> expected = new HashSet<>();
     for (String bucket : contents.buckets()) {
       Collection<ObjectRecord> objects = contents.in(bucket).values();
-      long bytes = objects.stream().mapToLong(ObjectRecord::getSize).sum();
-      if (!objects.isEmpty()) {
+      long bytes = contents.bytesIn(bucket);
+      if (!objects.isEmpty() || bytes > 0) {
         expected.add(
             new ViewRow(List.of(bucket, "STANDARD"), List.of((long) objects.size(), bytes)));
       }

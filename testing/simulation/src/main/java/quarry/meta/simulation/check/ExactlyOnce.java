@@ -45,6 +45,7 @@ public final class ExactlyOnce {
   }
 
   public void onSubmitted(Request request) {
+    history.onSubmitted(request.getWrite());
     for (Put put : puts(request.getWrite())) {
       callerByEtag.put(put.getRecord().getEtag(), request.getCaller());
       putsByEtag.put(put.getRecord().getEtag(), put);
@@ -146,8 +147,10 @@ public final class ExactlyOnce {
     if (!exists || !Writes.otherBuckets(write).allMatch(contents.buckets()::contains)) {
       return ErrorCode.NO_SUCH_BUCKET;
     }
-    if (write.hasDeleteBucket() && !contents.in(bucket).isEmpty()) {
+    if (write.hasDeleteBucket() && !contents.isEmpty(bucket)) {
       return ErrorCode.BUCKET_NOT_EMPTY;
+    } else if (write.hasPutPart() || write.hasCompleteUpload() || write.hasAbortUpload()) {
+      return contents.uploads().decide(write, contents);
     }
     return Writes.operations(write).stream()
         .map(op -> OpRules.decide(op, Writes.bucket(write, op), contents))

@@ -10,13 +10,15 @@ import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
 
 /**
- * A counted blob is announced free exactly once, by the entry that takes its last holder. A reader
- * that knows nothing of shared blobs never sees a record go whose blob is still held.
+ * A counted blob is announced free exactly once, by the entry that takes its last record, or for a
+ * part in the end. A reader that knows nothing of shared blobs never sees a record go whose blob is
+ * still held.
  */
 final class FreedBlobs {
   private static final String NAME = "freed blobs";
 
   private final World world;
+  private final Set<ByteString> counted = new HashSet<>();
   private final Set<ByteString> freed = new HashSet<>();
 
   FreedBlobs(World world) {
@@ -34,11 +36,19 @@ final class FreedBlobs {
           () -> change + " names a free blob");
       if (after.config(change.getBucket()).getCountBlobs()) {
         dropped.add(change.getBefore().getLocation());
+        after.blobsIn(change.getBucket()).forEach(counted::add);
+      }
+      if (change.getKind() == Change.Kind.OBJECT
+          && change.getAfter().getPartCount() > 0
+          && change.getKey().toStringUtf8().startsWith("copy")) {
+        world.hit(Probe.PARTS_SHARED, "history");
       }
       for (ByteString blob : change.getFreesList()) {
-        world.hit(Probe.BLOB_FREED, "history");
+        world.hit(
+            change.getKind() == Change.Kind.OBJECT ? Probe.BLOB_FREED : Probe.PART_FREED,
+            "history");
         Violation.unless(
-            dropped.contains(blob) && !after.holds(blob) && freed.add(blob),
+            counted.contains(blob) && !after.holds(blob) && freed.add(blob),
             NAME,
             () -> change + " frees a blob that is held, uncounted or already free");
       }
@@ -49,6 +59,10 @@ final class FreedBlobs {
           NAME,
           () -> blob + " has leaked");
     }
+  }
+
+  boolean hasFreedAllBut(History.Contents held) {
+    return counted.stream().allMatch(blob -> freed.contains(blob) || held.holds(blob));
   }
 
   /** Takes an entry's changes as a reader without the object model got them. */

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
@@ -18,6 +19,8 @@ import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.Write;
 import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
 
@@ -32,10 +35,17 @@ public final class History {
   public record Contents(
       Set<String> buckets,
       NavigableMap<String, ObjectRecord> objects,
-      Map<String, BucketConfig> configs) {
-    Contents after(Change change) {
+      Map<String, BucketConfig> configs,
+      ModelUploads uploads) {
+    Contents after(Change change, ModelUploads.Sent sent) {
       Contents next =
-          new Contents(new TreeSet<>(buckets), new TreeMap<>(objects), new TreeMap<>(configs));
+          new Contents(
+              new TreeSet<>(buckets),
+              new TreeMap<>(objects),
+              new TreeMap<>(configs),
+              change.getKind() == Change.Kind.UPLOAD
+                  ? uploads.after(change, sent)
+                  : uploads.afterObject(change, sent));
       String path = path(change.getBucket(), change.getKey());
       switch (change.getKind()) {
         case BUCKET_CREATED -> next.buckets.add(change.getBucket());
@@ -44,6 +54,7 @@ public final class History {
             next.configs.compute(
                 change.getBucket(),
                 (_, _) -> change.hasConfigAfter() ? change.getConfigAfter() : null);
+        case UPLOAD, PARTS_FREED -> {}
         default ->
             next.objects.compute(path, (_, _) -> change.hasAfter() ? change.getAfter() : null);
       }
@@ -55,16 +66,34 @@ public final class History {
       return objects.subMap(bucket + "/", true, bucket + "0", false);
     }
 
+    boolean isEmpty(String bucket) {
+      return in(bucket).isEmpty() && uploads.in(bucket).findAny().isEmpty();
+    }
+
     BucketConfig config(String bucket) {
       return configs.getOrDefault(bucket, BucketConfig.getDefaultInstance());
     }
 
+    /** Open uploads count too. */
     long bytesIn(String bucket) {
-      return in(bucket).values().stream().mapToLong(ObjectRecord::getSize).sum();
+      return in(bucket).values().stream().mapToLong(ObjectRecord::getSize).sum()
+          + uploads.in(bucket).mapToLong(ModelUploads.Open::bytes).sum();
     }
 
     boolean holds(ByteString blob) {
-      return objects.values().stream().anyMatch(record -> record.getLocation().equals(blob));
+      return buckets.stream().flatMap(this::blobsIn).anyMatch(blob::equals);
+    }
+
+    /** The locations of a bucket's records and parts. */
+    Stream<ByteString> blobsIn(String bucket) {
+      Stream<Part> parts =
+          Stream.concat(
+              in(bucket).values().stream().flatMap(object -> uploads.partsOf(object).stream()),
+              uploads.in(bucket).flatMap(upload -> upload.parts().values().stream()));
+      return Stream.concat(
+              in(bucket).values().stream().map(ObjectRecord::getLocation),
+              parts.map(Part::getLocation))
+          .filter(blob -> !blob.isEmpty());
     }
 
     /** Returns what a copy into a bucket reads. */
@@ -93,13 +122,19 @@ public final class History {
 
   private final World world;
   private final List<Step> steps = new ArrayList<>();
+  private final ModelUploads.Sent sent = new ModelUploads.Sent();
   private Membership membership;
 
   History(World world, Membership founders) {
     this.world = world;
     this.membership = founders;
     steps.add(
-        new Step(0, 0, 0, List.of(), List.of(new Contents(Set.of(), new TreeMap<>(), Map.of()))));
+        new Step(
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(new Contents(Set.of(), new TreeMap<>(), Map.of(), ModelUploads.NONE))));
   }
 
   static String path(String bucket, ByteString key) {
@@ -151,6 +186,10 @@ public final class History {
     return index;
   }
 
+  void onSubmitted(Write write) {
+    sent.add(write);
+  }
+
   Step add(Entry entry) {
     List<Change> changes =
         entry.getKind() == Entry.Kind.DATA ? LoggedChanges.of(entry.getPayload()) : List.of();
@@ -161,7 +200,7 @@ public final class History {
       timeMs = payload.totals().timeMs();
     }
     List<Contents> stages = new ArrayList<>(List.of(contentsAt(lastIndex())));
-    changes.forEach(change -> stages.add(stages.getLast().after(change)));
+    changes.forEach(change -> stages.add(stages.getLast().after(change, sent)));
     if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
       membership = HashChain.membershipOf(entry);
     }

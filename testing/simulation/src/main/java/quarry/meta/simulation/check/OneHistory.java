@@ -78,9 +78,11 @@ final class OneHistory {
       boolean follows =
           switch (change.getKind()) {
             case BUCKET_CREATED -> !exists;
+            case UPLOAD -> exists;
+            case PARTS_FREED -> true;
             case BUCKET_DELETED ->
                 exists
-                    && before.in(change.getBucket()).isEmpty()
+                    && before.isEmpty(change.getBucket())
                     && !before.configs().containsKey(change.getBucket());
             case BUCKET_UPDATED ->
                 exists && before.config(change.getBucket()).equals(change.getConfigBefore());

@@ -19,6 +19,7 @@ import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.OpenPin;
+import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.Patch;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -30,6 +31,7 @@ import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatMany;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.simulation.check.History;
+import quarry.meta.simulation.check.ModelUploads;
 import quarry.meta.simulation.world.Dice;
 
 /** Makes requests on a few keys, so that they conflict. Each put has its own etag and size. */
@@ -98,7 +100,7 @@ public final class Requests {
   /** A write that the history's format level allows, with versions from its newest state. */
   Request anyWrite(History history) {
     History.Contents objects = history.contentsAt(history.lastIndex());
-    if (history.isAtThirdLevel() && dice.chance(0.25)) {
+    if (history.isAtThirdLevel() && dice.chance(0.4)) {
       return request(onSharedBlobs(objects));
     }
     boolean isLimited = history.isAtThirdLevel() && dice.chance(0.3);
@@ -150,11 +152,18 @@ public final class Requests {
   /** A read of any kind, default or bounded-stale, for a session that has seen an index. */
   Request anyRead(long sessionIndex) {
     Request.Builder read = Request.newBuilder();
-    switch (dice.between(0, 17)) {
+    switch (dice.between(0, 19)) {
+      case 18 -> read.getListUploadsBuilder().setBucket(dice.pick(COUNTING_BUCKETS));
+      case 19 ->
+          read.getListPartsBuilder()
+              .setBucket(dice.pick(COUNTING_BUCKETS))
+              .setKey(bytes(dice.pick(List.of("whole", "copy1"))));
       case 0 -> read.setStatMany(StatMany.newBuilder().setBucket(BUCKET).addKeys(key()));
       case 1, 11 ->
           read.getStatBucketBuilder()
-              .setBucket(dice.pick(List.of(BUCKET, PASSING_BUCKET, LIMITED_BUCKET)))
+              .setBucket(
+                  dice.pick(
+                      List.of(BUCKET, PASSING_BUCKET, LIMITED_BUCKET, COUNTING_BUCKETS.getFirst())))
               .setDetails(true);
       case 2 -> read.setListBuckets(ListBuckets.getDefaultInstance());
       case 3 -> read.setReadIndex(ReadIndex.getDefaultInstance());
@@ -226,6 +235,42 @@ public final class Requests {
     return write.setReturnPrevious(!Writes.operations(write.build()).isEmpty() && dice.chance(0.5));
   }
 
+  private Write.Builder onUpload(Write.Builder write, History.Contents objects) {
+    ByteString key = bytes("whole");
+    List<ModelUploads.Open> open = objects.uploads().in(write.getBucket()).toList();
+    if (open.isEmpty() || dice.chance(0.05)) {
+      write.getBeginUploadBuilder().getRecordBuilder().setKey(key);
+      return write;
+    }
+    ModelUploads.Open upload = open.getFirst();
+    List<Part> parts = upload.parts().values().stream().filter(_ -> dice.chance(0.8)).toList();
+    String etag = "e" + ++puts;
+    if (dice.chance(0.1)) {
+      write.getAbortUploadBuilder().setKey(key).setUploadId(upload.id());
+    } else if (!parts.isEmpty() && dice.chance(0.5)) {
+      write
+          .getCompleteUploadBuilder()
+          .setKey(key)
+          .setUploadId(upload.id())
+          .setEtag(etag)
+          .addAllParts(parts)
+          .setIfAbsent(dice.chance(0.2));
+    } else {
+      // No sum of a few such sizes is like another.
+      long size = dice.between(1, 1 << 30);
+      write
+          .getPutPartBuilder()
+          .setKey(key)
+          .setUploadId(upload.id())
+          .getPartBuilder()
+          .setNumber(dice.between(1, 3))
+          .setSize(size)
+          .setEtag(etag)
+          .setLocation(bytes("at-" + etag));
+    }
+    return write;
+  }
+
   /** No copy has the key of a put, since it has that put's etag. */
   private Write.Builder onSharedBlobs(History.Contents objects) {
     boolean counts = dice.chance(0.8);
@@ -235,8 +280,11 @@ public final class Requests {
     if (!objects.buckets().contains(bucket)) {
       write.getCreateBucketBuilder().getInitialBuilder().setCountBlobs(counts);
       return write;
+    } else if (counts && dice.chance(0.55)) {
+      return onUpload(write, objects);
     }
-    ByteString source = bytes(dice.pick(List.of("blob", "blob", "copy1", "copy2")));
+    ByteString source =
+        bytes(dice.pick(List.of("blob", "blob", "whole", "whole", "copy1", "copy2")));
     Copy.Builder copy =
         Copy.newBuilder()
             .setFromBucket(other)

@@ -26,9 +26,13 @@ final class BlobSharing {
     return BucketConfigs.decode(txn.get(config)).getCountBlobs();
   }
 
+  boolean hasBegun(Transaction txn) {
+    return txn.get(mark) != null;
+  }
+
   /** From now on, callers that take each record for its blob's only holder are refused. */
   void begin(Transaction txn) {
-    if (txn.get(mark) == null) {
+    if (!hasBegun(txn)) {
       txn.put(mark, BlobRows.mark());
     }
   }

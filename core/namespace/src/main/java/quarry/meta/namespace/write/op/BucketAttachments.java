@@ -10,6 +10,7 @@ import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.CompleteMark;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.write.KeyRange;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
@@ -78,7 +79,10 @@ final class BucketAttachments {
   }
 
   boolean isEmpty(Transaction txn) {
-    return txn.range(KeyRange.withPrefix(Keys.object(bucket, ByteString.EMPTY)), 1).isEmpty();
+    return txn.range(KeyRange.withPrefix(Keys.object(bucket, ByteString.EMPTY)), 1).isEmpty()
+        && (!sharing.hasBegun(txn)
+            || txn.range(KeyRange.withPrefix(UploadRows.start(bucket, ByteString.EMPTY)), 1)
+                .isEmpty());
   }
 
   /**

@@ -3,6 +3,7 @@ package quarry.meta.namespace.write.op;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
 
 /** The conditions that a write can set on a stored object. */
@@ -40,5 +41,15 @@ final class Conditions {
         true,
         rename.hasIfMatch() ? rename.getIfMatch() : null,
         rename.hasIfVersion() ? rename.getIfVersion() : null);
+  }
+
+  static ErrorCode check(Put put, byte @Nullable [] record) {
+    return put.getIfAbsent() && record != null
+        ? ErrorCode.PRECONDITION_FAILED
+        : check(
+            record,
+            put.getIfExists(),
+            put.hasIfMatch() ? put.getIfMatch() : null,
+            put.hasIfVersion() ? put.getIfVersion() : null);
   }
 }

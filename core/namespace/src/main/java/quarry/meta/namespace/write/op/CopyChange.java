@@ -64,7 +64,7 @@ final class CopyChange implements ObjectChange {
     if (copy.hasStorageClass() && !StorageClasses.OF_S3.contains(StorageClasses.of(record))) {
       KnownClasses.require(txn.settings(), record.getStorageClass());
     }
-    if (!record.getLocation().isEmpty() && !source.equals(target)) {
+    if ((!record.getLocation().isEmpty() || record.getUploadId() != 0) && !source.equals(target)) {
       share(txn);
     }
     txn.put(target, Records.encode(record, version, txn.timeMs()));

@@ -28,5 +28,7 @@ interface ObjectChange {
   int bytes();
 
   /** See {@link WriteOp#touch}. */
-  long touch();
+  default long touch() {
+    return 0;
+  }
 }

@@ -11,6 +11,7 @@ import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
 
 /** Stores an object's record. */
@@ -22,12 +23,21 @@ final class PutChange implements ObjectChange {
   private final byte[] record;
 
   private final boolean hasClassOfS3;
+  private final boolean hasData;
 
   /** Null unless the put is conditional on deletes. */
   private final @Nullable DeleteTracker deletes;
 
+  /** Null unless the object is made of parts. */
+  private final @Nullable PutParts parts;
+
   PutChange(ByteString bucket, Put put) {
+    this.parts =
+        put.getRecord().getUploadId() != 0 || put.getRecord().getPartListCount() > 0
+            ? new PutParts(bucket, put.getRecord())
+            : null;
     this.put = put;
+    this.hasData = !put.getRecord().getLocation().isEmpty() || put.getRecord().hasBody();
     this.deletes = put.hasIfDeletes() ? new DeleteTracker(bucket) : null;
     this.key = new RowKey(Keys.object(bucket, put.getRecord().getKey()));
     this.record = Records.encode(put.getRecord(), 0, 0);
@@ -48,22 +58,24 @@ final class PutChange implements ObjectChange {
       KnownClasses.require(txn.settings(), put.getRecord().getStorageClass());
     }
     byte[] old = txn.get(key);
-    if (put.getIfAbsent() && old != null) {
-      return ErrorCode.PRECONDITION_FAILED;
-    } else if (deletes != null
-        && !deletes.isAsSeen(txn, put.getRecord().getKey(), put.getIfDeletes())) {
+    if (deletes != null && !deletes.isAsSeen(txn, put.getRecord().getKey(), put.getIfDeletes())) {
       return ErrorCode.PRECONDITION_FAILED;
     }
-    ErrorCode error =
-        Conditions.check(
-            old,
-            put.getIfExists(),
-            put.hasIfMatch() ? put.getIfMatch() : null,
-            put.hasIfVersion() ? put.getIfVersion() : null);
+    ErrorCode error = Conditions.check(put, old);
     if (error == ErrorCode.OK) {
-      txn.put(key, Records.restamp(record, version, modifiedMs(txn)));
+      txn.put(key, stamped(txn, old, version));
     }
     return error;
+  }
+
+  private byte[] stamped(Transaction txn, byte @Nullable [] old, long version) throws WriteRefusal {
+    ObjectRecord withParts =
+        parts != null
+            ? parts.attach(txn, old)
+            : hasData || old == null ? null : PutParts.keptFrom(old, put.getRecord());
+    return withParts == null
+        ? Records.restamp(record, version, modifiedMs(txn))
+        : Records.encode(withParts, version, modifiedMs(txn));
   }
 
   @Override
@@ -79,7 +91,10 @@ final class PutChange implements ObjectChange {
   @Override
   public int bytes() {
     // The record may hold its etag packed.
-    return key.bytes().length + record.length + put.getRecord().getEtag().length();
+    return key.bytes().length
+        + record.length
+        + put.getRecord().getEtag().length()
+        + (parts == null ? 0 : put.getSerializedSize());
   }
 
   @Override

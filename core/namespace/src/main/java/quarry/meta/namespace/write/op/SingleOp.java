@@ -12,7 +12,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * One put, delete, rename, copy or patch. Nearly every write is one, so it is spared a batch's
+ * One change to an object or its upload. Nearly every write is one, so it is spared a batch's
  * lists.
  */
 final class SingleOp implements WriteOp {

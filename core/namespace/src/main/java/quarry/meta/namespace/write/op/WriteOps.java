@@ -25,6 +25,13 @@ public final class WriteOps {
       case RENAME -> new SingleOp(bucket, new RenameChange(bucket, write.getRename()));
       case PATCH -> new SingleOp(bucket, new PatchChange(bucket, write.getPatch()));
       case COPY -> new SingleOp(bucket, new CopyChange(bucket, write.getCopy()));
+      case BEGIN_UPLOAD ->
+          new SingleOp(bucket, new BeginUploadChange(bucket, write.getBeginUpload()));
+      case PUT_PART -> new SingleOp(bucket, new PutPartChange(bucket, write.getPutPart()));
+      case COMPLETE_UPLOAD ->
+          new SingleOp(bucket, new CompleteUploadChange(bucket, write.getCompleteUpload()));
+      case ABORT_UPLOAD ->
+          new SingleOp(bucket, new AbortUploadChange(bucket, write.getAbortUpload()));
       case BATCH -> new BatchWriteOp(bucket, write.getBatch());
       case CREATE_BUCKET -> new CreateBucketOp(bucket, write.getCreateBucket());
       case DELETE_BUCKET -> new DeleteBucketOp(bucket);
