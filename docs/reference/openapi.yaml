@@ -443,6 +443,155 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/ChangePage"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/begin-upload:
+    post:
+      operationId: beginUpload
+      tags: [uploads]
+      summary: Begin a multipart upload
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Write"
+              required: [key]
+              properties:
+                key: {$ref: "#/components/schemas/Key"}
+                storageClass: {type: string}
+                contentType: {type: string}
+                userMetadata: {type: object, additionalProperties: {type: string}}
+                attributes: {$ref: "#/components/schemas/Bytes"}
+            example: {bucket: example-logs, key: big, contentType: video/mp4}
+      responses:
+        "200": {$ref: "#/components/responses/Begun"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/put-part:
+    post:
+      operationId: putPart
+      tags: [uploads]
+      summary: Record a part, in place of any with its number
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Write"
+                - $ref: "#/components/schemas/UploadName"
+              required: [partNumber, size, etag]
+              properties:
+                partNumber: {$ref: "#/components/schemas/Count"}
+                size: {$ref: "#/components/schemas/Count"}
+                etag: {type: string}
+                location: {$ref: "#/components/schemas/Bytes"}
+            example: {bucket: example-logs, key: big, uploadId: "7", partNumber: 1, size: 5242880, etag: 9e107d9d, location: YQ==}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/list-uploads:
+    post:
+      operationId: listUploads
+      tags: [uploads]
+      summary: List open uploads, by key and then oldest first
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Read"
+              required: [bucket]
+              properties:
+                bucket: {type: string}
+                prefix: {type: string}
+                maxUploads: {$ref: "#/components/schemas/Count"}
+                continuationToken: {type: string}
+                pin: {$ref: "#/components/schemas/Id"}
+            example: {bucket: example-logs, prefix: b}
+      responses:
+        "200": {$ref: "#/components/responses/UploadPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/list-parts:
+    post:
+      operationId: listParts
+      tags: [uploads]
+      summary: List the parts of an open upload, or without uploadId those of the key's object
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Read"
+              required: [bucket, key]
+              properties:
+                bucket: {type: string}
+                key: {$ref: "#/components/schemas/Key"}
+                uploadId: {type: string}
+                fromByte: {$ref: "#/components/schemas/Count"}
+                toByte: {$ref: "#/components/schemas/Count"}
+                maxParts: {$ref: "#/components/schemas/Count"}
+                continuationToken: {type: string}
+                pin: {$ref: "#/components/schemas/Id"}
+            example: {bucket: example-logs, key: big, uploadId: "7"}
+      responses:
+        "200": {$ref: "#/components/responses/PartPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/complete-upload:
+    post:
+      operationId: completeUpload
+      tags: [uploads]
+      summary: Make an object of some of the parts
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Write"
+                - $ref: "#/components/schemas/UploadName"
+              required: [etag, parts]
+              properties:
+                etag: {type: string}
+                parts: {type: array, items: {$ref: "#/components/schemas/NamedPart"}}
+                ifAbsent: {type: boolean}
+                ifExists: {type: boolean}
+                ifMatch: {type: string}
+                ifVersion: {$ref: "#/components/schemas/Count"}
+            example: {bucket: example-logs, key: big, uploadId: "7", etag: 5d41402a-1, parts: [{partNumber: 1, etag: 9e107d9d}]}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/abort-upload:
+    post:
+      operationId: abortUpload
+      tags: [uploads]
+      summary: End an upload, and remove its parts
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Write"
+                - $ref: "#/components/schemas/UploadName"
+            example: {bucket: example-logs, key: big, uploadId: "7"}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/add-voter:
     post:
       operationId: addVoter
@@ -627,6 +776,43 @@ components:
               modifiedMs: {$ref: "#/components/schemas/Count"}
               previous: {$ref: "#/components/schemas/Record"}
               previousGone: {type: boolean}
+    Begun:
+      description: The new upload
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [index, uploadId]
+            properties:
+              index: {$ref: "#/components/schemas/Count"}
+              session: {$ref: "#/components/schemas/Token"}
+              uploadId: {type: string}
+    UploadPage:
+      description: A page. An upload's size is that of its parts
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [index, uploads]
+            properties:
+              index: {$ref: "#/components/schemas/Count"}
+              session: {$ref: "#/components/schemas/Token"}
+              uploads: {type: array, items: {$ref: "#/components/schemas/Record"}}
+              continuationToken: {type: string}
+    PartPage:
+      description: A page, with the object or the upload that has these parts
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [index, parts]
+            properties:
+              index: {$ref: "#/components/schemas/Count"}
+              session: {$ref: "#/components/schemas/Token"}
+              object: {$ref: "#/components/schemas/Record"}
+              upload: {$ref: "#/components/schemas/Record"}
+              parts: {type: array, items: {$ref: "#/components/schemas/Part"}}
+              continuationToken: {type: string}
     BatchWritten:
       description: As for one write, with a displaced record or null for each operation
       content:
@@ -835,6 +1021,7 @@ components:
         userMetadata: {type: object, additionalProperties: {type: string}}
         attributes: {$ref: "#/components/schemas/Bytes"}
         body: {$ref: "#/components/schemas/Bytes"}
+        uploadId: {type: string, description: "That of the key's object, whose parts it then keeps"}
         ifAbsent: {type: boolean}
         ifExists: {type: boolean}
         ifMatch: {type: string}
@@ -925,6 +1112,29 @@ components:
         attributes: {$ref: "#/components/schemas/Bytes"}
         body: {$ref: "#/components/schemas/Bytes"}
         version: {$ref: "#/components/schemas/Count"}
+        uploadId: {type: string}
+        partCount: {$ref: "#/components/schemas/Count"}
+    UploadName:
+      type: object
+      required: [key, uploadId]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        uploadId: {type: string}
+    NamedPart:
+      type: object
+      required: [partNumber, etag]
+      properties:
+        partNumber: {$ref: "#/components/schemas/Count"}
+        etag: {type: string}
+    Part:
+      type: object
+      required: [partNumber, offset, size, etag]
+      properties:
+        partNumber: {$ref: "#/components/schemas/Count"}
+        offset: {$ref: "#/components/schemas/Count"}
+        size: {$ref: "#/components/schemas/Count"}
+        etag: {type: string}
+        location: {$ref: "#/components/schemas/Bytes"}
     RecordsOrNulls:
       type: array
       items: {oneOf: [{$ref: "#/components/schemas/Record"}, {type: "null"}]}
@@ -982,7 +1192,7 @@ components:
       type: object
       required: [kind, bucket]
       properties:
-        kind: {enum: [put, delete, create-bucket, update-bucket, delete-bucket]}
+        kind: {enum: [put, delete, create-bucket, update-bucket, delete-bucket, upload, parts-freed]}
         bucket: {type: string}
         key: {$ref: "#/components/schemas/Key"}
         movedTo: {$ref: "#/components/schemas/Key"}

@@ -34,23 +34,10 @@ final class PutCommand extends ClientCommand {
       description = "Store this file inline, up to 4 KiB.")
   private @Nullable Path bodyFile;
 
-  @Option(names = "--storage-class", paramLabel = "CLASS", description = "Default: STANDARD.")
-  private String storageClass = "";
-
   @Option(names = "--location", description = "Where Quarry keeps the data.")
   private String location = "";
 
-  @Option(names = "--content-type", paramLabel = "TYPE", description = "Its media type.")
-  private String contentType = "";
-
-  @Option(names = "--meta", paramLabel = "NAME=VALUE", description = "User metadata. Repeatable.")
-  private Map<String, String> metadata = new LinkedHashMap<>();
-
-  @Option(
-      names = "--attributes",
-      paramLabel = "FILE",
-      description = "Store this file's bytes for Quarry, such as tags, up to 4 KiB.")
-  private @Nullable Path attributesFile;
+  @Mixin private DescriptionOptions description;
 
   @Option(names = "--if-absent", description = "Only if the key does not exist.")
   private boolean ifAbsent;
@@ -62,15 +49,7 @@ final class PutCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) throws IOException {
     ObjectPath path = ObjectPath.object(target);
-    PutOp put =
-        content(path.key())
-            .storageClass(storageClass)
-            .contentType(contentType)
-            .location(ByteString.copyFromUtf8(location));
-    for (Map.Entry<String, String> entry : metadata.entrySet()) {
-      put = put.metadata(entry.getKey(), entry.getValue());
-    }
-    put = attributesFile == null ? put : put.attributes(SmallFiles.attributes(attributesFile));
+    PutOp put = description.addTo(content(path.key())).location(ByteString.copyFromUtf8(location));
     put = only.ifExists ? put.ifExists() : put;
     put = ifAbsent ? put.ifAbsent() : put;
     put = only.ifMatch == null ? put : put.ifMatch(only.ifMatch);

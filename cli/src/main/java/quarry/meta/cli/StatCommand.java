@@ -62,6 +62,9 @@ final class StatCommand extends ClientCommand {
       table.row("content type", object.contentType());
     }
     object.userMetadata().forEach((name, value) -> table.row("meta " + name, value));
+    if (object.partCount() > 0) {
+      table.row("parts", object.partCount());
+    }
     if (!object.attributes().isEmpty()) {
       table.row("attributes", object.attributes().size() + " bytes");
     }

@@ -265,7 +265,7 @@ final class WatchCommand extends ClientCommand {
 
   private ObjectNode json(long index, ObjectPath path, Change change) {
     ObjectNode json = json(index, kind(change)).put("bucket", path.bucket());
-    if (change.getKind() == Change.Kind.OBJECT) {
+    if (!change.getKey().isEmpty()) {
       json.put("key", path.key());
     }
     if (!change.getMovedTo().isEmpty()) {
@@ -292,6 +292,8 @@ final class WatchCommand extends ClientCommand {
 
   private static String kind(Change change) {
     return switch (change.getKind()) {
+      case UPLOAD -> "upload";
+      case PARTS_FREED -> "parts-freed";
       case OBJECT -> change.hasAfter() ? "put" : "delete";
       case BUCKET_CREATED -> "create-bucket";
       case BUCKET_UPDATED -> "update-bucket";

@@ -70,8 +70,7 @@ final class BlobFolder {
     return metadata
         .listAll(ListQuery.of(bucket).fullRecords())
         .objects()
-        .filter(object -> !object.key().startsWith(ObjectStore.UPLOADS))
-        .map(object -> object.location().toStringUtf8())
+        .flatMap(object -> Blobs.locationsOf(object, bucket, metadata.uploads()).stream())
         .filter(Blobs::isLocation)
         .limit(RECORDS_TRIED)
         .anyMatch(blobs::exists);

@@ -1,5 +1,12 @@
 package example.store;
 
+import quarry.meta.client.Uploads;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.protocol.wire.PartPage;
+import quarry.meta.protocol.wire.Part;
+import com.google.protobuf.ByteString;
+import java.util.stream.Stream;
+import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -37,6 +44,23 @@ final class Blobs {
 
   static String newLocation() {
     return OWN_PREFIX + UUID.randomUUID();
+  }
+
+  /** Returns an object's or an upload's blobs in order. One that has moved in has no parts. */
+  static List<String> locationsIn(PartPage object) {
+    return Stream.concat(
+            Stream.of(object.getRecord().getLocation()),
+            object.getPartsList().stream().map(Part::getLocation))
+        .filter(location -> !location.isEmpty())
+        .map(ByteString::toStringUtf8)
+        .toList();
+  }
+
+  /** The same for a full record from a listing. None if it has gone since. */
+  static List<String> locationsOf(ObjectInfo object, String bucket, Uploads uploads) {
+    return object.partCount() == 0
+        ? List.of(object.location().toStringUtf8())
+        : ObjectStore.unlessMissing(() -> locationsIn(uploads.parts(bucket, object.key()))).orElse(List.of());
   }
 
   static boolean isLocation(String location) {

@@ -1,5 +1,11 @@
 package example.store;
 
+import quarry.meta.protocol.wire.UploadPage;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.client.Uploads;
+import quarry.meta.client.Upload;
+import quarry.meta.client.Session;
+import com.google.protobuf.ByteString;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -33,7 +39,7 @@ import quarry.meta.protocol.wire.ChangeEntry;
 public final class Collector {
   private static final Duration WAIT = Duration.ofSeconds(1);
 
-  private final QuarryClient metadata;
+  private final Session metadata;
   private final String bucket;
   private final Blobs blobs;
   private final BlobFolder folder;
@@ -43,7 +49,7 @@ public final class Collector {
   /** An upload that has not been committed within {@code uploadTime} is abandoned. */
   public Collector(
       QuarryClient metadata, String bucket, Path folder, Path cursorFile, Duration uploadTime) {
-    this.metadata = metadata;
+    this.metadata = metadata.withObjectModel();
     this.bucket = bucket;
     this.blobs = new Blobs(folder);
     this.folder = new BlobFolder(metadata, bucket, blobs);
@@ -70,6 +76,7 @@ public final class Collector {
     while (true) {
       try {
         awaitFolder();
+        requireCounts();
         follow(Files.notExists(cursorFile) ? sweep() : Cursor.parse(Files.readString(cursorFile)));
       } catch (InterruptedCallException e) {
         throw e;
@@ -96,6 +103,12 @@ public final class Collector {
     }
   }
 
+  private void requireCounts() {
+    if (!metadata.describeBucket(bucket).value().countsBlobs()) {
+      throw new IllegalStateException(bucket + " lacks countBlobs, so no blob would ever be freed");
+    }
+  }
+
   /** An interrupt cuts it short, and fails the next call. */
   private static void pause() {
     LockSupport.parkNanos(WAIT.toNanos());
@@ -116,41 +129,37 @@ public final class Collector {
     }
   }
 
-  /**
-   * The blobs that lose a record in this entry and have none at its end. One change cannot tell: a
-   * rename or a batch may put the location under another key, before or after it deletes the old.
-   */
-  private Set<String> freedBy(ChangeEntry entry) {
-    Set<String> freed = new HashSet<>();
-    Map<String, String> lastLocations = new HashMap<>();
-    for (Change change : entry.getChangesList()) {
-      if (change.getBucket().equals(bucket)) {
-        freed.add(change.getBefore().getLocation().toStringUtf8());
-        lastLocations.put(
-            change.getKey().toStringUtf8(), change.getAfter().getLocation().toStringUtf8());
-      }
-    }
-    lastLocations.values().forEach(freed::remove);
-    freed.removeIf(location -> !Blobs.isLocation(location));
-    return freed;
+  private List<String> freedBy(ChangeEntry entry) {
+    return entry.getChangesList().stream()
+        .filter(change -> change.getBucket().equals(bucket))
+        .flatMap(change -> change.getFreesList().stream())
+        .map(ByteString::toStringUtf8)
+        .filter(Blobs::isLocation)
+        .toList();
   }
 
   /**
-   * Deletes only the record, and the blob when the stream says so. The log puts this before or
+   * Only aborts them, and deletes their blobs when the stream says so. The log puts this before or
    * after the writer's commit, so a wrong clock can fail an upload but never lose an object.
    */
   private void abandonOldUploads() {
-    Instant oldest = Instant.now().minus(uploadTime);
-    metadata
-        .listAll(ListQuery.of(bucket).prefix(ObjectStore.UPLOADS))
-        .objects()
-        .filter(upload -> upload.modified().isBefore(oldest))
-        .forEach(upload -> metadata.delete(bucket, upload.key()));
+    long oldestMs = Instant.now().minus(uploadTime).toEpochMilli();
+    for (UploadPage page : metadata.uploads().list(bucket, "")) {
+      for (ObjectRecord upload : page.getUploadsList()) {
+        if (upload.getModifiedMs() < oldestMs) {
+          ObjectStore.unlessMissing(() -> metadata.uploads().abort(nameOf(upload)));
+        }
+      }
+    }
+  }
+
+  private Upload nameOf(ObjectRecord upload) {
+    return new Upload(bucket, upload.getKey().toStringUtf8(), upload.getUploadId());
   }
 
   /**
-   * Stands in for changes that cannot be read. The files are listed first: each had its record by
-   * then, so one that has none in the later snapshot is dead. The stream takes over from before the
+   * Stands in for changes that cannot be read. The files are listed first: each had its part by
+   * then, so one that nothing holds in the later snapshot is dead. The stream takes over from before the
    * listing, since a blob can be made and die between that and the snapshot.
    */
   private Cursor sweep() throws IOException {
@@ -158,10 +167,16 @@ public final class Collector {
     Cursor start = metadata.cursor();
     Set<String> dead = blobs.listOwn();
     try (Snapshot snapshot = metadata.snapshot()) {
+      Uploads uploads = snapshot.uploads();
       snapshot
           .listAll(ListQuery.of(bucket).fullRecords())
           .objects()
-          .forEach(object -> dead.remove(object.location().toStringUtf8()));
+          .forEach(object -> Blobs.locationsOf(object, bucket, uploads).forEach(dead::remove));
+      for (UploadPage page : uploads.list(bucket, "")) {
+        for (ObjectRecord upload : page.getUploadsList()) {
+          Blobs.locationsIn(uploads.parts(nameOf(upload))).forEach(dead::remove);
+        }
+      }
     }
     for (String location : dead) {
       blobs.delete(location);

@@ -1,39 +1,30 @@
 package example.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.Optional;
-import java.util.zip.CRC32C;
-import quarry.meta.client.ObjectInfo;
+import java.util.function.Supplier;
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.CopyOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryException;
-import quarry.meta.client.RenameOp;
 import quarry.meta.client.Session;
+import quarry.meta.client.Uploads;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.PartPage;
 
 /**
  * One bucket of an object store, with its records in quarry-meta and its data in a folder.
  *
- * <p>A blob has exactly one record from before its file is made until it is dead. The change that
- * ends that record tells the {@link Collector}, so a writer may die at any step, and need never
- * learn the outcome of a write. Thread-safe.
+ * <p>A part holds each blob from before its file is made, and the leader tells the {@link Collector}
+ * when nothing holds it any more. So a writer may die at any step, and need never learn the outcome
+ * of a write. Thread-safe.
  */
 public final class ObjectStore {
-  /** Holds the records of blobs that are not yet committed. */
-  static final String UPLOADS = ".uploads/";
-
-  /** A blob that is on disk, and that no reader can see yet. */
-  public record Upload(String location) {
-    String key() {
-      return UPLOADS + location;
-    }
-  }
+  private static final int PART_BYTES = 8 << 20;
 
   private final Session metadata;
   private final String bucket;
@@ -48,63 +39,47 @@ public final class ObjectStore {
   }
 
   /**
-   * Makes the folder this bucket's. Call it once, when the store is set up and its volume is
-   * mounted. A program that called it at every start could mark an empty mount point.
+   * Makes the folder this bucket's, and has the bucket count its blobs, for which it must be empty.
+   * Call it once, when the store is set up and its volume is mounted. A program that called it at
+   * every start could mark an empty mount point.
    */
   public void init() throws IOException {
     folder.init();
+    metadata.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
   }
 
   public void put(String key, byte[] data) throws IOException {
-    commit(Map.of(checked(key), upload(data)));
+    PendingObject object = begin(key);
+    int from = 0;
+    do {
+      int to = from + Math.min(PART_BYTES, data.length - from);
+      object.append(Arrays.copyOfRange(data, from, to));
+      from = to;
+    } while (from < data.length);
+    object.commit();
   }
 
-  public Upload upload(byte[] data) throws IOException {
+  /** Begins an object that is written piece by piece. */
+  public PendingObject begin(String key) throws IOException {
     folder.require();
-    Upload upload = new Upload(Blobs.newLocation());
-    CRC32C checksum = new CRC32C();
-    checksum.update(data);
-    String etag = Long.toHexString(checksum.getValue());
-    metadata.put(
-        bucket,
-        PutOp.of(upload.key(), data.length, etag).location(upload.location().getBytes(UTF_8)));
-    boolean recorded = false;
-    try {
-      blobs.write(upload.location(), data);
-      boolean isVisible = blobs.exists(upload.location());
-      // If the collector has abandoned it already, it may have looked for the file too early.
-      recorded = metadata.stat(bucket, upload.key()).exists();
-      if (recorded && !isVisible) {
-        throw new IOException("the blob is gone; was its volume mounted while it was written?");
-      }
-    } finally {
-      if (!recorded) {
-        blobs.delete(upload.location());
-      }
-    }
-    return upload;
-  }
-
-  /**
-   * Gives up to 1,000 uploads their keys, all or none. Fails with NO_SUCH_KEY if the collector has
-   * taken one for abandoned.
-   */
-  public void commit(Map<String, Upload> uploads) {
-    List<RenameOp> renames = new ArrayList<>();
-    uploads.forEach((key, upload) -> renames.add(RenameOp.of(upload.key(), checked(key))));
-    metadata.batch(bucket, renames);
+    Uploads uploads = metadata.uploads();
+    return new PendingObject(uploads, uploads.begin(bucket, PutOp.of(key, 0, "")), blobs);
   }
 
   public Optional<byte[]> get(String key) throws IOException {
-    Optional<ObjectInfo> object = metadata.stat(bucket, checked(key)).object();
+    Optional<PartPage> object = find(key);
     while (object.isPresent()) {
       try {
-        return Optional.of(blobs.read(object.get().location().toStringUtf8()));
+        ByteArrayOutputStream data = new ByteArrayOutputStream();
+        for (String location : Blobs.locationsIn(object.get())) {
+          data.writeBytes(blobs.read(location));
+        }
+        return Optional.of(data.toByteArray());
       } catch (NoSuchFileException missing) {
-        // The object may have been replaced, and its blob collected, since the stat.
-        long version = object.get().version();
-        object = metadata.stat(bucket, key).object();
-        if (object.isPresent() && object.get().version() == version) {
+        // The object may have been replaced, and its blobs collected, since it was found.
+        long version = object.get().getRecord().getVersion();
+        object = find(key);
+        if (object.isPresent() && object.get().getRecord().getVersion() == version) {
           throw missing;
         }
       }
@@ -112,27 +87,32 @@ public final class ObjectStore {
     return Optional.empty();
   }
 
+  private Optional<PartPage> find(String key) {
+    return unlessMissing(() -> metadata.uploads().parts(bucket, key));
+  }
+
+  /** Copies no data. Returns false if there is no such object. */
+  public boolean copy(String key, String to) {
+    return unlessMissing(() -> metadata.copy(bucket, CopyOp.of(key, to))).isPresent();
+  }
+
   /** Returns false if there is no such object. */
   public boolean rename(String key, String to) {
-    try {
-      metadata.rename(bucket, checked(key), checked(to));
-      return true;
-    } catch (QuarryException e) {
-      if (e.code() != ErrorCode.NO_SUCH_KEY) {
-        throw e;
-      }
-      return false;
-    }
+    return unlessMissing(() -> metadata.rename(bucket, key, to)).isPresent();
   }
 
   public void delete(String key) {
-    metadata.delete(bucket, checked(key));
+    metadata.delete(bucket, key);
   }
 
-  private static String checked(String key) {
-    if (key.startsWith(UPLOADS)) {
-      throw new IllegalArgumentException("keys under " + UPLOADS + " are the store's own");
+  static <T> Optional<T> unlessMissing(Supplier<T> call) {
+    try {
+      return Optional.of(call.get());
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.NO_SUCH_KEY && e.code() != ErrorCode.NO_SUCH_UPLOAD) {
+        throw e;
+      }
+      return Optional.empty();
     }
-    return key;
   }
 }

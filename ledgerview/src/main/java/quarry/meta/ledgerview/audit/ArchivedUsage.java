@@ -1,5 +1,7 @@
 package quarry.meta.ledgerview.audit;
 
+import quarry.meta.protocol.wire.StoredRow;
+import quarry.meta.namespace.codec.OtherRows;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -86,6 +88,14 @@ public final class ArchivedUsage implements Closeable {
           }
 
           @Override
+          public void otherRow(StoredRow row) {
+            BucketObjects upload = OtherRows.asUpload(row);
+            if (upload != null) {
+              totals.add(ScanPage.newBuilder().addUploads(upload).build());
+            }
+          }
+
+          @Override
           public void objects(BucketObjects run) {
             totals.add(ScanPage.newBuilder().addBuckets(run).build());
           }
@@ -143,10 +153,10 @@ public final class ArchivedUsage implements Closeable {
         setOwner(change.getBucket(), changed.after(), onAdded);
       }
       if (change.hasBefore()) {
-        add(change.getBucket(), change.getBefore(), -1, onAdded);
+        add(change, change.getBefore(), -1, onAdded);
       }
       if (change.hasAfter()) {
-        add(change.getBucket(), change.getAfter(), 1, onAdded);
+        add(change, change.getAfter(), 1, onAdded);
       }
     }
     index = entry.getIndex();
@@ -154,10 +164,11 @@ public final class ArchivedUsage implements Closeable {
   }
 
   private void add(
-      String bucket, ObjectRecord record, long sign, BiConsumer<List<Object>, Amounts> onAdded) {
-    List<Object> key = List.of(bucket, StorageClasses.of(record));
+      Change change, ObjectRecord record, long sign, BiConsumer<List<Object>, Amounts> onAdded) {
+    List<Object> key = List.of(change.getBucket(), StorageClasses.of(record));
+    long objects = change.getKind() == Change.Kind.OBJECT ? sign : 0;
     Amounts added =
-        new Amounts(BigInteger.valueOf(sign), BigInteger.valueOf(sign * record.getSize()));
+        new Amounts(BigInteger.valueOf(objects), BigInteger.valueOf(sign * record.getSize()));
     classes.add(key.getLast());
     add(key, added, onAdded);
     addToOwner(key, added, onAdded);

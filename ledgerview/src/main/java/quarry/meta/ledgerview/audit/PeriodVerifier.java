@@ -189,7 +189,7 @@ public final class PeriodVerifier implements Closeable {
     PeriodUsage rows =
         new PeriodUsage(
             period,
-            rowsOf(PeriodUsage.ROWS, sums, Amounts::objects),
+            rowsOf(PeriodUsage.ROWS, sums, sum -> sum.objects().add(sum.bytes())),
             rowsOf(PeriodUsage.OWNER_ROWS, sums, Amounts::bytes));
     return new Recomputed(
         afterIndex, lastIndex, rows, timesFit && entry.getTimeMs() >= period.endMs());

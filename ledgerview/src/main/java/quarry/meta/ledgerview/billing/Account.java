@@ -57,9 +57,9 @@ final class Account {
     return moreByteMs.add(BigInteger.valueOf(byteMs)).add(recent);
   }
 
-  /** Whether it has had an object, even an empty one, for a millisecond or more. */
+  /** Whether it has had an object, even an empty one, or an upload's bytes, for a millisecond or more. */
   boolean heldObjects(long nowMs) {
-    return heldObjects || (objects > 0 && nowMs > sinceMs);
+    return heldObjects || (!isEmpty() && nowMs > sinceMs);
   }
 
   /** Its objects and bytes. */
@@ -68,7 +68,7 @@ final class Account {
   }
 
   boolean isEmpty() {
-    return objects == 0;
+    return objects == 0 && bytes == 0 && moreBytes.signum() == 0;
   }
 
   /** Starts a period, and returns whether that changed anything. */

@@ -48,13 +48,14 @@ final class Accounts {
   }
 
   void apply(String bucket, Change change, long nowMs) {
+    int objects = change.getKind() == Change.Kind.OBJECT ? 1 : 0;
     if (change.hasBefore()) {
       ObjectRecord before = change.getBefore();
-      toChange(bucket, StorageClasses.of(before)).add(nowMs, -1, -before.getSize());
+      toChange(bucket, StorageClasses.of(before)).add(nowMs, -objects, -before.getSize());
     }
     if (change.hasAfter()) {
       ObjectRecord after = change.getAfter();
-      toChange(bucket, StorageClasses.of(after)).add(nowMs, 1, after.getSize());
+      toChange(bucket, StorageClasses.of(after)).add(nowMs, objects, after.getSize());
     }
   }
 

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.mirror;
 
+import java.nio.ByteBuffer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,13 +29,24 @@ final class DeferredChanges implements AutoCloseable {
   }
 
   void add(Change change) {
+    if (!change.hasBefore() && !change.hasAfter()) {
+      return;
+    }
     try {
-      sorter.add(
-          ScanPosition.of(change.getBucket(), change.getKey()).toByteArray(), change.toByteArray());
+      sorter.add(subjectOf(change), change.toByteArray());
       count++;
     } catch (IOException e) {
       throw failure(e);
     }
+  }
+
+  /** An upload shares its key with an object and with other uploads. No position begins with 0. */
+  private static byte[] subjectOf(Change change) {
+    if (change.getKind() != Change.Kind.UPLOAD) {
+      return ScanPosition.of(change.getBucket(), change.getKey()).toByteArray();
+    }
+    long id = (change.hasAfter() ? change.getAfter() : change.getBefore()).getUploadId();
+    return ByteBuffer.allocate(1 + Long.BYTES).putLong(1, id).array();
   }
 
   /** How many have been added. */

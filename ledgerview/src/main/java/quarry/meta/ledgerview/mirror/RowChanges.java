@@ -49,12 +49,21 @@ public final class RowChanges {
       }
       count += bucket.getObjectsCount();
     }
+    for (BucketObjects bucket : page.getUploadsList()) {
+      bucket.getObjectsList().forEach(upload -> addUpload(bucket.getBucket(), upload, 1));
+    }
     return count;
   }
 
   /** Changes to one key must arrive in the log's order. */
   public void apply(Change change) {
     String bucket = change.getBucket();
+    if (change.getKind() == Change.Kind.UPLOAD) {
+      // An absent record has no size.
+      addUpload(bucket, change.getBefore(), -1);
+      addUpload(bucket, change.getAfter(), 1);
+      return;
+    }
     if (change.hasBefore()) {
       map(bucket, change.getKey(), change.getBefore(), -1);
     }
@@ -86,6 +95,14 @@ public final class RowChanges {
 
     rows.sort((a, b) -> ViewRow.compareKeys(a.key(), b.key()));
     return rows;
+  }
+
+  private void addUpload(String bucket, ObjectRecord upload, int sign) {
+    if (table.countsUploads() && upload.getSize() != 0) {
+      view.map(
+          StoredObject.usage(bucket, ByteString.EMPTY, upload.getSize(), StorageClasses.of(upload)),
+          cells -> totals.add(cells, sign, 0));
+    }
   }
 
   private void map(String bucket, ByteString key, ObjectRecord record, int sign) {
@@ -120,7 +137,7 @@ public final class RowChanges {
 
   private void addToTotals(Object[] cells, int sign) {
     checkCount(cells, table.key().size() + table.values().size() - 1);
-    totals.add(cells, sign);
+    totals.add(cells, sign, 1);
   }
 
   private void replaceRow(StoredObject object, Object[] cells, int sign) {

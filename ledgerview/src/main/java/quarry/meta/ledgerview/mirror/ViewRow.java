@@ -26,7 +26,7 @@ public record ViewRow(List<Object> key, List<Object> values) {
 
   /**
    * What this change leaves of a stored row. Null stands for no row. An amount that is left without
-   * objects was wrong before, and stays to show it.
+   * objects stays: it is of open uploads, or shows that the row was wrong before.
    */
   public @Nullable ViewRow appliedTo(@Nullable ViewRow stored, Table table) {
     if (table.kind() == Table.Kind.PER_OBJECT) {

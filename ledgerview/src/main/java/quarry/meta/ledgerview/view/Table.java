@@ -52,6 +52,11 @@ public record Table(String name, Kind kind, List<Column> key, List<Column> value
     return new Table(name, Kind.PER_OBJECT, key, List.of(values));
   }
 
+  /** Whether open uploads add their bytes to it, though they count as no objects. */
+  public boolean countsUploads() {
+    return name.equals(BucketUsage.NAME);
+  }
+
   /** The key's columns, then the values'. */
   public List<Column> columns() {
     return Stream.concat(key.stream(), values.stream()).toList();

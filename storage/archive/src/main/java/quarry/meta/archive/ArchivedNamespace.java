@@ -158,7 +158,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
           buckets.remove(change.getBucket());
         }
       }
-      case BUCKET_UPDATED -> {} // The entry's other rows have it.
+      case BUCKET_UPDATED, UPLOAD, PARTS_FREED -> {} // The entry's other rows have it.
       case UNRECOGNIZED -> throw new IOException("a later release archived a change of a new kind");
     }
   }
@@ -185,7 +185,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
       mergeOtherRows(
           row -> {
             BucketRecord part = OtherRows.asBucket(row);
-            if (part != null && includes(part.getName())) {
+            if (part == null ? OtherRows.isOfParts(row) : includes(part.getName())) {
               rows.accept(row);
             }
           });

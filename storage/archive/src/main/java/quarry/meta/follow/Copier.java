@@ -38,6 +38,9 @@ public final class Copier {
   private final ParallelScan scan;
   private final Sink sink;
 
+  /** Whether its pages show the open uploads of their keys. A full copy takes those from a pin. */
+  private final boolean hasUploads;
+
   /** Objects that changes have added to the covered keys, less those that they have deleted. */
   private long growth;
 
@@ -56,6 +59,7 @@ public final class Copier {
     this.log = log;
     this.scan = new ParallelScan(source.in(log.history()), detail, ranges, progress);
     this.sink = sink;
+    this.hasUploads = detail != Detail.FULL;
   }
 
   public ScanProgress progress() {
@@ -105,9 +109,10 @@ public final class Copier {
     ChangeEntry entry;
     while (!sink.isFull() && (entry = log.next(limit)) != null) {
       for (Change change : entry.getChangesList()) {
-        if (change.getKind() == Change.Kind.OBJECT
+        boolean isObject = change.getKind() == Change.Kind.OBJECT;
+        if ((isObject || (hasUploads && change.getKind() == Change.Kind.UPLOAD))
             && scan.progress().covers(change.getBucket(), change.getKey())) {
-          growth += (change.hasAfter() ? 1 : 0) - (change.hasBefore() ? 1 : 0);
+          growth += isObject ? (change.hasAfter() ? 1 : 0) - (change.hasBefore() ? 1 : 0) : 0;
           sink.apply(entry, change);
         }
       }

@@ -1,5 +1,9 @@
 package quarry.meta.acceptance;
 
+import quarry.meta.client.CompleteOp;
+import quarry.meta.client.Uploads;
+import quarry.meta.client.Upload;
+import quarry.meta.protocol.wire.Part;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -140,6 +144,9 @@ class BillingTest {
         String owner = "owner-" + owners.size() % 3;
         owners.put(client.updateBucket("photos", BucketUpdate.of().owner(owner)).index(), owner);
       }
+      if (i % 20 == 5) {
+        upload(client, bucket, key, i % 40 == 5);
+      }
       if (i == count / 2) {
         for (int k = 0; k < 6; k++) {
           replace(bucket, "k" + k, client.delete(bucket, "k" + k).index(), null, 0);
@@ -164,6 +171,21 @@ class BillingTest {
     for (ChangeStream stream = client.changesAfter(start).withObjectModel();
         stream.cursor().index() < last; ) {
       stream.next(Duration.ofSeconds(1)).forEach(e -> timesMs.put(e.getIndex(), e.getTimeMs()));
+    }
+  }
+
+  /** Its class is seldom used otherwise, so it is often held without any object. */
+  private void upload(QuarryClient client, String bucket, String key, boolean completes) {
+    Uploads uploads = client.uploads();
+    Upload upload = uploads.begin(bucket, PutOp.of(key, 0, "").storageClass("ONEZONE_IA"));
+    Part first = Part.newBuilder().setNumber(1).setSize(700).build();
+    replace(bucket, "upload", uploads.putPart(upload, first).index(), "ONEZONE_IA", 700);
+    Part unused = Part.newBuilder().setNumber(2).setSize(30).build();
+    replace(bucket, "upload", uploads.putPart(upload, unused).index(), "ONEZONE_IA", 730);
+    long end = (completes ? uploads.complete(upload, CompleteOp.of("e", List.of(first))) : uploads.abort(upload)).index();
+    replace(bucket, "upload", end, null, 0);
+    if (completes) {
+      replace(bucket, key, end, "ONEZONE_IA", 700);
     }
   }
 

@@ -1,5 +1,11 @@
 package quarry.meta.acceptance;
 
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.client.Upload;
+import quarry.meta.protocol.Limits;
+import java.util.stream.IntStream;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -38,6 +44,11 @@ class ObjectModelCopiesTest {
 
   private static final ByteString BLOB = ByteString.copyFromUtf8("blob");
 
+  private static final List<Part> PARTS =
+      IntStream.rangeClosed(1, Limits.PARTS)
+          .mapToObj(i -> Part.newBuilder().setNumber(i).setSize(1).setEtag("e".repeat(32)).setLocation(ByteString.copyFromUtf8("%064d".formatted(i))).build())
+          .toList();
+
   private interface Check {
     void on(QuarryClient client, Cli cli) throws Exception;
   }
@@ -74,8 +85,7 @@ class ObjectModelCopiesTest {
           }
           source.addAll(describeAll(client));
           cli.ok("backup", dir.resolve("all.qmb"));
-          assertThat(cli.ok("export", dir.resolve("live.jsonl")).err())
-              .doesNotContain("holds only");
+          assertThat(cli.ok("export", dir.resolve("live.jsonl")).err()).contains("open uploads");
         });
     Cli.PLAIN.ok("export", dir.resolve("past.jsonl"), "--archive", archive);
     Cli.PLAIN.ok(
@@ -85,6 +95,8 @@ class ObjectModelCopiesTest {
     assertThat(rowsOf("past.jsonl")).isEqualTo(rows);
     assertThat(rowsOf("one.jsonl"))
         .isEqualTo(rows.stream().filter(row -> row.contains("over-quota")).toList());
+    Cli.PLAIN.ok("export", dir.resolve("parts.jsonl"), "--archive", archive, "--bucket", "parts");
+    assertThat(rowsOf("parts.jsonl")).hasSize(3).isSubsetOf(rows);
     assertThat(rows).anyMatch(row -> row.matches("\\{\"bucket\":\"plain\",\"createdMs\":\\d+}"));
 
     assertThat(rows).filteredOn(row -> row.contains("attributesBase64")).hasSize(2);
@@ -92,9 +104,11 @@ class ObjectModelCopiesTest {
     checkRestore("from-backup", source, dir.resolve("all.qmb"));
     checkRestore("from-archive", source, "--archive", archive);
     run("imported", this::checkImport);
+    assertThat(Cli.PLAIN.run("load", dir.resolve("live.jsonl"), "--dir", dir.resolve("refused")).err()).contains("only 'import'");
     Cli.PLAIN.ok(
         "load",
-        dir.resolve("live.jsonl"),
+        Files.write(dir.resolve("no-parts.jsonl"), rows.stream().filter(row -> !row.contains("partCount")).toList()),
+        "--as-of", Instant.now(),
         "--dir",
         dir.resolve("loaded"),
         "--voters",
@@ -130,6 +144,15 @@ class ObjectModelCopiesTest {
     client.put("uncounted", PutOp.of("a", 5, "e").location(POLICY.substring(0, 9)));
     client.copy("uncounted", CopyOp.of("a", "b"));
     client.rename("uncounted", RenameOp.of("b", "c").keepModified());
+    client.createBucket("parts", BucketUpdate.of().countBlobs(true));
+    client.put("parts", PutOp.of(ObjectRecord.newBuilder().setKey(BLOB).setSize(Limits.PARTS).addAllPartList(PARTS).build()));
+    client.copy("parts", CopyOp.of("blob", "copy"));
+    Upload open = client.uploads().begin("parts", PutOp.of("open", 0, ""));
+    client.uploads().putPart(open, PARTS.getFirst());
+  }
+
+  private static void checkParts(QuarryClient client) {
+    assertThat(client.uploads().parts("parts", "copy").getPartsList().stream().map(part -> part.toBuilder().clearOffset().build()).toList().equals(PARTS)).isTrue();
   }
 
   private static void checkCounts(QuarryClient client) {
@@ -162,6 +185,8 @@ class ObjectModelCopiesTest {
           assertThat(rowsOf(name + ".jsonl")).isEqualTo(rowsOf("live.jsonl"));
           assertThat(cli.run("put", "over-quota/c", "--size", 1, "--etag", "e").code())
               .isEqualTo(4);
+          checkParts(client);
+          assertThat(client.uploads().list("parts", "").iterator().next().getUploads(0).getSize()).isOne();
           checkCounts(client);
         });
   }
@@ -170,7 +195,8 @@ class ObjectModelCopiesTest {
     Path file = dir.resolve("live.jsonl");
     cli.ok("import", file);
     cli.ok("import", file);
-    cli.ok("export", dir.resolve("again.jsonl"));
+    checkParts(client);
+    assertThat(cli.ok("export", dir.resolve("again.jsonl")).err()).doesNotContain("holds only");
     assertThat(rowsOf("again.jsonl")).isEqualTo(rowsOf("live.jsonl"));
 
     client.updateBucket("over-quota", BucketUpdate.of().noQuotaBytes().noQuotaObjects());

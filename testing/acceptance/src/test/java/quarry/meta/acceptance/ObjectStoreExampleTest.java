@@ -1,5 +1,7 @@
 package quarry.meta.acceptance;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -100,8 +102,9 @@ class ObjectStoreExampleTest {
       cluster.awaitReady();
     }
     assertThat(store.rename("first name", "second name")).isTrue();
-    ByteString kept = client.stat(BUCKET, "second name").object().orElseThrow().location();
-    client.put(BUCKET, PutOp.of("second name", 4, "e").location(kept).storageClass("GLACIER"));
+    ObjectInfo kept = client.stat(BUCKET, "second name").object().orElseThrow();
+    client.put(BUCKET, PutOp.of(kept.record().toBuilder().setKey(ByteString.copyFromUtf8("second name")).build()).storageClass("GLACIER"));
+    assertThat(store.copy("moved in", "copied")).isTrue();
     assertThat(store.get("moved in").orElseThrow()).asString(UTF_8).isEqualTo("old");
     store.delete("moved in");
     writing = false;
@@ -110,6 +113,7 @@ class ObjectStoreExampleTest {
     awaitCollector();
     await().atMost(MixedCluster.PATIENCE).untilAsserted(this::assertBlobsAreExactlyTheLiveOnes);
     assertThat(store.get("second name").orElseThrow()).asString(UTF_8).isEqualTo("kept");
+    assertThat(store.get("copied").orElseThrow()).asString(UTF_8).isEqualTo("old");
   }
 
   private void moveInOneObject() throws IOException {
@@ -122,11 +126,15 @@ class ObjectStoreExampleTest {
   }
 
   private void assertBlobsAreExactlyTheLiveOnes() {
-    List<ObjectInfo> live = client.listAll(ListQuery.of(BUCKET).fullRecords()).objects().toList();
-    assertThat(live).noneMatch(object -> object.key().startsWith(".uploads/"));
+    assertThat(client.uploads().list(BUCKET, "")).allMatch(page -> page.getUploadsCount() == 0);
+    Set<String> live = new HashSet<>();
+    for (ObjectInfo object : client.listAll(ListQuery.of(BUCKET).fullRecords()).objects().toList()) {
+      live.add(object.location().toStringUtf8());
+      client.uploads().parts(BUCKET, object.key()).getPartsList().forEach(part -> live.add(part.getLocation().toStringUtf8()));
+    }
+    live.remove("");
     assertThat(blobs.toFile().list((_, name) -> !name.equals(".object-store")))
-        .containsExactlyInAnyOrderElementsOf(
-            live.stream().map(object -> object.location().toStringUtf8()).toList());
+        .containsExactlyInAnyOrderElementsOf(live);
   }
 
   private void write(int seed) {
@@ -138,7 +146,7 @@ class ObjectStoreExampleTest {
       } catch (QuarryException e) {
         // The last is an upload that was taken for abandoned.
         assertThat(e.code())
-            .isIn(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.NO_SUCH_KEY);
+            .isIn(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.NO_SUCH_UPLOAD);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -150,10 +158,11 @@ class ObjectStoreExampleTest {
     String key = "k" + number;
     String other = "k" + (number + random.nextInt(1, KEYS)) % KEYS;
     byte[] data = "data".getBytes(UTF_8);
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(12)) {
       case 0 -> store.delete(key);
-      case 1 -> store.upload(data); // And dies before it commits.
-      case 2 -> store.commit(Map.of(key, store.upload(data), other, store.upload(data)));
+      case 1 -> store.begin(key).append(data); // And dies before it commits.
+      case 2 -> store.begin(key).append("da".getBytes(UTF_8)).append("ta".getBytes(UTF_8)).commit();
+      case 7, 8 -> store.copy(key, other);
       case 3, 4 -> store.rename(key, other);
       case 5, 6 -> store.get(key).ifPresent(found -> assertThat(found).isEqualTo(data));
       default -> store.put(key, data);

@@ -1,5 +1,10 @@
 package quarry.meta.acceptance;
 
+import quarry.meta.client.Snapshot;
+import quarry.meta.client.ListQuery;
+import quarry.meta.namespace.codec.RowKind;
+import java.util.stream.StreamSupport;
+import example.store.PendingObject;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -238,16 +243,30 @@ class ObjectStoreMishapsTest {
     String etag = client.stat(bucket, "k").object().orElseThrow().etag();
     startCollector();
     awaitCollector();
-    String location = store.upload(DATA).location();
+    String location = bucket + ".dat";
+    Files.write(blobs.resolve(location), DATA);
+    client.put(bucket, PutOp.of("first", DATA.length, "new").location(location.getBytes(UTF_8)));
     List<Op> commit =
         List.of(
-            DeleteOp.of(".uploads/" + location),
+            DeleteOp.of("first"),
             PutOp.of("k", DATA.length, "new").location(location.getBytes(UTF_8)).ifMatch(etag));
-
     client.batch(bucket, putsFirst ? commit.reversed() : commit);
 
     awaitCollector();
     assertThat(files()).containsExactlyInAnyOrder(".object-store", location);
+    assertThat(store.get("k")).hasValue(DATA);
+  }
+
+  @Test
+  void aPendingObjectCanBeNeitherListedNorDeletedNorSwept() throws IOException {
+    PendingObject pending = store.begin("k").append(DATA);
+
+    assertThat(client.list(ListQuery.of(bucket)).objects()).isEmpty();
+    store.delete("k");
+    startCollector();
+    awaitCollector();
+    pending.commit();
+
     assertThat(store.get("k")).hasValue(DATA);
   }
 
@@ -362,6 +381,7 @@ class ObjectStoreMishapsTest {
 
   /** Waits until the collector has passed every change so far. */
   private void awaitCollector() {
+    awaitRemovalOfParts();
     long index = client.readIndex();
     Path cursor = dir.resolve("cursor");
     await()
@@ -369,5 +389,19 @@ class ObjectStoreMishapsTest {
         .failFast("the collector ended", () -> !collector.isAlive())
         .until(
             () -> Files.exists(cursor) && Cursor.parse(Files.readString(cursor)).index() >= index);
+  }
+
+  /** The leader frees a deleted object's parts in entries of its own. */
+  private void awaitRemovalOfParts() {
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .until(
+            () -> {
+              try (Snapshot snapshot = client.snapshot()) {
+                return StreamSupport.stream(snapshot.scanOtherRows().spliterator(), false)
+                    .flatMap(page -> page.getOtherRowsList().stream())
+                    .noneMatch(row -> RowKind.of(row.getKey().toByteArray()) == RowKind.PART_REMOVAL);
+              }
+            });
   }
 }

@@ -1,5 +1,8 @@
 package quarry.meta.acceptance;
 
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.launcher.ClusterSpec;
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,7 +35,7 @@ class OpenApiTest {
 
   private final ObjectNode api;
   private final Map<String, JsonNode> operations = new LinkedHashMap<>();
-  private final String node;
+  private String node;
 
   OpenApiTest(SharedCluster cluster) throws IOException {
     node = cluster.describe().listeners().getFirst().http();
@@ -73,13 +76,38 @@ class OpenApiTest {
     for (Map.Entry<String, JsonNode> operation : operations.entrySet()) {
       ObjectNode example = example(operation.getKey());
       assertValid(api, request(operation.getKey()).get("schema"), example);
-      if (!operation.getValue().at("/tags/0").asText().equals("administration")) {
+      if (!List.of("administration", "uploads").contains(tagOf(operation.getValue()))) {
         JsonNode reply =
             post(operation.getKey(), example.has("pin") ? example.set("pin", pin) : example);
         assertDescribed(operation.getValue().at("/responses/200"), reply);
         pin = reply.has("pin") ? reply.get("pin") : pin;
       }
     }
+  }
+
+  /** They would shut older readers out of the shared cluster's stream. */
+  @Test
+  void soDoThoseOfUploads(@TempDir Path dir) throws Exception {
+    LocalCluster own = LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(0).small().withoutLedgerview());
+    try {
+      node = own.describe().nodes().getFirst().http();
+      post("create-bucket", example("create-bucket").without("quotaBytes"));
+      for (String name : operations.keySet()) {
+        JsonNode operation = Objects.requireNonNull(operations.get(name));
+        if (tagOf(operation).equals("uploads")) {
+          JsonNode id = post("begin-upload", example("begin-upload")).get("uploadId");
+          post("put-part", example("put-part").set("uploadId", id));
+          ObjectNode example = example(name);
+          assertDescribed(operation.at("/responses/200"), post(name, example.has("uploadId") ? example.set("uploadId", id) : example));
+        }
+      }
+    } finally {
+      own.discard();
+    }
+  }
+
+  private static String tagOf(JsonNode operation) {
+    return operation.at("/tags/0").asText();
   }
 
   @Test

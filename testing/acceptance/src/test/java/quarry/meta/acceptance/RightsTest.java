@@ -249,7 +249,7 @@ class RightsTest {
   @Test
   void aTenantFollowsAndExportsItsOwnBucketsButTakesNoBackup(@TempDir Path temp) throws Exception {
     assertThat(
-            cluster.post("changes", "{\"afterIndex\": 0}", cluster.token("limited-reader")).body())
+            cluster.post("changes", "{\"afterIndex\": 0, \"objectModel\": true}", cluster.token("limited-reader")).body())
         .contains(VISIBLE.stream().map(bucket -> "of-" + bucket).toList());
 
     Path export = temp.resolve("own.jsonl");

@@ -135,6 +135,10 @@ final class ExportFormat {
     if (!record.getAttributes().isEmpty()) {
       out.writeBinaryField("attributesBase64", record.getAttributes().toByteArray());
     }
+    if (record.getPartCount() > 0) {
+      out.writeNumberField("partCount", record.getPartCount());
+      PartLists.write(out, record.getPartListList());
+    }
     if (record.hasBody()) {
       out.writeBinaryField("body", record.getBody().toByteArray());
     }

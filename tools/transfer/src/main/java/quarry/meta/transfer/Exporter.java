@@ -1,5 +1,9 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.wire.PartPage;
+import quarry.meta.protocol.wire.Part;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Texts;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -51,10 +55,17 @@ public final class Exporter {
   private final ArrayDeque<CompletableFuture<byte[]>> encoding = new ArrayDeque<>();
   private final OutputStream file;
   private final boolean gzip;
+  private final PartSpool spool;
+
+  /** Set if the source has no rows of parts, since its credential is limited. */
+  private final @Nullable Session live;
+
   private List<BucketObjects> page = new ArrayList<>();
   private int pageBytes;
 
-  private Exporter(OutputStream file, boolean gzip) {
+  private Exporter(OutputStream file, boolean gzip, PartSpool spool, @Nullable Session live) {
+    this.spool = spool;
+    this.live = live;
     this.file = file;
     this.gzip = gzip;
   }
@@ -66,16 +77,25 @@ public final class Exporter {
   public static Result export(Session session, Path target, boolean mayReplace, Observer observer)
       throws IOException {
     return new LiveCopies(session, observer)
-        .once(target, source -> export(source, target, mayReplace, observer));
+        .once(target, source -> export(source, source.isWhole() ? null : session, target, mayReplace, observer));
   }
 
   /** Likewise, from any source. */
   public static Result export(
       BackupSource source, Path target, boolean mayReplace, Observer observer) throws IOException {
+    return export(source, null, target, mayReplace, observer);
+  }
+
+  private static Result export(
+      BackupSource source, @Nullable Session live, Path target, boolean mayReplace, Observer observer) throws IOException {
     return WholeFile.ORDINARY.write(
         target,
         mayReplace,
-        out -> new Exporter(out, TextFile.isGzipped(target)).write(source, observer));
+        out -> {
+          try (PartSpool spool = new PartSpool(target.toAbsolutePath().resolveSibling(""))) {
+            return new Exporter(out, TextFile.isGzipped(target), spool, live).write(source, observer);
+          }
+        });
   }
 
   private Result write(BackupSource source, Observer observer) throws IOException {
@@ -120,7 +140,7 @@ public final class Exporter {
   }
 
   /** Reads all other rows, which the log's digest covers even where an export has no form. */
-  private static Collection<BucketRecord> withDetails(
+  private Collection<BucketRecord> withDetails(
       List<BucketRecord> buckets, BackupSource source, Tally tally, Observer observer)
       throws IOException {
     Map<String, BucketRecord> detailed = new LinkedHashMap<>();
@@ -133,17 +153,44 @@ public final class Exporter {
           if (part != null) {
             detailed.computeIfPresent(
                 part.getName(), (_, bucket) -> bucket.toBuilder().mergeFrom(part).build());
+          } else if (OtherRows.isOfParts(row)) {
+            spool.add(row);
           } else if (!OtherRows.isDerived(row)) {
             leavesOut.set(true);
           }
         });
     if (leavesOut.get()) {
-      observer.onNotice("An export holds only buckets and objects. A backup also holds the rest.");
+      observer.onNotice("An export holds only buckets and objects. A backup also holds the rest, such as open uploads.");
     }
     return detailed.values();
   }
 
   private void add(BucketObjects run) throws IOException {
+    if (run.getObjectsList().stream().allMatch(object -> object.getPartCount() == 0)) {
+      addWhole(run);
+      return;
+    }
+    for (ObjectRecord object : run.getObjectsList()) {
+      BucketObjects.Builder one = BucketObjects.newBuilder().setBucket(run.getBucket());
+      addWhole(one.addObjects(object.toBuilder().addAllPartList(partsOf(run.getBucket(), object))).build());
+    }
+  }
+
+  private List<Part> partsOf(String bucket, ObjectRecord object) throws IOException {
+    if (live == null || object.getPartCount() == 0) {
+      return spool.partsOf(object.getUploadId());
+    }
+    // An object's parts never change, so a later read of the same object will do.
+    String key = object.getKey().toStringUtf8();
+    PartPage now = live.uploads().parts(bucket, key);
+    if (now.getRecord().getUploadId() != object.getUploadId()) {
+      throw new IOException(
+          "%s/%s was replaced before its parts were read. Export again, or use a credential for all buckets".formatted(bucket, Texts.escape(key)));
+    }
+    return now.getPartsList();
+  }
+
+  private void addWhole(BucketObjects run) throws IOException {
     page.add(run);
     pageBytes += run.getSerializedSize();
     if (pageBytes >= PAGE_BYTES) {

@@ -147,6 +147,9 @@ public final class FileLoad implements BulkSource {
     KeyState state = key.rows().size() == 1 ? key.rows().getFirst().state() : settle(key, counts);
     if (state.deleted()) {
       counts.unchanged();
+    } else if (state.record().getPartListCount() > 0) {
+      throw new IllegalArgumentException(
+          key.rows().getFirst().place().file() + " has objects that are made of parts, which only 'import' can store");
     } else {
       // A version need only differ from the key's others, and one for all packs best. As a time,
       // it also differs from that of an earlier load of other files.

@@ -24,6 +24,9 @@ enum ImportColumn {
   USER_METADATA("usermetadata"),
   /** Not plain "attributes", which a file from elsewhere may well have with another meaning. */
   ATTRIBUTES("attributesbase64"),
+  PART_COUNT("partcount"),
+  /** Read only beside a count, since a file from elsewhere may have this with another meaning. */
+  PARTS("parts"),
   BODY("body"),
   IS_LATEST("islatest"),
   IS_DELETE_MARKER("isdeletemarker");

@@ -44,6 +44,8 @@ record Mismatch(@Nullable ObjectRecord listed, boolean isRecorded, boolean isRec
       return "has another content type in the inventory";
     } else if (!recorded.getUserMetadataList().containsAll(listed.getUserMetadataList())) {
       return "has other user metadata in the inventory";
+    } else if (RowOutcome.hasOtherParts(listed, recorded)) {
+      return "has another number of parts in the inventory";
     } else if (!listed.getAttributes().isEmpty()
         && !listed.getAttributes().equals(recorded.getAttributes())) {
       return "has other attributes in the inventory";

@@ -106,7 +106,19 @@ final class RowDecoder {
     if (!row.text(ImportColumn.PLACED_MS).isEmpty()) {
       record.setPlacedMs(number(row, ImportColumn.PLACED_MS, "placedMs"));
     }
+    if (row.dialect == ImportRow.Dialect.EXPORT || !row.text(ImportColumn.PARTS).isEmpty()) {
+      addParts(row, record);
+    }
     addUserMetadata(row.text(ImportColumn.USER_METADATA), record);
+  }
+
+  private static void addParts(ImportRow row, ObjectRecord.Builder record) throws BadRow {
+    if (!row.text(ImportColumn.PART_COUNT).isEmpty()) {
+      record.addAllPartList(PartLists.parse(row.text(ImportColumn.PARTS)));
+      if (record.getPartListCount() != number(row, ImportColumn.PART_COUNT, "partCount")) {
+        throw new BadRow("the row does not list all of the object's parts");
+      }
+    }
   }
 
   private KeyState dated(ImportRow row, ObjectRecord.Builder record, boolean deleted)

@@ -86,13 +86,14 @@ sealed interface RowOutcome {
   private static RowOutcome ofSameObject(KeyState row, KeyState present, Age age) {
     ObjectRecord before = present.record();
     ObjectRecord after = merged(row.record(), before, age);
-    if (after.equals(before)) {
+    boolean hasOtherParts = hasOtherParts(row.record(), before);
+    if (after.equals(before) && !hasOtherParts) {
       return new Unchanged();
     } else if (age == Age.OLDER) {
       return new Superseded();
     } else if (age == Age.SAME_MINUTE) {
       return unproven("the row describes the same object otherwise", age);
-    } else if (!after.getLocation().equals(before.getLocation())) {
+    } else if (hasOtherParts || !after.getLocation().equals(before.getLocation())) {
       // A move keeps the size, the etag and often the time, so none of them dates a location. The
       // class goes with the location, and is left alone too.
       return new Unsettled("the row gives the same object another location");
@@ -109,6 +110,13 @@ sealed interface RowOutcome {
     return new Store(new KeyState(after, timed.dated(), false, timed.toTheMinute()));
   }
 
+  /** A stored record has only the count of its parts. */
+  static boolean hasOtherParts(ObjectRecord row, ObjectRecord present) {
+    return row.getPartListCount() > 0
+        && row.getPartListCount() != present.getPartCount()
+        && !row.getPartListList().equals(present.getPartListList());
+  }
+
   /** An inventory has no locations, metadata or bodies, and must not wipe them. */
   private static ObjectRecord merged(ObjectRecord row, ObjectRecord present, Age age) {
     ObjectRecord.Builder merged = present.toBuilder();
@@ -116,7 +124,7 @@ sealed interface RowOutcome {
       merged.clearUserMetadata(); // Merging takes each field that the row has, but appends lists.
     }
     return merged
-        .mergeFrom(row)
+        .mergeFrom(row.getPartListCount() == 0 ? row : row.toBuilder().clearPartList().build())
         .setPlacedMs(age == Age.NEWER ? row.getPlacedMs() : present.getPlacedMs())
         .setModifiedMs(age == Age.NEWER ? row.getModifiedMs() : present.getModifiedMs())
         .build();

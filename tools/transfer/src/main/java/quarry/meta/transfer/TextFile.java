@@ -19,7 +19,10 @@ import org.apache.commons.io.input.BoundedInputStream;
 /** A file's text, unpacked if its name ends in {@code .gz}, and read in bounded memory. */
 final class TextFile extends FilterReader {
   /** Far above any valid row. Stops an unclosed quote from swallowing a huge file. */
-  static final int MAX_ROW_CHARS = 1 << 20;
+  private static final int ROW_CHARS = 1 << 20;
+
+  /** Holds an object with the most parts, each with the longest etag and location. */
+  private static final int EXPORT_ROW_CHARS = 20 << 20;
 
   /** Stands for undecodable bytes. Unlike U+FFFD, no valid text holds half a surrogate pair. */
   private static final String UNDECODABLE = "\uDBFF";
@@ -28,6 +31,7 @@ final class TextFile extends FilterReader {
 
   private final BoundedInputStream counted;
   private long charsInRow;
+  private int maxRowChars = ROW_CHARS;
 
   private TextFile(Reader text, BoundedInputStream counted) {
     super(text);
@@ -77,14 +81,18 @@ final class TextFile extends FilterReader {
     return counted.getCount();
   }
 
+  void allowRowsOfAnExport() {
+    maxRowChars = EXPORT_ROW_CHARS;
+  }
+
   void endRow() {
     charsInRow = 0;
   }
 
   @Override
   public int read(char[] buffer, int offset, int length) throws IOException {
-    if (charsInRow > MAX_ROW_CHARS) {
-      throw new IOException("the row is longer than 1 MiB; is a quote left open?");
+    if (charsInRow > maxRowChars) {
+      throw new IOException("the row is longer than " + (maxRowChars >> 20) + " MiB; is a quote left open?");
     }
     int count = super.read(buffer, offset, length);
     charsInRow += count;

@@ -24,6 +24,7 @@ public final class CheckedRows implements RowCursor {
   private final Consumer<String> onDamage;
   private final Checksum checksum;
   private final boolean isTotals;
+  private final boolean countsUploads;
 
   /** A user's own view may add up negative amounts. */
   private final boolean mayBeNegative;
@@ -52,6 +53,7 @@ public final class CheckedRows implements RowCursor {
   private CheckedRows(
       RowCursor rows, Table table, StoredGeneration stored, Consumer<String> onDamage) {
     this.isTotals = table.kind() == Table.Kind.TOTALS;
+    this.countsUploads = table.countsUploads();
     this.rows = rows;
     this.stored = stored;
     this.onDamage = onDamage;
@@ -86,7 +88,7 @@ public final class CheckedRows implements RowCursor {
 
   private boolean isPossible(ViewRow row) {
     return row.values().getFirst() instanceof Long objects
-        && objects > 0
+        && (objects > 0 || (countsUploads && !row.values().getLast().equals(0L)))
         && row.values().stream().allMatch(this::isPossible);
   }
 

@@ -53,7 +53,8 @@ public final class RowTable {
                 names(table.key()),
                 list(table.values(), column -> quote(column) + " = " + newValue(column)));
     this.delete = "DELETE FROM %s WHERE %s".formatted(name, dialect.batchKeys(name, table.key()));
-    this.deleteIfGone = isTotals() ? delete + " AND objects = 0" : delete;
+    this.deleteIfGone = 
+        delete + (isTotals() ? " AND objects = 0" : "") + (table.countsUploads() ? " AND bytes = 0" : "");
   }
 
   public static String nameFor(String view) {
@@ -138,13 +139,21 @@ public final class RowTable {
         if (!change.values().isEmpty()) {
           upserted.add(change.cells());
         }
-        if (change.values().isEmpty() || (isTotals() && (Long) change.values().getFirst() < 0)) {
+        if (change.values().isEmpty() || (isTotals() && mayEmpty(change))) {
           deleted.add(change.key());
         }
       }
       upserted.execute();
       deleted.execute();
     }
+  }
+
+  private boolean mayEmpty(ViewRow change) {
+    long objects = (Long) change.values().getFirst();
+    return objects < 0
+        || (objects == 0
+            && table.countsUploads()
+            && ViewRow.widen(change.values().getLast()).signum() < 0);
   }
 
   private void subtractReplaced(Sql sql, long generation, List<ViewRow> changes, Checksum checksum)

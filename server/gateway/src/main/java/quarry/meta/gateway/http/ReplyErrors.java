@@ -43,6 +43,13 @@ public final class ReplyErrors {
       case NO_SUCH_BUCKET -> new Refusal(404, "NoSuchBucket", "the bucket does not exist");
       case BUCKET_ALREADY_EXISTS -> new Refusal(409, "BucketAlreadyExists", "the bucket exists");
       case BUCKET_NOT_EMPTY -> new Refusal(409, "BucketNotEmpty", "the bucket holds objects");
+      case NO_SUCH_UPLOAD ->
+          new Refusal(404, "NoSuchUpload", "the key has no open upload with this id");
+      case INVALID_PART ->
+          new Refusal(
+              400,
+              "InvalidPart",
+              "the upload lacks one of these parts, or has it with another etag");
       case PRECONDITION_FAILED -> Refusal.preconditionFailed();
       case INVALID_BUCKET_NAME -> new Refusal(400, "InvalidBucketName", "not an S3 bucket name");
       case KEY_TOO_LONG -> new Refusal(400, "KeyTooLongError", "the key is too long");

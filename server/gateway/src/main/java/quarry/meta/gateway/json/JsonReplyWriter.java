@@ -1,5 +1,10 @@
 package quarry.meta.gateway.json;
 
+import quarry.meta.protocol.wire.ListParts;
+import quarry.meta.protocol.wire.UploadPage;
+import quarry.meta.protocol.wire.PartPage;
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.gateway.http.UploadIds;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.protobuf.ByteString;
@@ -63,6 +68,8 @@ final class JsonReplyWriter {
       case LIST_BUCKETS -> buckets(BucketPage.parseFrom(body));
       case STAT_BUCKET -> BucketFields.write(out, BucketRecord.parseFrom(body));
       case SUMMARIZE -> summary(SummaryPage.parseFrom(body));
+      case LIST_UPLOADS -> uploads(UploadPage.parseFrom(body));
+      case LIST_PARTS -> parts(request.getListParts(), PartPage.parseFrom(body));
       case OPEN_PIN -> pin(Pin.parseFrom(body));
       case SCAN -> scan(ScanPage.parseFrom(body));
       case READ_CHANGES -> changes(SplitMessage.of(body, ChangePage.ENTRIES_FIELD_NUMBER));
@@ -74,7 +81,9 @@ final class JsonReplyWriter {
 
   private void written(Write write, SplitMessage reply) throws IOException {
     WriteResult result = WriteResult.parseFrom(reply.rest());
-    if (result.getVersion() != 0) {
+    if (write.hasBeginUpload()) {
+      out.writeStringField("uploadId", UploadIds.format(result.getVersion()));
+    } else if (result.getVersion() != 0) {
       out.writeNumberField("version", result.getVersion());
       out.writeNumberField("modifiedMs", result.getModifiedMs());
     }
@@ -142,6 +151,31 @@ final class JsonReplyWriter {
     out.writeNumber(page.modifiedMs());
     out.writeFieldName(VERSION);
     out.writeNumber(page.version());
+    out.writeEndObject();
+  }
+
+  private void uploads(UploadPage page) throws IOException {
+    array("uploads", page.getUploadsList(), upload -> record(upload.getKey(), upload));
+    if (!page.getContinuationToken().isEmpty()) {
+      out.writeStringField("continuationToken", page.getContinuationToken());
+    }
+  }
+
+  private void parts(ListParts asked, PartPage page) throws IOException {
+    record(asked.getUploadId() == 0 ? "object" : "upload", asked.getKey(), page.getRecord());
+    array("parts", page.getPartsList(), this::part);
+    if (page.getTruncated() && page.getPartsCount() > 0) {
+      out.writeStringField("continuationToken", String.valueOf(page.getPartsList().getLast().getNumber()));
+    }
+  }
+
+  private void part(Part part) throws IOException {
+    out.writeStartObject();
+    out.writeNumberField("partNumber", part.getNumber());
+    out.writeNumberField("offset", part.getOffset());
+    out.writeNumberField("size", part.getSize());
+    out.writeStringField("etag", part.getEtag());
+    binaryUnlessEmpty("location", part.getLocation());
     out.writeEndObject();
   }
 
@@ -219,6 +253,8 @@ final class JsonReplyWriter {
     out.writeStringField(
         "kind",
         switch (change.getKind()) {
+          case UPLOAD -> "upload";
+          case PARTS_FREED -> "parts-freed";
           case OBJECT -> change.hasAfter() ? "put" : "delete";
           case BUCKET_CREATED -> "create-bucket";
           case BUCKET_UPDATED -> "update-bucket";
@@ -226,7 +262,7 @@ final class JsonReplyWriter {
           case UNRECOGNIZED -> throw new IOException("unknown change " + change.getKindValue());
         });
     out.writeStringField("bucket", change.getBucket());
-    if (change.getKind() == Change.Kind.OBJECT) {
+    if (!change.getKey().isEmpty()) {
       out.writeFieldName("key");
       text(change.getKey());
     }
@@ -281,6 +317,10 @@ final class JsonReplyWriter {
       out.writeEndObject();
     }
     binaryUnlessEmpty("attributes", record.getAttributes());
+    if (record.getUploadId() != 0) {
+      out.writeStringField("uploadId", UploadIds.format(record.getUploadId()));
+      out.writeNumberField("partCount", record.getPartCount());
+    }
     if (record.hasBody()) {
       out.writeBinaryField("body", record.getBody().toByteArray());
     }

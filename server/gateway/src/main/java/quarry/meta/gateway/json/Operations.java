@@ -30,6 +30,12 @@ final class Operations {
     write("patch", (in, out) -> out.setPatch(WriteRequests.patch(in)));
     objectWrite("batch", (in, out) -> out.setBatch(WriteRequests.batch(in, out.getBucket())));
 
+    write("begin-upload", (in, out) -> out.setBeginUpload(UploadRequests.begin(in)));
+    write("put-part", (in, out) -> out.setPutPart(UploadRequests.putPart(in)));
+    write("complete-upload", (in, out) -> out.setCompleteUpload(UploadRequests.complete(in)));
+    write("abort-upload", (in, out) -> out.setAbortUpload(UploadRequests.abort(in)));
+    read("list-uploads", (in, out) -> out.setListUploads(UploadRequests.listUploads(in)));
+    read("list-parts", (in, out) -> out.setListParts(UploadRequests.listParts(in)));
     read("stat", (in, out) -> out.setStat(ReadRequests.stat(in)));
     read("stat-many", (in, out) -> out.setStatMany(ReadRequests.statMany(in)));
     read(

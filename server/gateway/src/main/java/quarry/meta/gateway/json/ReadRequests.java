@@ -157,7 +157,7 @@ final class ReadRequests {
     }
   }
 
-  private static long pinOrZero(Fields in) {
+  static long pinOrZero(Fields in) {
     return in.has("pin") ? in.id("pin") : 0;
   }
 }

@@ -68,7 +68,7 @@ final class WriteRequests {
     return put.setKeepModified(in.has("modifiedMs")).build();
   }
 
-  private static void conditions(Fields in, Consumer<String> ifMatch, LongConsumer ifVersion) {
+  static void conditions(Fields in, Consumer<String> ifMatch, LongConsumer ifVersion) {
     if (in.has("ifMatch")) {
       ifMatch.accept(in.text("ifMatch"));
     }
@@ -77,18 +77,24 @@ final class WriteRequests {
     }
   }
 
+  /** The key, and the fields that say nothing of the data. */
+  static ObjectRecord.Builder description(Fields in) {
+    return ObjectRecord.newBuilder()
+        .setKey(in.utf8("key"))
+        .setStorageClass(in.textOrEmpty("storageClass"))
+        .setContentType(in.textOrEmpty("contentType"))
+        .addAllUserMetadata(userMetadata(in))
+        .setAttributes(in.base64OrEmpty("attributes"));
+  }
+
   private static ObjectRecord record(Fields in) {
     ObjectRecord.Builder record =
-        ObjectRecord.newBuilder()
-            .setKey(in.utf8("key"))
+        description(in)
             .setSize(in.number("size"))
             .setEtag(in.text("etag"))
-            .setStorageClass(in.textOrEmpty("storageClass"))
-            .setContentType(in.textOrEmpty("contentType"))
             .setModifiedMs(in.numberOrZero("modifiedMs"))
             .setLocation(in.base64OrEmpty("location"))
-            .setAttributes(in.base64OrEmpty("attributes"));
-    record.addAllUserMetadata(userMetadata(in));
+            .setUploadId(in.has("uploadId") ? UploadRequests.id(in) : 0);
     if (in.has("body")) {
       record.setBody(in.base64OrEmpty("body"));
     }

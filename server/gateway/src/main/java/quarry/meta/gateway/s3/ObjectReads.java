@@ -1,5 +1,7 @@
 package quarry.meta.gateway.s3;
 
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.Limits;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,38 +17,47 @@ import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
 
-/** HeadObject and GetObject. Both are one stat. */
+/** HeadObject and GetObject. Both are one stat, unless they ask for a part. */
 final class ObjectReads {
   /** Each sets the header whose name follows {@code response-} in its own. */
   private static final RequestField[] OVERRIDES =
       EnumSet.range(RequestField.RESPONSE_CACHE_CONTROL, RequestField.RESPONSE_EXPIRES)
           .toArray(RequestField[]::new);
 
-  /** As in S3. */
-  private static final int MAX_PARTS = 10_000;
-
   private ObjectReads() {}
 
   static void serve(S3Call call) {
     S3Request request = call.request();
     int part = request.count(RequestField.PART_NUMBER, 1);
-    if (part < 1 || part > MAX_PARTS) {
-      throw Refusal.invalidArgument("partNumber must be from 1 to " + MAX_PARTS);
+    if (part < 1 || part > Limits.PARTS) {
+      throw Refusal.invalidArgument("partNumber must be from 1 to " + Limits.PARTS);
     }
     if (request.has(RequestField.PART_NUMBER) && request.has(RequestField.RANGE)) {
       throw new Refusal(400, "InvalidRequest", "Range and partNumber exclude each other");
     }
-    call.stat(record -> call.respond(answer(request, record)));
+    call.stat(
+        record -> {
+          if (request.has(RequestField.PART_NUMBER) && part <= record.getPartCount()) {
+            PartReads.find(
+                call,
+                record,
+                part,
+                found -> call.respond(answer(request, record, found).add("x-amz-mp-parts-count", record.getPartCount())),
+                () -> serve(call));
+          } else {
+            call.respond(answer(request, record, null));
+          }
+        });
   }
 
-  private static Response answer(S3Request request, ObjectRecord record) {
+  private static Response answer(S3Request request, ObjectRecord record, @Nullable Part part) {
     if (!ReadConditions.OF_OBJECT.isUnchanged(request, record)) {
       throw Refusal.preconditionFailed();
     }
     Response response =
         ReadConditions.OF_OBJECT.isCurrentAtCaller(request, record)
             ? Response.empty(HttpResponseStatus.NOT_MODIFIED)
-            : content(request, record);
+            : content(request, record, part);
     response.add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
     response.add(HttpHeaderNames.LAST_MODIFIED, Dates.http(record.getModifiedMs()));
     response.add(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
@@ -74,10 +85,10 @@ final class ObjectReads {
     response.set(parameter.substring("response-".length()), value);
   }
 
-  private static Response content(S3Request request, ObjectRecord record) {
-    ByteRange range = range(request, record);
+  private static Response content(S3Request request, ObjectRecord record, @Nullable Part part) {
+    ByteRange range = part == null ? range(request, record) : new ByteRange(part.getOffset(), part.getOffset() + part.getSize() - 1);
     HttpResponseStatus status =
-        range == null ? HttpResponseStatus.OK : HttpResponseStatus.PARTIAL_CONTENT;
+        range == null || range.length() == 0 ? HttpResponseStatus.OK : HttpResponseStatus.PARTIAL_CONTENT;
     CharSequence type =
         record.getContentType().isEmpty()
             ? HttpHeaderValues.APPLICATION_OCTET_STREAM
@@ -86,7 +97,7 @@ final class ObjectReads {
         request.operation() == Operation.HEAD_OBJECT
             ? Response.head(status, type, range == null ? record.getSize() : range.length())
             : Response.of(status, type, data(record, range));
-    if (range != null) {
+    if (range != null && range.length() > 0) {
       String span = "bytes " + range.first() + '-' + range.last() + '/' + record.getSize();
       response.add(HttpHeaderNames.CONTENT_RANGE, span);
     }
@@ -97,7 +108,7 @@ final class ObjectReads {
   private static @Nullable ByteRange range(S3Request request, ObjectRecord record) {
     if (request.has(RequestField.PART_NUMBER)) {
       if (request.count(RequestField.PART_NUMBER, 1) > 1) {
-        throw new Refusal(416, "InvalidPartNumber", "every object here has one part");
+        throw new Refusal(416, "InvalidPartNumber", "the object has fewer parts");
       }
       return record.getSize() == 0 ? null : new ByteRange(0, record.getSize() - 1);
     }

@@ -12,6 +12,8 @@ import quarry.meta.protocol.Limits;
  */
 enum Operation {
   HEAD_OBJECT("HeadObject", "HEAD", Resource.OBJECT, null),
+  // Before GetObject, since the first that fits is taken.
+  LIST_PARTS("ListParts", "GET", Resource.OBJECT, "uploadId"),
   GET_OBJECT("GetObject", "GET", Resource.OBJECT, null),
   PUT_OBJECT("PutObject", "PUT", Resource.OBJECT, null),
   // Selected by a header, in place of PutObject.
@@ -20,6 +22,7 @@ enum Operation {
   DELETE_OBJECTS("DeleteObjects", "POST", Resource.BUCKET, "delete"),
   LIST_OBJECTS_V2("ListObjectsV2", "GET", Resource.BUCKET, "list-type"),
   LIST_VERSIONS("ListObjectVersions", "GET", Resource.BUCKET, "versions"),
+  LIST_UPLOADS("ListMultipartUploads", "GET", Resource.BUCKET, "uploads"),
   GET_LOCATION("GetBucketLocation", "GET", Resource.BUCKET, "location"),
   GET_VERSIONING("GetBucketVersioning", "GET", Resource.BUCKET, "versioning"),
   // After every other GET of a bucket, since the first that fits is taken.
@@ -70,7 +73,7 @@ enum Operation {
       }
     }
     if (method.equals(HttpMethod.POST) && resource != Resource.SERVICE) {
-      throw Refusal.notImplemented("multipart uploads, forms, or any POST but DeleteObjects");
+      throw Refusal.notImplemented("writing multipart uploads, forms, or any POST but DeleteObjects");
     }
     throw new Refusal(405, "MethodNotAllowed", "S3 has no such operation on this resource");
   }

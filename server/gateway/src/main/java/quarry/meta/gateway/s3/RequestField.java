@@ -1,5 +1,7 @@
 package quarry.meta.gateway.s3;
 
+import static quarry.meta.gateway.s3.Operation.LIST_PARTS;
+import static quarry.meta.gateway.s3.Operation.LIST_UPLOADS;
 import static quarry.meta.gateway.s3.Operation.COPY_OBJECT;
 import static quarry.meta.gateway.s3.Operation.CREATE_BUCKET;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECT;
@@ -40,20 +42,26 @@ enum RequestField {
   DELETE(parameter("delete", DELETE_OBJECTS).only("")),
   LIST_TYPE(parameter("list-type", LIST_OBJECTS_V2)),
   VERSIONS(parameter("versions", LIST_VERSIONS).only("")),
+  UPLOADS(parameter("uploads", LIST_UPLOADS).only("")),
+  UPLOAD_ID(parameter("uploadId", LIST_PARTS)),
   LOCATION(parameter("location", GET_LOCATION).only("")),
   VERSIONING(parameter("versioning", GET_VERSIONING).only("")),
 
   // Listings.
-  PREFIX(parameter("prefix", LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS, LIST_BUCKETS)),
-  DELIMITER(parameter("delimiter", LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)),
-  ENCODING_TYPE(parameter("encoding-type", LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)),
+  PREFIX(parameter("prefix", LIST_UPLOADS, LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS, LIST_BUCKETS)),
+  DELIMITER(parameter("delimiter", LIST_UPLOADS, LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)),
+  ENCODING_TYPE(parameter("encoding-type", LIST_UPLOADS, LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)),
   MAX_KEYS(parameter("max-keys", LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)),
   MARKER(parameter("marker", LIST_OBJECTS)),
   START_AFTER(parameter("start-after", LIST_OBJECTS_V2)),
   FETCH_OWNER(parameter("fetch-owner", LIST_OBJECTS_V2).only("true", "false")),
   CONTINUATION_TOKEN(parameter("continuation-token", LIST_OBJECTS_V2, LIST_BUCKETS)),
-  KEY_MARKER(parameter("key-marker", LIST_VERSIONS)),
+  KEY_MARKER(parameter("key-marker", LIST_UPLOADS, LIST_VERSIONS)),
   VERSION_ID_MARKER(parameter("version-id-marker", LIST_VERSIONS)),
+  UPLOAD_ID_MARKER(parameter("upload-id-marker", LIST_UPLOADS)),
+  MAX_UPLOADS(parameter("max-uploads", LIST_UPLOADS)),
+  PART_NUMBER_MARKER(parameter("part-number-marker", LIST_PARTS)),
+  MAX_PARTS(parameter("max-parts", LIST_PARTS)),
   MAX_BUCKETS(parameter("max-buckets", LIST_BUCKETS)),
 
   // Conditions, and parts of objects.
@@ -130,7 +138,7 @@ enum RequestField {
           LIST_OBJECTS,
           LIST_OBJECTS_V2,
           LIST_VERSIONS,
-          LIST_BUCKETS,
+          LIST_BUCKETS, LIST_UPLOADS, LIST_PARTS,
           GET_LOCATION,
           GET_VERSIONING)),
 

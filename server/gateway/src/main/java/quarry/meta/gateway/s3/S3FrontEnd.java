@@ -64,6 +64,8 @@ public final class S3FrontEnd implements FrontEnd {
       case HEAD_OBJECT, GET_OBJECT -> ObjectReads.serve(call);
       case LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS -> new ObjectListing(call).start();
       case LIST_BUCKETS -> new BucketListing(call).start();
+      case LIST_UPLOADS -> new UploadListing(call).start();
+      case LIST_PARTS -> PartReads.list(call);
       case HEAD_BUCKET -> BucketReads.head(call);
       case GET_LOCATION -> BucketReads.emptySetting(call, "LocationConstraint");
       case GET_VERSIONING -> BucketReads.emptySetting(call, "VersioningConfiguration");

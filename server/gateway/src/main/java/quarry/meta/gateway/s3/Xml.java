@@ -21,6 +21,8 @@ final class Xml {
   static final String OWNER =
       "<Owner><ID>" + OWNER_ID + "</ID><DisplayName>" + OWNER_ID + "</DisplayName></Owner>";
 
+  static final String INITIATOR = OWNER.replace("Owner>", "Initiator>");
+
   private static final String NAMESPACE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
 
   private static final FastThreadLocal<ByteBuilder> DRAFTS = ByteBuilder.forEachThread();

@@ -1,0 +1,212 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Upload;
+import quarry.meta.launcher.ClusterFile;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.http.apache.ApacheHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Multipart uploads through JSON, S3, the command line and Ledgerview, on a cluster of its own. */
+@Tag("slow")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class UploadInterfacesTest {
+  private LocalCluster cluster;
+  private QuarryClient client;
+  private Cli cli;
+  private S3Client s3;
+  private JsonCaller json;
+  private String bucket = "";
+
+  @BeforeAll
+  void startCluster(@TempDir Path dir) throws IOException, InterruptedException {
+    cluster = LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(1).small());
+    client = QuarryClient.builder(cluster.describe().addresses()).build();
+    cli = new Cli(dir);
+    ClusterFile.S3Credentials keys = cluster.describe().s3Credentials();
+    s3 =
+        S3Client.builder()
+            .httpClientBuilder(ApacheHttpClient.builder())
+            .endpointOverride(URI.create(cluster.describe().listeners().getFirst().s3()))
+            .forcePathStyle(true)
+            .region(Region.US_EAST_1)
+            .credentialsProvider(() -> AwsBasicCredentials.create(keys.accessKey(), keys.secretKey()))
+            .build();
+  }
+
+  @BeforeEach
+  void makeBucket() {
+    bucket = "parts-" + client.readIndex();
+    client.createBucket(bucket, BucketUpdate.of().countBlobs(true));
+    json = new JsonCaller(cluster.describe().listeners().getFirst(), bucket);
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    s3.close();
+    client.close();
+    cluster.discard();
+  }
+
+  @Test
+  void overJsonPartsAreNoObjectsAndARangeFindsItsParts() throws Exception {
+    String named = "'key':'k','uploadId':" + json.ok("begin-upload", "'key':'k','contentType':'a/b'").get("uploadId");
+    for (int number : List.of(7, 2, 4)) {
+      json.ok("put-part", named + ",'partNumber':%d,'size':10,'etag':'e','location':'AAA%d'".formatted(number, number));
+    }
+    assertThat(json.ok("list", "").get("objects")).isEmpty();
+    assertThat(json.ok("list-uploads", "'prefix':'k'").at("/uploads/0/size").asInt()).isEqualTo(30);
+    JsonNode token = json.ok("list-parts", named + ",'maxParts':2").get("continuationToken");
+    assertThat(json.ok("list-parts", named + ",'continuationToken':" + token).findValuesAsText("partNumber")).containsExactly("7");
+
+    String complete = named + ",'etag':'all','parts':[{'partNumber':2,'etag':'e'},{'partNumber':%d,'etag':'e'}]";
+    assertThat(json.outcome("complete-upload", complete.formatted(5))).isEqualTo("400 InvalidPart");
+    assertThat(json.outcome("complete-upload", complete.formatted(7) + ",'ifExists':true")).isEqualTo("404 NoSuchKey");
+    json.ok("complete-upload", complete.formatted(7) + ",'ifAbsent':true");
+    json.ok("put", named + ",'size':20,'etag':'all','storageClass':'GLACIER'");
+
+    JsonNode range = json.ok("list-parts", "'key':'k','fromByte':10,'toByte':11");
+    assertThat(range.findValuesAsText("location")).containsExactly("AAA7");
+    assertThat(range.at("/object/partCount").asInt()).isEqualTo(2);
+    for (String ended : List.of(named, "'key':'k','uploadId':'0'", "'key':'k','uploadId':'x'")) {
+      assertThat(json.outcome("list-parts", ended)).isEqualTo("404 NoSuchUpload");
+      assertThat(json.outcome("abort-upload", ended)).isEqualTo("404 NoSuchUpload");
+    }
+  }
+
+  @Test
+  void onTheCommandLineAnUnusedPartIsFreed() {
+    long start = client.readIndex();
+    String path = bucket + "/k";
+    String id = cli.ok("upload", "begin", path, "--meta", "a=b").out().strip();
+    cli.ok("upload", "put-part", path, id, 1, "--size", 5, "--etag", "x", "--location", "unused");
+    cli.ok("upload", "put-part", path, id, 2, "--size", 6, "--etag", "y", "--location", "used");
+    assertThat(cli.ok("upload", "list", bucket).out()).contains(id, path);
+    assertThat(cli.run("upload", "complete", path, id, "--etag", "e", "--part", "2=x").code()).isEqualTo(4);
+
+    cli.ok("upload", "complete", path, id, "--etag", "e", "--part", "2=y");
+
+    assertThat(cli.run("upload", "abort", path, id).code()).isEqualTo(3);
+    assertThat(cli.ok("upload", "parts", path, "--json").json().get("size").asInt()).isEqualTo(6);
+    assertThat(cli.ok("stat", path, "--json").out()).contains("\"partCount\":1", "\"a\":\"b\"");
+    List<JsonNode> lines = cli.ok("watch", bucket, "--after", start, "--trust-index", "--limit", 7, "--object-model", "--json").jsonLines();
+    assertThat(lines)
+        .filteredOn(line -> line.has("frees"))
+        .extracting(line -> line.get("kind").asText(), line -> line.get("frees").toString())
+        .containsExactly(tuple("parts-freed", "[\"dW51c2Vk\"]"));
+  }
+
+  @Test
+  void s3ListsUploadsAndPartsInPages() {
+    List<String> keys = List.of("a", "a", "d/1", "d/2", "d/3", "é <");
+    Upload upload = keys.stream().map(key -> open(key, 3)).toList().getFirst();
+
+    assertThat(s3.listMultipartUploadsPaginator(r -> r.bucket(bucket).maxUploads(1)).uploads())
+        .extracting(MultipartUpload::key)
+        .isEqualTo(keys);
+    var folded = s3.listMultipartUploadsPaginator(r -> r.bucket(bucket).maxUploads(2).delimiter("/"));
+    assertThat(folded.commonPrefixes()).extracting(CommonPrefix::prefix).containsExactly("d/");
+    assertThat(folded.uploads()).hasSize(3);
+    assertThat(s3.listPartsPaginator(r -> r.bucket(bucket).key("a").uploadId("" + upload.id()).maxParts(2)).parts())
+        .extracting(part -> part.partNumber())
+        .containsExactly(1, 2, 3);
+    assertThatThrownBy(() -> s3.listParts(r -> r.bucket(bucket).key("b").uploadId("" + upload.id())))
+        .isInstanceOf(NoSuchUploadException.class);
+    assertThat(s3.listObjectsV2(r -> r.bucket(bucket)).contents()).isEmpty();
+  }
+
+  @Test
+  void s3CountsAnObjectsPartsFromOneWhateverTheirNumbers() {
+    List<Part> parts = IntStream.rangeClosed(1, 2500).mapToObj(i -> part("k", 2 * i)).toList();
+    client.put(bucket, PutOp.of(ObjectRecord.newBuilder().setKey(ByteString.copyFromUtf8("k")).setSize(25_000).addAllPartList(parts).build()));
+
+    for (int place : List.of(1, 1000, 1001, 2500)) {
+      HeadObjectResponse head = s3.headObject(r -> r.bucket(bucket).key("k").partNumber(place));
+      assertThat(head.contentRange()).isEqualTo("bytes %d-%d/25000".formatted(10 * place - 10, 10 * place - 1));
+      assertThat(head.partsCount()).isEqualTo(2500);
+    }
+    assertThatThrownBy(() -> s3.headObject(r -> r.bucket(bucket).key("k").partNumber(2501)))
+        .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(416));
+  }
+
+  @Test
+  void anOpenUploadAddsBytesToTheViewAndACompletedOneCountsOnce() {
+    Upload aborted = open("k", 2);
+    Upload completed = open("k", 3);
+    awaitUsage("0 50");
+    client.put(bucket, PutOp.of("k", 1, "e"));
+    awaitUsage("1 51");
+    client.delete(bucket, "k");
+    awaitUsage("0 50");
+    cli.ok("ledgerview", "verify");
+    cli.ok("ledgerview", "rebuild", "bucket_usage");
+    awaitUsage("0 50");
+
+    cli.ok("upload", "complete", bucket + "/k", completed.id(), "--etag", "e");
+    awaitUsage("1 50");
+    client.delete(bucket, "k");
+    awaitUsage("0 20");
+    client.uploads().abort(aborted);
+    awaitUsage("no row");
+    cli.ok("ledgerview", "verify");
+  }
+
+  private void awaitUsage(String expected) {
+    String url = "jdbc:sqlite:" + Objects.requireNonNull(cluster.describe().ledgerview()).database();
+    String query = "SELECT objects || ' ' || bytes FROM bucket_usage WHERE bucket = '" + bucket + "'";
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .untilAsserted(
+            () -> {
+              try (Connection database = DriverManager.getConnection(url);
+                  ResultSet row = database.createStatement().executeQuery(query)) {
+                assertThat(row.next() ? row.getString(1) : "no row").isEqualTo(expected);
+              }
+            });
+  }
+
+  private Upload open(String key, int parts) {
+    Upload upload = client.uploads().begin(bucket, PutOp.of(key, 0, ""));
+    IntStream.rangeClosed(1, parts).forEach(number -> client.uploads().putPart(upload, part("" + upload.id(), number)));
+    return upload;
+  }
+
+  private static Part part(String owner, int number) {
+    return Part.newBuilder().setNumber(number).setSize(10).setEtag("e").setLocation(ByteString.copyFromUtf8(owner + "/" + number)).build();
+  }
+}
