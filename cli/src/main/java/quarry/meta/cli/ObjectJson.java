@@ -81,7 +81,8 @@ final class ObjectJson {
       json.put("attributes", object.attributes().toByteArray());
     }
     if (object.record().getUploadId() != 0) {
-      json.put("uploadId", Long.toString(object.record().getUploadId())).put("partCount", object.partCount());
+      json.put("uploadId", Long.toString(object.record().getUploadId()))
+          .put("partCount", object.partCount());
     }
     object.body().ifPresent(body -> json.put("body", body.toByteArray()));
     return json;

@@ -3,7 +3,6 @@ package quarry.meta.cli;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import quarry.meta.protocol.Texts;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Upload;
 import quarry.meta.client.Uploads;
+import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
@@ -62,9 +62,11 @@ final class UploadCommand {
     @Override
     int run(QuarryClient client) throws IOException {
       ObjectPath path = ObjectPath.object(target);
-      Upload upload = client.uploads().begin(path.bucket(), description.addTo(PutOp.of(path.key(), 0, "")));
+      Upload upload =
+          client.uploads().begin(path.bucket(), description.addTo(PutOp.of(path.key(), 0, "")));
       String id = Long.toString(upload.id());
-      output.print(() -> id, () -> Output.object().put("uploadId", id).put("index", client.index()));
+      output.print(
+          () -> id, () -> Output.object().put("uploadId", id).put("index", client.index()));
       return ExitCode.OK;
     }
   }
@@ -76,7 +78,11 @@ final class UploadCommand {
     @Parameters(index = "2", paramLabel = "NUMBER", description = "From 1 to 10,000.")
     private int number;
 
-    @Option(names = "--size", required = true, paramLabel = "BYTES", description = "The part's size.")
+    @Option(
+        names = "--size",
+        required = true,
+        paramLabel = "BYTES",
+        description = "The part's size.")
     private long size;
 
     @Option(names = "--etag", required = true, description = "Its etag.")
@@ -87,8 +93,16 @@ final class UploadCommand {
 
     @Override
     int run(QuarryClient client) {
-      Part part = Part.newBuilder().setNumber(number).setSize(size).setEtag(etag).setLocation(ByteString.copyFromUtf8(location)).build();
-      output.printReceipt("Put part " + number + " of " + named.path(), client.uploads().putPart(named.upload(), part));
+      Part part =
+          Part.newBuilder()
+              .setNumber(number)
+              .setSize(size)
+              .setEtag(etag)
+              .setLocation(ByteString.copyFromUtf8(location))
+              .build();
+      output.printReceipt(
+          "Put part " + number + " of " + named.path(),
+          client.uploads().putPart(named.upload(), part));
       return ExitCode.OK;
     }
   }
@@ -100,7 +114,11 @@ final class UploadCommand {
     @Option(names = "--etag", required = true, description = "The object's etag.")
     private String etag;
 
-    @Option(names = "--part", paramLabel = "NUMBER=ETAG", description = "Repeatable. The parts that are not named are freed. Default: all that it has.")
+    @Option(
+        names = "--part",
+        paramLabel = "NUMBER=ETAG",
+        description =
+            "Repeatable. The parts that are not named are freed. Default: all that it has.")
     private Map<Integer, String> chosen = new TreeMap<>();
 
     @Option(names = "--if-absent", description = "Only if the key does not exist.")
@@ -113,13 +131,22 @@ final class UploadCommand {
       List<Part> parts =
           chosen.isEmpty()
               ? client.uploads().parts(named.upload()).getPartsList()
-              : new TreeMap<>(chosen).entrySet().stream().map(each -> Part.newBuilder().setNumber(each.getKey()).setEtag(each.getValue()).build()).toList();
+              : new TreeMap<>(chosen)
+                  .entrySet().stream()
+                      .map(
+                          each ->
+                              Part.newBuilder()
+                                  .setNumber(each.getKey())
+                                  .setEtag(each.getValue())
+                                  .build())
+                      .toList();
       CompleteOp complete = CompleteOp.of(etag, parts);
       complete = ifAbsent ? complete.ifAbsent() : complete;
       complete = only.ifExists ? complete.ifExists() : complete;
       complete = only.ifMatch == null ? complete : complete.ifMatch(only.ifMatch);
       complete = only.ifVersion == null ? complete : complete.ifVersion(only.ifVersion);
-      output.printReceipt("Completed " + named.path(), client.uploads().complete(named.upload(), complete));
+      output.printReceipt(
+          "Completed " + named.path(), client.uploads().complete(named.upload(), complete));
       return ExitCode.OK;
     }
   }
@@ -130,7 +157,8 @@ final class UploadCommand {
 
     @Override
     int run(QuarryClient client) {
-      output.printReceipt("Aborted the upload of " + named.path(), client.uploads().abort(named.upload()));
+      output.printReceipt(
+          "Aborted the upload of " + named.path(), client.uploads().abort(named.upload()));
       return ExitCode.OK;
     }
   }
@@ -149,7 +177,14 @@ final class UploadCommand {
         for (ObjectRecord upload : page.getUploadsList()) {
           String key = upload.getKey().toStringUtf8();
           output.print(
-              () -> "%d  %s  %5d  %14d  %s".formatted(upload.getUploadId(), Instant.ofEpochMilli(upload.getModifiedMs()), upload.getPartCount(), upload.getSize(), new ObjectPath(path.bucket(), key)),
+              () ->
+                  "%d  %s  %5d  %14d  %s"
+                      .formatted(
+                          upload.getUploadId(),
+                          Instant.ofEpochMilli(upload.getModifiedMs()),
+                          upload.getPartCount(),
+                          upload.getSize(),
+                          new ObjectPath(path.bucket(), key)),
               () -> ObjectJson.of(new ObjectInfo(key, upload)));
         }
         if (!output.isOpen()) {
@@ -165,7 +200,11 @@ final class UploadCommand {
     @Parameters(index = "0", paramLabel = "BUCKET/KEY", description = "The object.")
     private String target;
 
-    @Parameters(index = "1", arity = "0..1", paramLabel = "ID", description = "An open upload. Default: the finished object.")
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "ID",
+        description = "An open upload. Default: the finished object.")
     private @Nullable Long id;
 
     @Mixin private ReadOptions freshness;
@@ -174,16 +213,34 @@ final class UploadCommand {
     int run(QuarryClient client) {
       ObjectPath path = ObjectPath.object(target);
       Uploads uploads = freshness.apply(client).uploads();
-      PartPage all = id == null ? uploads.parts(path.bucket(), path.key()) : uploads.parts(new Upload(path.bucket(), path.key(), id));
+      PartPage all =
+          id == null
+              ? uploads.parts(path.bucket(), path.key())
+              : uploads.parts(new Upload(path.bucket(), path.key(), id));
       for (Part part : all.getPartsList()) {
-        output.print(() -> "%5d  %14d  %12d  %s".formatted(part.getNumber(), part.getOffset(), part.getSize(), Texts.escape(part.getEtag())), () -> json(part));
+        output.print(
+            () ->
+                "%5d  %14d  %12d  %s"
+                    .formatted(
+                        part.getNumber(),
+                        part.getOffset(),
+                        part.getSize(),
+                        Texts.escape(part.getEtag())),
+            () -> json(part));
       }
       return ExitCode.OK;
     }
 
     private static ObjectNode json(Part part) {
-      ObjectNode json = Output.object().put("partNumber", part.getNumber()).put("offset", part.getOffset()).put("size", part.getSize()).put("etag", part.getEtag());
-      return part.getLocation().isEmpty() ? json : json.put("location", part.getLocation().toByteArray());
+      ObjectNode json =
+          Output.object()
+              .put("partNumber", part.getNumber())
+              .put("offset", part.getOffset())
+              .put("size", part.getSize())
+              .put("etag", part.getEtag());
+      return part.getLocation().isEmpty()
+          ? json
+          : json.put("location", part.getLocation().toByteArray());
     }
   }
 }

@@ -1,27 +1,27 @@
 package example.store;
 
-import quarry.meta.client.Uploads;
-import quarry.meta.client.ObjectInfo;
-import quarry.meta.protocol.wire.PartPage;
-import quarry.meta.protocol.wire.Part;
-import com.google.protobuf.ByteString;
-import java.util.stream.Stream;
-import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.Uploads;
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.PartPage;
 
 /**
  * One bucket's data layer: a folder of files that never change. A record's location is its file's
@@ -60,7 +60,8 @@ final class Blobs {
   static List<String> locationsOf(ObjectInfo object, String bucket, Uploads uploads) {
     return object.partCount() == 0
         ? List.of(object.location().toStringUtf8())
-        : ObjectStore.unlessMissing(() -> locationsIn(uploads.parts(bucket, object.key()))).orElse(List.of());
+        : ObjectStore.unlessMissing(() -> locationsIn(uploads.parts(bucket, object.key())))
+            .orElse(List.of());
   }
 
   static boolean isLocation(String location) {

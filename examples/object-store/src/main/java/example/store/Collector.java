@@ -1,25 +1,17 @@
 package example.store;
 
-import quarry.meta.protocol.wire.UploadPage;
-import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.client.Uploads;
-import quarry.meta.client.Upload;
-import quarry.meta.client.Session;
-import com.google.protobuf.ByteString;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import quarry.meta.client.ChangeStream;
@@ -28,9 +20,13 @@ import quarry.meta.client.InterruptedCallException;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
-import quarry.meta.protocol.wire.Change;
+import quarry.meta.client.Upload;
+import quarry.meta.client.Uploads;
 import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.UploadPage;
 
 /**
  * Deletes an {@link ObjectStore}'s dead blobs, as the change stream tells of them. It saves its
@@ -159,8 +155,8 @@ public final class Collector {
 
   /**
    * Stands in for changes that cannot be read. The files are listed first: each had its part by
-   * then, so one that nothing holds in the later snapshot is dead. The stream takes over from before the
-   * listing, since a blob can be made and die between that and the snapshot.
+   * then, so one that nothing holds in the later snapshot is dead. The stream takes over from
+   * before the listing, since a blob can be made and die between that and the snapshot.
    */
   private Cursor sweep() throws IOException {
     metadata.readIndex();

@@ -19,9 +19,9 @@ import quarry.meta.protocol.wire.PartPage;
 /**
  * One bucket of an object store, with its records in quarry-meta and its data in a folder.
  *
- * <p>A part holds each blob from before its file is made, and the leader tells the {@link Collector}
- * when nothing holds it any more. So a writer may die at any step, and need never learn the outcome
- * of a write. Thread-safe.
+ * <p>A part holds each blob from before its file is made, and the leader tells the {@link
+ * Collector} when nothing holds it any more. So a writer may die at any step, and need never learn
+ * the outcome of a write. Thread-safe.
  */
 public final class ObjectStore {
   private static final int PART_BYTES = 8 << 20;

@@ -1,10 +1,10 @@
 package example.store;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
-import com.google.protobuf.ByteString;
 import quarry.meta.client.CompleteOp;
 import quarry.meta.client.Upload;
 import quarry.meta.client.Uploads;

@@ -150,7 +150,13 @@ public final class Loader {
   /** The caller adds the rows of shared blobs. Any other property needs the write path. */
   private static void requireOnlyConfig(String bucket, UpdateBucket update) {
     UpdateBucket.Builder rest =
-        update.toBuilder().clearOwner().clearQuotaBytes().clearQuotaObjects().clearSettings().clearCountBlobs().clearObjectModel();
+        update.toBuilder()
+            .clearOwner()
+            .clearQuotaBytes()
+            .clearQuotaObjects()
+            .clearSettings()
+            .clearCountBlobs()
+            .clearObjectModel();
     if (!rest.build().equals(UpdateBucket.getDefaultInstance())) {
       throw new IllegalArgumentException(
           "the bucket " + bucket + " has more than an owner, quotas and settings; use 'import'");

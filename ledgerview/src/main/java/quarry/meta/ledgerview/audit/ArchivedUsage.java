@@ -1,7 +1,5 @@
 package quarry.meta.ledgerview.audit;
 
-import quarry.meta.protocol.wire.StoredRow;
-import quarry.meta.namespace.codec.OtherRows;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -30,6 +28,7 @@ import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -38,6 +37,7 @@ import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.ScanPage;
+import quarry.meta.protocol.wire.StoredRow;
 
 /**
  * Replays an archive's totals by bucket and class. What a bucket with an owner holds is counted a

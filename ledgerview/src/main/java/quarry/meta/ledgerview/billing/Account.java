@@ -57,7 +57,10 @@ final class Account {
     return moreByteMs.add(BigInteger.valueOf(byteMs)).add(recent);
   }
 
-  /** Whether it has had an object, even an empty one, or an upload's bytes, for a millisecond or more. */
+  /**
+   * Whether it has had an object, even an empty one, or an upload's bytes, for a millisecond or
+   * more.
+   */
   boolean heldObjects(long nowMs) {
     return heldObjects || (!isEmpty() && nowMs > sinceMs);
   }

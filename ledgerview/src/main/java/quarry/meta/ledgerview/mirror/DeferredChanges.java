@@ -1,9 +1,9 @@
 package quarry.meta.ledgerview.mirror;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.ScanPosition;

@@ -2,7 +2,10 @@ package quarry.meta.ledgerview.view;
 
 import java.util.List;
 
-/** Objects and bytes by bucket and storage class: the table that bills are made from. The bytes include those of open uploads. */
+/**
+ * Objects and bytes by bucket and storage class: the table that bills are made from. The bytes
+ * include those of open uploads.
+ */
 public final class BucketUsage implements View {
   public static final String NAME = "bucket_usage";
 

@@ -1,9 +1,5 @@
 package quarry.meta.acceptance;
 
-import quarry.meta.client.CompleteOp;
-import quarry.meta.client.Uploads;
-import quarry.meta.client.Upload;
-import quarry.meta.protocol.wire.Part;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,9 +39,12 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.archive.Archive;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
+import quarry.meta.client.CompleteOp;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Upload;
+import quarry.meta.client.Uploads;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.Commands;
@@ -53,6 +52,7 @@ import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.ledgerview.audit.MonthCoverage;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.Part;
 
 /** Bills on real processes, against the lifetimes of what one client wrote. */
 @Timeout(400)
@@ -139,13 +139,13 @@ class BillingTest {
     for (int i = 0; i < count; i++) {
       String bucket = BUCKETS.get(random.nextInt(2));
       String key = "k" + random.nextInt(6);
+      if (i % 20 == 5) {
+        upload(client, bucket, key, i % 40 == 5);
+      }
       Version old = live.get(bucket + "/" + key);
       if (i % 30 == 10) {
         String owner = "owner-" + owners.size() % 3;
         owners.put(client.updateBucket("photos", BucketUpdate.of().owner(owner)).index(), owner);
-      }
-      if (i % 20 == 5) {
-        upload(client, bucket, key, i % 40 == 5);
       }
       if (i == count / 2) {
         for (int k = 0; k < 6; k++) {
@@ -182,7 +182,11 @@ class BillingTest {
     replace(bucket, "upload", uploads.putPart(upload, first).index(), "ONEZONE_IA", 700);
     Part unused = Part.newBuilder().setNumber(2).setSize(30).build();
     replace(bucket, "upload", uploads.putPart(upload, unused).index(), "ONEZONE_IA", 730);
-    long end = (completes ? uploads.complete(upload, CompleteOp.of("e", List.of(first))) : uploads.abort(upload)).index();
+    long end =
+        (completes
+                ? uploads.complete(upload, CompleteOp.of("e", List.of(first)))
+                : uploads.abort(upload))
+            .index();
     replace(bucket, "upload", end, null, 0);
     if (completes) {
       replace(bucket, key, end, "ONEZONE_IA", 700);

@@ -1,11 +1,5 @@
 package quarry.meta.acceptance;
 
-import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Part;
-import quarry.meta.client.Upload;
-import quarry.meta.protocol.Limits;
-import java.util.stream.IntStream;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -29,12 +25,16 @@ import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.RenameOp;
+import quarry.meta.client.Upload;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
 
 /** What the object model adds survives every kind of copy of a running cluster. */
 @Timeout(200)
@@ -46,7 +46,14 @@ class ObjectModelCopiesTest {
 
   private static final List<Part> PARTS =
       IntStream.rangeClosed(1, Limits.PARTS)
-          .mapToObj(i -> Part.newBuilder().setNumber(i).setSize(1).setEtag("e".repeat(32)).setLocation(ByteString.copyFromUtf8("%064d".formatted(i))).build())
+          .mapToObj(
+              i ->
+                  Part.newBuilder()
+                      .setNumber(i)
+                      .setSize(1)
+                      .setEtag("e".repeat(32))
+                      .setLocation(ByteString.copyFromUtf8("%064d".formatted(i)))
+                      .build())
           .toList();
 
   private interface Check {
@@ -104,11 +111,16 @@ class ObjectModelCopiesTest {
     checkRestore("from-backup", source, dir.resolve("all.qmb"));
     checkRestore("from-archive", source, "--archive", archive);
     run("imported", this::checkImport);
-    assertThat(Cli.PLAIN.run("load", dir.resolve("live.jsonl"), "--dir", dir.resolve("refused")).err()).contains("only 'import'");
+    assertThat(
+            Cli.PLAIN.run("load", dir.resolve("live.jsonl"), "--dir", dir.resolve("refused")).err())
+        .contains("only 'import'");
     Cli.PLAIN.ok(
         "load",
-        Files.write(dir.resolve("no-parts.jsonl"), rows.stream().filter(row -> !row.contains("partCount")).toList()),
-        "--as-of", Instant.now(),
+        Files.write(
+            dir.resolve("no-parts.jsonl"),
+            rows.stream().filter(row -> !row.contains("partCount")).toList()),
+        "--as-of",
+        Instant.now(),
         "--dir",
         dir.resolve("loaded"),
         "--voters",
@@ -145,14 +157,26 @@ class ObjectModelCopiesTest {
     client.copy("uncounted", CopyOp.of("a", "b"));
     client.rename("uncounted", RenameOp.of("b", "c").keepModified());
     client.createBucket("parts", BucketUpdate.of().countBlobs(true));
-    client.put("parts", PutOp.of(ObjectRecord.newBuilder().setKey(BLOB).setSize(Limits.PARTS).addAllPartList(PARTS).build()));
+    client.put(
+        "parts",
+        PutOp.of(
+            ObjectRecord.newBuilder()
+                .setKey(BLOB)
+                .setSize(Limits.PARTS)
+                .addAllPartList(PARTS)
+                .build()));
     client.copy("parts", CopyOp.of("blob", "copy"));
     Upload open = client.uploads().begin("parts", PutOp.of("open", 0, ""));
     client.uploads().putPart(open, PARTS.getFirst());
   }
 
   private static void checkParts(QuarryClient client) {
-    assertThat(client.uploads().parts("parts", "copy").getPartsList().stream().map(part -> part.toBuilder().clearOffset().build()).toList().equals(PARTS)).isTrue();
+    assertThat(
+            client.uploads().parts("parts", "copy").getPartsList().stream()
+                .map(part -> part.toBuilder().clearOffset().build())
+                .toList()
+                .equals(PARTS))
+        .isTrue();
   }
 
   private static void checkCounts(QuarryClient client) {
@@ -186,7 +210,8 @@ class ObjectModelCopiesTest {
           assertThat(cli.run("put", "over-quota/c", "--size", 1, "--etag", "e").code())
               .isEqualTo(4);
           checkParts(client);
-          assertThat(client.uploads().list("parts", "").iterator().next().getUploads(0).getSize()).isOne();
+          assertThat(client.uploads().list("parts", "").iterator().next().getUploads(0).getSize())
+              .isOne();
           checkCounts(client);
         });
   }

@@ -1,7 +1,5 @@
 package quarry.meta.acceptance;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,9 +12,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -103,7 +102,10 @@ class ObjectStoreExampleTest {
     }
     assertThat(store.rename("first name", "second name")).isTrue();
     ObjectInfo kept = client.stat(BUCKET, "second name").object().orElseThrow();
-    client.put(BUCKET, PutOp.of(kept.record().toBuilder().setKey(ByteString.copyFromUtf8("second name")).build()).storageClass("GLACIER"));
+    client.put(
+        BUCKET,
+        PutOp.of(kept.record().toBuilder().setKey(ByteString.copyFromUtf8("second name")).build())
+            .storageClass("GLACIER"));
     assertThat(store.copy("moved in", "copied")).isTrue();
     assertThat(store.get("moved in").orElseThrow()).asString(UTF_8).isEqualTo("old");
     store.delete("moved in");
@@ -128,9 +130,14 @@ class ObjectStoreExampleTest {
   private void assertBlobsAreExactlyTheLiveOnes() {
     assertThat(client.uploads().list(BUCKET, "")).allMatch(page -> page.getUploadsCount() == 0);
     Set<String> live = new HashSet<>();
-    for (ObjectInfo object : client.listAll(ListQuery.of(BUCKET).fullRecords()).objects().toList()) {
+    for (ObjectInfo object :
+        client.listAll(ListQuery.of(BUCKET).fullRecords()).objects().toList()) {
       live.add(object.location().toStringUtf8());
-      client.uploads().parts(BUCKET, object.key()).getPartsList().forEach(part -> live.add(part.getLocation().toStringUtf8()));
+      client
+          .uploads()
+          .parts(BUCKET, object.key())
+          .getPartsList()
+          .forEach(part -> live.add(part.getLocation().toStringUtf8()));
     }
     live.remove("");
     assertThat(blobs.toFile().list((_, name) -> !name.equals(".object-store")))

@@ -1,10 +1,5 @@
 package quarry.meta.acceptance;
 
-import quarry.meta.client.Snapshot;
-import quarry.meta.client.ListQuery;
-import quarry.meta.namespace.codec.RowKind;
-import java.util.stream.StreamSupport;
-import example.store.PendingObject;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import example.store.Collector;
 import example.store.ObjectStore;
+import example.store.PendingObject;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -24,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,11 +32,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.DeleteOp;
+import quarry.meta.client.ListQuery;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Snapshot;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.namespace.codec.RowKind;
 
 /** The store in examples/object-store, when its volume is away or its collector is stopped. */
 @Tag("slow")
@@ -400,7 +400,8 @@ class ObjectStoreMishapsTest {
               try (Snapshot snapshot = client.snapshot()) {
                 return StreamSupport.stream(snapshot.scanOtherRows().spliterator(), false)
                     .flatMap(page -> page.getOtherRowsList().stream())
-                    .noneMatch(row -> RowKind.of(row.getKey().toByteArray()) == RowKind.PART_REMOVAL);
+                    .noneMatch(
+                        row -> RowKind.of(row.getKey().toByteArray()) == RowKind.PART_REMOVAL);
               }
             });
   }

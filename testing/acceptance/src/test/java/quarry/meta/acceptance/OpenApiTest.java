@@ -1,8 +1,5 @@
 package quarry.meta.acceptance;
 
-import quarry.meta.launcher.LocalCluster;
-import quarry.meta.launcher.ClusterSpec;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,6 +22,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
 
 /** Holds docs/reference/openapi.yaml to what a running node takes and answers. */
 @ExtendWith(SharedCluster.Extension.class)
@@ -88,7 +88,8 @@ class OpenApiTest {
   /** They would shut older readers out of the shared cluster's stream. */
   @Test
   void soDoThoseOfUploads(@TempDir Path dir) throws Exception {
-    LocalCluster own = LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(0).small().withoutLedgerview());
+    LocalCluster own =
+        LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(0).small().withoutLedgerview());
     try {
       node = own.describe().nodes().getFirst().http();
       post("create-bucket", example("create-bucket").without("quotaBytes"));
@@ -98,7 +99,9 @@ class OpenApiTest {
           JsonNode id = post("begin-upload", example("begin-upload")).get("uploadId");
           post("put-part", example("put-part").set("uploadId", id));
           ObjectNode example = example(name);
-          assertDescribed(operation.at("/responses/200"), post(name, example.has("uploadId") ? example.set("uploadId", id) : example));
+          assertDescribed(
+              operation.at("/responses/200"),
+              post(name, example.has("uploadId") ? example.set("uploadId", id) : example));
         }
       }
     } finally {

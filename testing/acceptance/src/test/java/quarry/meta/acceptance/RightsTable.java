@@ -96,7 +96,9 @@ final class RightsTable {
           read("scan {} caller_buckets: 'shared-*'", ""),
           read("read_changes {}", "changes {'objectModel': true, 'afterIndex': 0}"),
           read("read_changes {full_entries: true}", ""),
-          read("read_changes {bucket: 'BUCKET'}", "changes {'objectModel': true, 'afterIndex': 0, 'bucket': 'BUCKET'}"),
+          read(
+              "read_changes {bucket: 'BUCKET'}",
+              "changes {'objectModel': true, 'afterIndex': 0, 'bucket': 'BUCKET'}"),
           read("read_index {}", "read-index {}"),
           read("get_status {tree: true}", ""),
           read("discover {}", ""),
@@ -136,12 +138,24 @@ final class RightsTable {
               Role.WRITE,
               "write {bucket: '" + OWN + "' copy {from_bucket: 'BUCKET' key: 'x' to: 'y'}}",
               "copy {'bucket': 'BUCKET', 'key': 'x', 'toBucket': '" + OWN + "', 'to': 'y'}"),
-          write("begin_upload {record {key: 'x'}}", "begin-upload {'bucket': 'BUCKET', 'key': 'x', 'storageClass': 'STANDARD'}"),
-          write("put_part {key: 'x' upload_id: 1 part {number: 1}}", "put-part {'bucket': 'BUCKET', 'key': 'x', 'uploadId': '1', 'partNumber': 1, 'size': 1, 'etag': 'e'}"),
-          write("complete_upload {key: 'x' upload_id: 1 parts {number: 1}}", "complete-upload {'bucket': 'BUCKET', 'key': 'x', 'uploadId': '1', 'etag': 'e', 'parts': [{'partNumber': 1, 'etag': 'e'}]}"),
-          write("abort_upload {key: 'x' upload_id: 1}", "abort-upload {'bucket': 'BUCKET', 'key': 'x', 'uploadId': '1'}"),
+          write(
+              "begin_upload {record {key: 'x'}}",
+              "begin-upload {'bucket': 'BUCKET', 'key': 'x', 'storageClass': 'STANDARD'}"),
+          write(
+              "put_part {key: 'x' upload_id: 1 part {number: 1}}",
+              "put-part {'bucket': 'BUCKET', 'key': 'x', 'uploadId': '1', 'partNumber': 1, 'size':"
+                  + " 1, 'etag': 'e'}"),
+          write(
+              "complete_upload {key: 'x' upload_id: 1 parts {number: 1}}",
+              "complete-upload {'bucket': 'BUCKET', 'key': 'x', 'uploadId': '1', 'etag': 'e',"
+                  + " 'parts': [{'partNumber': 1, 'etag': 'e'}]}"),
+          write(
+              "abort_upload {key: 'x' upload_id: 1}",
+              "abort-upload {'bucket': 'BUCKET', 'key': 'x', 'uploadId': '1'}"),
           read("list_uploads {bucket: 'BUCKET'}", "list-uploads {'bucket': 'BUCKET'}"),
-          read("list_parts {bucket: 'BUCKET' key: 'k'}", "list-parts {'bucket': 'BUCKET', 'key': 'k'}"),
+          read(
+              "list_parts {bucket: 'BUCKET' key: 'k'}",
+              "list-parts {'bucket': 'BUCKET', 'key': 'k'}"),
           write("begin_migration {}", ""),
           write("finish_migration {}", ""),
           write("delete_bucket {}", "delete-bucket {'bucket': 'BUCKET'}"),

@@ -25,12 +25,15 @@ import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.acceptance.RightsTable.Caller;
 import quarry.meta.acceptance.RightsTable.Row;
+import quarry.meta.client.CompleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
+import quarry.meta.client.Upload;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.ScanPage;
@@ -249,12 +252,26 @@ class RightsTest {
   @Test
   void aTenantFollowsAndExportsItsOwnBucketsButTakesNoBackup(@TempDir Path temp) throws Exception {
     assertThat(
-            cluster.post("changes", "{\"afterIndex\": 0, \"objectModel\": true}", cluster.token("limited-reader")).body())
+            cluster
+                .post(
+                    "changes",
+                    "{\"afterIndex\": 0, \"objectModel\": true}",
+                    cluster.token("limited-reader"))
+                .body())
         .contains(VISIBLE.stream().map(bucket -> "of-" + bucket).toList());
 
     Path export = temp.resolve("own.jsonl");
+    try (QuarryClient admin = cluster.client("admin")) {
+      Upload upload = admin.uploads().begin(RightsTable.OWN, PutOp.of("in-parts", 0, ""));
+      Part part = Part.newBuilder().setNumber(1).setEtag("its-part").build();
+      admin.uploads().putPart(upload, part);
+      admin.uploads().complete(upload, CompleteOp.of("e", List.of(part)));
+    }
     assertThat(cluster.as("limited-reader", "export", export).code()).isZero();
-    assertThat(export).content().contains("of-acme-data", "of-shared").doesNotContain("hidden");
+    assertThat(export)
+        .content()
+        .contains("of-acme-data", "of-shared", "its-part", "objectModel")
+        .doesNotContain("hidden");
 
     Path backup = temp.resolve("all.qmb");
     assertThat(cluster.as("limited-reader", "backup", backup).err()).contains("limited");

@@ -65,7 +65,8 @@ class UploadInterfacesTest {
             .endpointOverride(URI.create(cluster.describe().listeners().getFirst().s3()))
             .forcePathStyle(true)
             .region(Region.US_EAST_1)
-            .credentialsProvider(() -> AwsBasicCredentials.create(keys.accessKey(), keys.secretKey()))
+            .credentialsProvider(
+                () -> AwsBasicCredentials.create(keys.accessKey(), keys.secretKey()))
             .build();
   }
 
@@ -85,18 +86,29 @@ class UploadInterfacesTest {
 
   @Test
   void overJsonPartsAreNoObjectsAndARangeFindsItsParts() throws Exception {
-    String named = "'key':'k','uploadId':" + json.ok("begin-upload", "'key':'k','contentType':'a/b'").get("uploadId");
+    String named =
+        "'key':'k','uploadId':"
+            + json.ok("begin-upload", "'key':'k','contentType':'a/b'").get("uploadId");
     for (int number : List.of(7, 2, 4)) {
-      json.ok("put-part", named + ",'partNumber':%d,'size':10,'etag':'e','location':'AAA%d'".formatted(number, number));
+      json.ok(
+          "put-part",
+          named
+              + ",'partNumber':%d,'size':10,'etag':'e','location':'AAA%d'"
+                  .formatted(number, number));
     }
     assertThat(json.ok("list", "").get("objects")).isEmpty();
     assertThat(json.ok("list-uploads", "'prefix':'k'").at("/uploads/0/size").asInt()).isEqualTo(30);
     JsonNode token = json.ok("list-parts", named + ",'maxParts':2").get("continuationToken");
-    assertThat(json.ok("list-parts", named + ",'continuationToken':" + token).findValuesAsText("partNumber")).containsExactly("7");
+    assertThat(
+            json.ok("list-parts", named + ",'continuationToken':" + token)
+                .findValuesAsText("partNumber"))
+        .containsExactly("7");
 
-    String complete = named + ",'etag':'all','parts':[{'partNumber':2,'etag':'e'},{'partNumber':%d,'etag':'e'}]";
+    String complete =
+        named + ",'etag':'all','parts':[{'partNumber':2,'etag':'e'},{'partNumber':%d,'etag':'e'}]";
     assertThat(json.outcome("complete-upload", complete.formatted(5))).isEqualTo("400 InvalidPart");
-    assertThat(json.outcome("complete-upload", complete.formatted(7) + ",'ifExists':true")).isEqualTo("404 NoSuchKey");
+    assertThat(json.outcome("complete-upload", complete.formatted(7) + ",'ifExists':true"))
+        .isEqualTo("404 NoSuchKey");
     json.ok("complete-upload", complete.formatted(7) + ",'ifAbsent':true");
     json.ok("put", named + ",'size':20,'etag':'all','storageClass':'GLACIER'");
 
@@ -117,14 +129,26 @@ class UploadInterfacesTest {
     cli.ok("upload", "put-part", path, id, 1, "--size", 5, "--etag", "x", "--location", "unused");
     cli.ok("upload", "put-part", path, id, 2, "--size", 6, "--etag", "y", "--location", "used");
     assertThat(cli.ok("upload", "list", bucket).out()).contains(id, path);
-    assertThat(cli.run("upload", "complete", path, id, "--etag", "e", "--part", "2=x").code()).isEqualTo(4);
+    assertThat(cli.run("upload", "complete", path, id, "--etag", "e", "--part", "2=x").code())
+        .isEqualTo(4);
 
     cli.ok("upload", "complete", path, id, "--etag", "e", "--part", "2=y");
 
     assertThat(cli.run("upload", "abort", path, id).code()).isEqualTo(3);
     assertThat(cli.ok("upload", "parts", path, "--json").json().get("size").asInt()).isEqualTo(6);
     assertThat(cli.ok("stat", path, "--json").out()).contains("\"partCount\":1", "\"a\":\"b\"");
-    List<JsonNode> lines = cli.ok("watch", bucket, "--after", start, "--trust-index", "--limit", 7, "--object-model", "--json").jsonLines();
+    List<JsonNode> lines =
+        cli.ok(
+                "watch",
+                bucket,
+                "--after",
+                start,
+                "--trust-index",
+                "--limit",
+                7,
+                "--object-model",
+                "--json")
+            .jsonLines();
     assertThat(lines)
         .filteredOn(line -> line.has("frees"))
         .extracting(line -> line.get("kind").asText(), line -> line.get("frees").toString())
@@ -139,13 +163,18 @@ class UploadInterfacesTest {
     assertThat(s3.listMultipartUploadsPaginator(r -> r.bucket(bucket).maxUploads(1)).uploads())
         .extracting(MultipartUpload::key)
         .isEqualTo(keys);
-    var folded = s3.listMultipartUploadsPaginator(r -> r.bucket(bucket).maxUploads(2).delimiter("/"));
+    var folded =
+        s3.listMultipartUploadsPaginator(r -> r.bucket(bucket).maxUploads(2).delimiter("/"));
     assertThat(folded.commonPrefixes()).extracting(CommonPrefix::prefix).containsExactly("d/");
     assertThat(folded.uploads()).hasSize(3);
-    assertThat(s3.listPartsPaginator(r -> r.bucket(bucket).key("a").uploadId("" + upload.id()).maxParts(2)).parts())
+    assertThat(
+            s3.listPartsPaginator(
+                    r -> r.bucket(bucket).key("a").uploadId("" + upload.id()).maxParts(2))
+                .parts())
         .extracting(part -> part.partNumber())
         .containsExactly(1, 2, 3);
-    assertThatThrownBy(() -> s3.listParts(r -> r.bucket(bucket).key("b").uploadId("" + upload.id())))
+    assertThatThrownBy(
+            () -> s3.listParts(r -> r.bucket(bucket).key("b").uploadId("" + upload.id())))
         .isInstanceOf(NoSuchUploadException.class);
     assertThat(s3.listObjectsV2(r -> r.bucket(bucket)).contents()).isEmpty();
   }
@@ -153,11 +182,19 @@ class UploadInterfacesTest {
   @Test
   void s3CountsAnObjectsPartsFromOneWhateverTheirNumbers() {
     List<Part> parts = IntStream.rangeClosed(1, 2500).mapToObj(i -> part("k", 2 * i)).toList();
-    client.put(bucket, PutOp.of(ObjectRecord.newBuilder().setKey(ByteString.copyFromUtf8("k")).setSize(25_000).addAllPartList(parts).build()));
+    client.put(
+        bucket,
+        PutOp.of(
+            ObjectRecord.newBuilder()
+                .setKey(ByteString.copyFromUtf8("k"))
+                .setSize(25_000)
+                .addAllPartList(parts)
+                .build()));
 
     for (int place : List.of(1, 1000, 1001, 2500)) {
       HeadObjectResponse head = s3.headObject(r -> r.bucket(bucket).key("k").partNumber(place));
-      assertThat(head.contentRange()).isEqualTo("bytes %d-%d/25000".formatted(10 * place - 10, 10 * place - 1));
+      assertThat(head.contentRange())
+          .isEqualTo("bytes %d-%d/25000".formatted(10 * place - 10, 10 * place - 1));
       assertThat(head.partsCount()).isEqualTo(2500);
     }
     assertThatThrownBy(() -> s3.headObject(r -> r.bucket(bucket).key("k").partNumber(2501)))
@@ -187,8 +224,10 @@ class UploadInterfacesTest {
   }
 
   private void awaitUsage(String expected) {
-    String url = "jdbc:sqlite:" + Objects.requireNonNull(cluster.describe().ledgerview()).database();
-    String query = "SELECT objects || ' ' || bytes FROM bucket_usage WHERE bucket = '" + bucket + "'";
+    String url =
+        "jdbc:sqlite:" + Objects.requireNonNull(cluster.describe().ledgerview()).database();
+    String query =
+        "SELECT objects || ' ' || bytes FROM bucket_usage WHERE bucket = '" + bucket + "'";
     await()
         .atMost(MixedCluster.PATIENCE)
         .untilAsserted(
@@ -202,11 +241,17 @@ class UploadInterfacesTest {
 
   private Upload open(String key, int parts) {
     Upload upload = client.uploads().begin(bucket, PutOp.of(key, 0, ""));
-    IntStream.rangeClosed(1, parts).forEach(number -> client.uploads().putPart(upload, part("" + upload.id(), number)));
+    IntStream.rangeClosed(1, parts)
+        .forEach(number -> client.uploads().putPart(upload, part("" + upload.id(), number)));
     return upload;
   }
 
   private static Part part(String owner, int number) {
-    return Part.newBuilder().setNumber(number).setSize(10).setEtag("e").setLocation(ByteString.copyFromUtf8(owner + "/" + number)).build();
+    return Part.newBuilder()
+        .setNumber(number)
+        .setSize(10)
+        .setEtag("e")
+        .setLocation(ByteString.copyFromUtf8(owner + "/" + number))
+        .build();
   }
 }

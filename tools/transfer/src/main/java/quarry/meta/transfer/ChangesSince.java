@@ -21,7 +21,9 @@ record ChangesSince(QuarryClient client, long sinceMs) {
     WANTED
   }
 
-  /** Hands over the changes to objects that the log still has, and returns whether it had them all. */
+  /**
+   * Hands over the changes to objects that the log still has, and returns whether it had them all.
+   */
   boolean replay(Consumer<Change> consumer) {
     long end = client.readIndex();
     long start = end;
@@ -37,7 +39,13 @@ record ChangesSince(QuarryClient client, long sinceMs) {
       }
     }
     for (ChangeStream changes = after(start); changes.cursor().index() < end; ) {
-      changes.next(Duration.ZERO).forEach(entry -> entry.getChangesList().stream().filter(change -> change.getKind() == Change.Kind.OBJECT).forEach(consumer));
+      changes
+          .next(Duration.ZERO)
+          .forEach(
+              entry ->
+                  entry.getChangesList().stream()
+                      .filter(change -> change.getKind() == Change.Kind.OBJECT)
+                      .forEach(consumer));
     }
     return isWhole;
   }

@@ -1,9 +1,5 @@
 package quarry.meta.transfer;
 
-import quarry.meta.protocol.wire.PartPage;
-import quarry.meta.protocol.wire.Part;
-import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.Texts;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,15 +16,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.backup.LiveCopies;
 import quarry.meta.client.Session;
 import quarry.meta.files.WholeFile;
 import quarry.meta.namespace.Tally;
 import quarry.meta.namespace.codec.OtherRows;
+import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.PartPage;
 
 /**
  * Writes the whole namespace at one index, in order. Pages are encoded and compressed in parallel,
@@ -77,7 +77,10 @@ public final class Exporter {
   public static Result export(Session session, Path target, boolean mayReplace, Observer observer)
       throws IOException {
     return new LiveCopies(session, observer)
-        .once(target, source -> export(source, source.isWhole() ? null : session, target, mayReplace, observer));
+        .once(
+            target,
+            source ->
+                export(source, source.isWhole() ? null : session, target, mayReplace, observer));
   }
 
   /** Likewise, from any source. */
@@ -87,13 +90,19 @@ public final class Exporter {
   }
 
   private static Result export(
-      BackupSource source, @Nullable Session live, Path target, boolean mayReplace, Observer observer) throws IOException {
+      BackupSource source,
+      @Nullable Session live,
+      Path target,
+      boolean mayReplace,
+      Observer observer)
+      throws IOException {
     return WholeFile.ORDINARY.write(
         target,
         mayReplace,
         out -> {
           try (PartSpool spool = new PartSpool(target.toAbsolutePath().resolveSibling(""))) {
-            return new Exporter(out, TextFile.isGzipped(target), spool, live).write(source, observer);
+            return new Exporter(out, TextFile.isGzipped(target), spool, live)
+                .write(source, observer);
           }
         });
   }
@@ -160,7 +169,9 @@ public final class Exporter {
           }
         });
     if (leavesOut.get()) {
-      observer.onNotice("An export holds only buckets and objects. A backup also holds the rest, such as open uploads.");
+      observer.onNotice(
+          "An export holds only buckets and objects. A backup also holds the rest, such as open"
+              + " uploads.");
     }
     return detailed.values();
   }
@@ -172,7 +183,9 @@ public final class Exporter {
     }
     for (ObjectRecord object : run.getObjectsList()) {
       BucketObjects.Builder one = BucketObjects.newBuilder().setBucket(run.getBucket());
-      addWhole(one.addObjects(object.toBuilder().addAllPartList(partsOf(run.getBucket(), object))).build());
+      addWhole(
+          one.addObjects(object.toBuilder().addAllPartList(partsOf(run.getBucket(), object)))
+              .build());
     }
   }
 
@@ -185,7 +198,8 @@ public final class Exporter {
     PartPage now = live.uploads().parts(bucket, key);
     if (now.getRecord().getUploadId() != object.getUploadId()) {
       throw new IOException(
-          "%s/%s was replaced before its parts were read. Export again, or use a credential for all buckets".formatted(bucket, Texts.escape(key)));
+          "%s/%s was replaced before its parts were read. Export again, or use a credential for all buckets"
+              .formatted(bucket, Texts.escape(key)));
     }
     return now.getPartsList();
   }

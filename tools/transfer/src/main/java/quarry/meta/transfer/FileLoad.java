@@ -149,7 +149,8 @@ public final class FileLoad implements BulkSource {
       counts.unchanged();
     } else if (state.record().getPartListCount() > 0) {
       throw new IllegalArgumentException(
-          key.rows().getFirst().place().file() + " has objects that are made of parts, which only 'import' can store");
+          key.rows().getFirst().place().file()
+              + " has objects that are made of parts, which only 'import' can store");
     } else {
       // A version need only differ from the key's others, and one for all packs best. As a time,
       // it also differs from that of an earlier load of other files.

@@ -129,7 +129,9 @@ final class JsonRows implements RowReader {
       parser.skipChildren();
     } else if (value.isScalarValue()) {
       row.set(column, parser.getText());
-    } else if (column == ImportColumn.USER_METADATA || column == ImportColumn.BUCKET_CONFIG || column == ImportColumn.PARTS) {
+    } else if (column == ImportColumn.USER_METADATA
+        || column == ImportColumn.BUCKET_CONFIG
+        || column == ImportColumn.PARTS) {
       row.set(column, JSON.readTree(parser).toString());
     } else {
       throw new BadRow(Texts.quote(name) + " must be a string or a number");

@@ -58,7 +58,8 @@ final class PartLists {
         .setNumber(part.get("partNumber").intValue())
         .setSize(size.longValue())
         .setEtag(part.get("etag").textValue())
-        .setLocation(ByteString.copyFrom(Base64.getDecoder().decode(part.get("location").textValue())))
+        .setLocation(
+            ByteString.copyFrom(Base64.getDecoder().decode(part.get("location").textValue())))
         .build();
   }
 }

@@ -24,8 +24,8 @@ import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.StoredRow;
 
 /**
- * Keeps parts on the local disk, since they are stored by upload and exported by key. The heap holds
- * 16 bytes for each upload. One thread fills it, and then any may read it.
+ * Keeps parts on the local disk, since they are stored by upload and exported by key. The heap
+ * holds 16 bytes for each upload. One thread fills it, and then any may read it.
  */
 final class PartSpool implements Closeable {
   private final FileChannel file;
@@ -40,7 +40,13 @@ final class PartSpool implements Closeable {
   private int uploads;
 
   PartSpool(Path folder) throws IOException {
-    this.file = FileChannel.open(folder.resolve(".parts-" + UUID.randomUUID()), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+    this.file =
+        FileChannel.open(
+            folder.resolve(".parts-" + UUID.randomUUID()),
+            CREATE_NEW,
+            READ,
+            WRITE,
+            DELETE_ON_CLOSE);
   }
 
   /** Takes {@link OtherRows#isOfParts rows of parts} in the order of their keys. */

@@ -92,7 +92,8 @@ final class TextFile extends FilterReader {
   @Override
   public int read(char[] buffer, int offset, int length) throws IOException {
     if (charsInRow > maxRowChars) {
-      throw new IOException("the row is longer than " + (maxRowChars >> 20) + " MiB; is a quote left open?");
+      throw new IOException(
+          "the row is longer than " + (maxRowChars >> 20) + " MiB; is a quote left open?");
     }
     int count = super.read(buffer, offset, length);
     charsInRow += count;

@@ -1,12 +1,12 @@
 package quarry.meta.namespace.codec;
 
-import quarry.meta.protocol.wire.BucketObjects;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.OpaqueSettings;
 import quarry.meta.protocol.wire.StoredRow;
@@ -69,7 +69,9 @@ public final class OtherRows {
     return isPart(row) || kindOf(row) == RowKind.PART_SET;
   }
 
-  /** Whether it only keeps track of other rows, so that a cluster that is given those needs none. */
+  /**
+   * Whether it only keeps track of other rows, so that a cluster that is given those needs none.
+   */
   public static boolean isDerived(StoredRow row) {
     return kindOf(row) == RowKind.BLOB_COUNT || kindOf(row) == RowKind.PART_REMOVAL;
   }

@@ -53,7 +53,8 @@ public final class CheckedRows implements RowCursor {
   private CheckedRows(
       RowCursor rows, Table table, StoredGeneration stored, Consumer<String> onDamage) {
     this.isTotals = table.kind() == Table.Kind.TOTALS;
-    this.countsUploads = table.countsUploads();
+    // Only releases that knew no uploads stored no checksum.
+    this.countsUploads = table.countsUploads() && stored.checksum() != null;
     this.rows = rows;
     this.stored = stored;
     this.onDamage = onDamage;

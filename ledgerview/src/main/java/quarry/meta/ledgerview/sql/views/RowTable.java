@@ -53,8 +53,10 @@ public final class RowTable {
                 names(table.key()),
                 list(table.values(), column -> quote(column) + " = " + newValue(column)));
     this.delete = "DELETE FROM %s WHERE %s".formatted(name, dialect.batchKeys(name, table.key()));
-    this.deleteIfGone = 
-        delete + (isTotals() ? " AND objects = 0" : "") + (table.countsUploads() ? " AND bytes = 0" : "");
+    this.deleteIfGone =
+        delete
+            + (isTotals() ? " AND objects = 0" : "")
+            + (table.countsUploads() ? " AND bytes = 0" : "");
   }
 
   public static String nameFor(String view) {

@@ -1,10 +1,5 @@
 package quarry.meta.gateway.json;
 
-import quarry.meta.protocol.wire.ListParts;
-import quarry.meta.protocol.wire.UploadPage;
-import quarry.meta.protocol.wire.PartPage;
-import quarry.meta.protocol.wire.Part;
-import quarry.meta.gateway.http.UploadIds;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.protobuf.ByteString;
@@ -14,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import quarry.meta.gateway.http.ListedPage;
+import quarry.meta.gateway.http.UploadIds;
 import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.SplitMessage;
 import quarry.meta.protocol.StorageClasses;
@@ -24,15 +20,19 @@ import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ListParts;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.ScanPage;
 import quarry.meta.protocol.wire.StatResult;
 import quarry.meta.protocol.wire.StatResults;
 import quarry.meta.protocol.wire.SummaryPage;
+import quarry.meta.protocol.wire.UploadPage;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
@@ -165,7 +165,8 @@ final class JsonReplyWriter {
     record(asked.getUploadId() == 0 ? "object" : "upload", asked.getKey(), page.getRecord());
     array("parts", page.getPartsList(), this::part);
     if (page.getTruncated() && page.getPartsCount() > 0) {
-      out.writeStringField("continuationToken", String.valueOf(page.getPartsList().getLast().getNumber()));
+      out.writeStringField(
+          "continuationToken", String.valueOf(page.getPartsList().getLast().getNumber()));
     }
   }
 

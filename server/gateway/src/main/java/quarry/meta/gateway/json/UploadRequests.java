@@ -21,7 +21,10 @@ final class UploadRequests {
     return PutPart.newBuilder()
         .setKey(in.utf8("key"))
         .setUploadId(id(in))
-        .setPart(namedPart(in).toBuilder().setSize(in.number("size")).setLocation(in.base64OrEmpty("location")))
+        .setPart(
+            namedPart(in).toBuilder()
+                .setSize(in.number("size"))
+                .setLocation(in.base64OrEmpty("location")))
         .build();
   }
 

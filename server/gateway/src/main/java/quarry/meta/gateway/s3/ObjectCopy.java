@@ -87,7 +87,9 @@ final class ObjectCopy {
         || !ReadConditions.OF_COPY_SOURCE.isUnchanged(request, source)
         || ReadConditions.OF_COPY_SOURCE.isCurrentAtCaller(request, source)) {
       throw Refusal.preconditionFailed();
-    } else if (source.getBody().size() != source.getSize() || !source.getLocation().isEmpty() || source.getPartCount() > 0) {
+    } else if (source.getBody().size() != source.getSize()
+        || !source.getLocation().isEmpty()
+        || source.getPartCount() > 0) {
       // Sharing the blob would shut out a collector that knows nothing of copies.
       throw ObjectReads.dataIsElsewhere();
     } else if (++attempts > S3Writes.MAX_ATTEMPTS) {

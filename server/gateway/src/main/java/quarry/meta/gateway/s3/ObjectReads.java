@@ -1,7 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import quarry.meta.protocol.wire.Part;
-import quarry.meta.protocol.Limits;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,8 +12,10 @@ import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
 
 /** HeadObject and GetObject. Both are one stat, unless they ask for a part. */
 final class ObjectReads {
@@ -42,7 +42,10 @@ final class ObjectReads {
                 call,
                 record,
                 part,
-                found -> call.respond(answer(request, record, found).add("x-amz-mp-parts-count", record.getPartCount())),
+                found ->
+                    call.respond(
+                        answer(request, record, found)
+                            .add("x-amz-mp-parts-count", record.getPartCount())),
                 () -> serve(call));
           } else {
             call.respond(answer(request, record, null));
@@ -86,9 +89,14 @@ final class ObjectReads {
   }
 
   private static Response content(S3Request request, ObjectRecord record, @Nullable Part part) {
-    ByteRange range = part == null ? range(request, record) : new ByteRange(part.getOffset(), part.getOffset() + part.getSize() - 1);
+    ByteRange range =
+        part == null
+            ? range(request, record)
+            : new ByteRange(part.getOffset(), part.getOffset() + part.getSize() - 1);
     HttpResponseStatus status =
-        range == null || range.length() == 0 ? HttpResponseStatus.OK : HttpResponseStatus.PARTIAL_CONTENT;
+        range == null || range.length() == 0
+            ? HttpResponseStatus.OK
+            : HttpResponseStatus.PARTIAL_CONTENT;
     CharSequence type =
         record.getContentType().isEmpty()
             ? HttpHeaderValues.APPLICATION_OCTET_STREAM

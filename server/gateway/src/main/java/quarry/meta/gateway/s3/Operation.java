@@ -73,7 +73,8 @@ enum Operation {
       }
     }
     if (method.equals(HttpMethod.POST) && resource != Resource.SERVICE) {
-      throw Refusal.notImplemented("writing multipart uploads, forms, or any POST but DeleteObjects");
+      throw Refusal.notImplemented(
+          "writing multipart uploads, forms, or any POST but DeleteObjects");
     }
     throw new Refusal(405, "MethodNotAllowed", "S3 has no such operation on this resource");
   }

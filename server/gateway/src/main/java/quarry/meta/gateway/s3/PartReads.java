@@ -21,22 +21,27 @@ final class PartReads {
         partsOf(request)
             .setUploadId(UploadIds.parse(request.getOrEmpty(RequestField.UPLOAD_ID)))
             .setAfterNumber(request.count(RequestField.PART_NUMBER_MARKER, 0))
-            .setMaxParts(Math.min(request.count(RequestField.MAX_PARTS, Limits.PAGE_KEYS), Limits.PAGE_KEYS))
+            .setMaxParts(
+                Math.min(request.count(RequestField.MAX_PARTS, Limits.PAGE_KEYS), Limits.PAGE_KEYS))
             .build();
-    call.ask(Request.newBuilder().setListParts(list), body -> call.respond(toXml(list, PartPage.parseFrom(body)).finish(HttpResponseStatus.OK)));
+    call.ask(
+        Request.newBuilder().setListParts(list),
+        body -> call.respond(toXml(list, PartPage.parseFrom(body)).finish(HttpResponseStatus.OK)));
   }
 
   private static Xml toXml(ListParts asked, PartPage page) {
     Xml xml = Xml.result("ListPartsResult").element("Bucket", asked.getBucket());
     xml.element("Key", asked.getKey().toStringUtf8());
-    xml.element("UploadId", UploadIds.format(asked.getUploadId())).markup(Xml.INITIATOR + Xml.OWNER);
+    xml.element("UploadId", UploadIds.format(asked.getUploadId()))
+        .markup(Xml.INITIATOR + Xml.OWNER);
     xml.element("StorageClass", StorageClasses.of(page.getRecord()));
     xml.element("PartNumberMarker", String.valueOf(asked.getAfterNumber()));
     xml.element("MaxParts", String.valueOf(asked.getMaxParts()));
     // As in a listing of objects, a page that may hold nothing ends the walk.
     xml.element("IsTruncated", String.valueOf(page.getTruncated() && page.getPartsCount() > 0));
     if (page.getPartsCount() > 0) {
-      xml.element("NextPartNumberMarker", String.valueOf(page.getPartsList().getLast().getNumber()));
+      xml.element(
+          "NextPartNumberMarker", String.valueOf(page.getPartsList().getLast().getNumber()));
     }
     for (Part part : page.getPartsList()) {
       xml.markup("<Part><PartNumber>").number(part.getNumber()).markup("</PartNumber>");
@@ -53,13 +58,21 @@ final class PartReads {
    *
    * @param onReplaced runs instead if the key has meanwhile got another object
    */
-  static void find(S3Call call, ObjectRecord object, int place, Consumer<Part> then, Runnable onReplaced) {
+  static void find(
+      S3Call call, ObjectRecord object, int place, Consumer<Part> then, Runnable onReplaced) {
     findAfter(0, call, object, place, then, onReplaced);
   }
 
-  private static void findAfter(int number, S3Call call, ObjectRecord object, int place, Consumer<Part> then, Runnable onReplaced) {
+  private static void findAfter(
+      int number,
+      S3Call call,
+      ObjectRecord object,
+      int place,
+      Consumer<Part> then,
+      Runnable onReplaced) {
     call.ask(
-        Request.newBuilder().setListParts(partsOf(call.request()).setAfterNumber(number).setMaxParts(place)),
+        Request.newBuilder()
+            .setListParts(partsOf(call.request()).setAfterNumber(number).setMaxParts(place)),
         body -> {
           PartPage page = PartPage.parseFrom(body);
           if (page.getRecord().getUploadId() != object.getUploadId()) {

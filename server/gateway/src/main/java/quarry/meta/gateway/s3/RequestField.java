@@ -1,7 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import static quarry.meta.gateway.s3.Operation.LIST_PARTS;
-import static quarry.meta.gateway.s3.Operation.LIST_UPLOADS;
 import static quarry.meta.gateway.s3.Operation.COPY_OBJECT;
 import static quarry.meta.gateway.s3.Operation.CREATE_BUCKET;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECT;
@@ -14,6 +12,8 @@ import static quarry.meta.gateway.s3.Operation.HEAD_OBJECT;
 import static quarry.meta.gateway.s3.Operation.LIST_BUCKETS;
 import static quarry.meta.gateway.s3.Operation.LIST_OBJECTS;
 import static quarry.meta.gateway.s3.Operation.LIST_OBJECTS_V2;
+import static quarry.meta.gateway.s3.Operation.LIST_PARTS;
+import static quarry.meta.gateway.s3.Operation.LIST_UPLOADS;
 import static quarry.meta.gateway.s3.Operation.LIST_VERSIONS;
 import static quarry.meta.gateway.s3.Operation.PUT_OBJECT;
 
@@ -48,9 +48,12 @@ enum RequestField {
   VERSIONING(parameter("versioning", GET_VERSIONING).only("")),
 
   // Listings.
-  PREFIX(parameter("prefix", LIST_UPLOADS, LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS, LIST_BUCKETS)),
+  PREFIX(
+      parameter(
+          "prefix", LIST_UPLOADS, LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS, LIST_BUCKETS)),
   DELIMITER(parameter("delimiter", LIST_UPLOADS, LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)),
-  ENCODING_TYPE(parameter("encoding-type", LIST_UPLOADS, LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)),
+  ENCODING_TYPE(
+      parameter("encoding-type", LIST_UPLOADS, LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)),
   MAX_KEYS(parameter("max-keys", LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)),
   MARKER(parameter("marker", LIST_OBJECTS)),
   START_AFTER(parameter("start-after", LIST_OBJECTS_V2)),
@@ -138,7 +141,9 @@ enum RequestField {
           LIST_OBJECTS,
           LIST_OBJECTS_V2,
           LIST_VERSIONS,
-          LIST_BUCKETS, LIST_UPLOADS, LIST_PARTS,
+          LIST_BUCKETS,
+          LIST_UPLOADS,
+          LIST_PARTS,
           GET_LOCATION,
           GET_VERSIONING)),
 

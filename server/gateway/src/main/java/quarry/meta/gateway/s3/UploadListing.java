@@ -15,8 +15,8 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.UploadPage;
 
 /**
- * One page of ListMultipartUploads. Its markers name the last upload that was read, even if that was
- * rolled into a common prefix, so with a delimiter a page may be short.
+ * One page of ListMultipartUploads. Its markers name the last upload that was read, even if that
+ * was rolled into a common prefix, so with a delimiter a page may be short.
  */
 final class UploadListing {
   private final S3Call call;
@@ -30,8 +30,10 @@ final class UploadListing {
     this.request = call.request();
     this.prefix = request.getOrEmpty(RequestField.PREFIX);
     this.keyMarker = request.getOrEmpty(RequestField.KEY_MARKER);
-    this.maxUploads = Math.min(request.count(RequestField.MAX_UPLOADS, Limits.PAGE_KEYS), Limits.PAGE_KEYS);
-    if (request.has(RequestField.ENCODING_TYPE) && !"url".equals(request.get(RequestField.ENCODING_TYPE))) {
+    this.maxUploads =
+        Math.min(request.count(RequestField.MAX_UPLOADS, Limits.PAGE_KEYS), Limits.PAGE_KEYS);
+    if (request.has(RequestField.ENCODING_TYPE)
+        && !"url".equals(request.get(RequestField.ENCODING_TYPE))) {
       throw Refusal.invalidArgument(RequestField.ENCODING_TYPE + " must be url");
     }
   }
@@ -45,7 +47,8 @@ final class UploadListing {
             .setStartAfter(ByteString.copyFromUtf8(keyMarker))
             .setAfterUploadId(idMarker.isEmpty() ? 0 : UploadIds.parse(idMarker))
             .setMaxUploads(maxUploads);
-    call.ask(Request.newBuilder().setListUploads(list), body -> respond(UploadPage.parseFrom(body)));
+    call.ask(
+        Request.newBuilder().setListUploads(list), body -> respond(UploadPage.parseFrom(body)));
   }
 
   private void respond(UploadPage page) {
@@ -71,7 +74,11 @@ final class UploadListing {
         folders.add(folder);
       }
     }
-    folders.forEach(folder -> xml.markup("<CommonPrefixes>").element("Prefix", shown(folder)).markup("</CommonPrefixes>"));
+    folders.forEach(
+        folder ->
+            xml.markup("<CommonPrefixes>")
+                .element("Prefix", shown(folder))
+                .markup("</CommonPrefixes>"));
     call.respond(xml.finish(HttpResponseStatus.OK));
   }
 
@@ -85,11 +92,16 @@ final class UploadListing {
   /** Returns the common prefix that stands for a key, if one does. */
   private @Nullable String folderOf(String key) {
     String delimiter = request.getOrEmpty(RequestField.DELIMITER);
-    int at = delimiter.isEmpty() || !key.startsWith(prefix) ? -1 : key.indexOf(delimiter, prefix.length());
+    int at =
+        delimiter.isEmpty() || !key.startsWith(prefix)
+            ? -1
+            : key.indexOf(delimiter, prefix.length());
     return at < 0 ? null : key.substring(0, at + delimiter.length());
   }
 
   private @Nullable String shown(@Nullable String key) {
-    return key != null && request.has(RequestField.ENCODING_TYPE) ? PercentCoding.encodePath(key) : key;
+    return key != null && request.has(RequestField.ENCODING_TYPE)
+        ? PercentCoding.encodePath(key)
+        : key;
   }
 }
