@@ -50,7 +50,7 @@ A line that is fetched among many still takes 12 to 19 ns here, and a stat from 
 | A list skips keys that were made and deleted within the buffer, without visiting them | 0.8%. On `engines`, stepping over deletes fell from 17% of the profile to 8 | Kept |
 | The store takes 128 reads at once, not 64 | 3.4% | Kept |
 | **Those six, and lists that go down the buffer's tree in step (`a9125dcf` and before)** | **13%** | |
-| Going down the tree in step, by itself | None: 8.8% of the profile before, and 11 after | Kept for the leaves' sake |
+| Going down the tree in step, by itself | None that the profile showed | Kept for the leaves' sake |
 | A search starts at the leaf where it ended before (`LeafHints`) | 2.7% | Kept |
 | The store takes about 256 reads at once | 2.6% | Kept |
 | Buckets that were found are remembered until one is deleted (`KnownBuckets`) | 2.4% | Kept |
@@ -97,7 +97,7 @@ An earlier run of the mix gave 0.48, but the program sent only 38,000 and 76,000
 
 ## Wrong guesses
 
-- We expected lists to gain from searching the tree in step. A branch's words tie about once a level, and each tie visits a key, which no step had fetched.
+- We expected lists to gain from searching the tree in step. A branch's words often tie, and each tie visits a key, which no step had fetched.
 - Our first test of keeping short pages showed nothing, because the turn without the change was served from the pages that the other had kept.
 - We doubled the kept pages' memory and quadrupled their slots, expecting more hits. They stayed at 26%, since a leaf is written to every two or three seconds.
 - We took larger batches from a connection for a saving in admission. That is 2% of the time, and did not show.
@@ -106,6 +106,9 @@ An earlier run of the mix gave 0.48, but the program sent only 38,000 and 76,000
 
 `BatchReadsTest` compares every answer with a model, from older views too. It failed for each of five faults that we put in: skipping a delete that is newer than the view, keeping a deleted bucket, believing a hint above or below its leaf, and ignoring a folder's note.
 One profiled run of `engines`, in which the listener fell to half the offered rate, had 20 replies with an error among 100,000. We did not record their code, and take them for refusals under overload.
+
+`bench` checked 3.3 million answers under `engines`, `herd` and `mass-delete`, and none was wrong. Lists behind a million deletes had a p99 of 5.5 and 6.0 ms in two runs, with no run of the build before beside them.
+The other reads' p99 was 395 ms in the first, which had a warm-up of 2 s on a restarted listener, and 8.8 ms in the second, which had 20 s.
 
 ## Not built
 
