@@ -170,7 +170,7 @@ The reviews are model-labelled.
 | [release-0.1.0-figures](release-0.1.0-figures.md) | Every recorded run of that release | No. [performance.md](../docs/reference/performance.md) has the current figures |
 | [release-0.3.0-figures](release-0.3.0-figures.md) | Every figure that 0.3.0 published | No |
 | [the-number-in-0.4.0](the-number-in-0.4.0.md) | The main job on an idle machine, beside 0.3.0 | Yes |
-| [thousand-nodes](thousand-nodes.md) | 1,000 machines with 50 million keys: the fill, the peak, and faults | Yes |
+| [thousand-nodes](thousand-nodes.md) | 500 machines with 50 million keys: the fill, the peak, faults, and why routed reads wait for each other | Yes |
 
 ## Older names
 
