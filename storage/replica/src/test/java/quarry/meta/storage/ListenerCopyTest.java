@@ -166,7 +166,7 @@ class ListenerCopyTest {
   }
 
   private static Row[] rowsOfEachScope(char name) {
-    return "Zaqv"
+    return "Zaqu"
         .chars()
         .mapToObj(prefix -> new Row(new byte[] {(byte) prefix, (byte) name}, new byte[1]))
         .toArray(Row[]::new);
