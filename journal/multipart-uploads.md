@@ -24,3 +24,30 @@ A restore starts its versions above every upload's id, since an id that was give
 
 The manual's way to change a class is to stat, and put the record back. A program that knows nothing of parts put back a record with no data, and the leader then freed every part.
 A put with the old size and etag and no data now keeps the parts. Refusing every put without data would also have refused stores that never name any.
+
+## Times
+
+One voter, through JSON, on a machine with a load average of about 100. Each was run twice, and the first includes the JIT's warm-up.
+
+| 10,000 parts | ms |
+|---|---|
+| Completing with every part, against 9 with three parts | 72, 19 |
+| Completing with all but one | 158, 75 |
+| The first page of 1,000 parts | 37, 7 |
+| From deleting the object until the stream has freed every part, once | 290 |
+
+We did not measure how much of the second row holds up the deciding thread. It builds a map of all the parts there, so it is the one to improve.
+
+## Planted bugs
+
+The simulator's `ModelUploads` recognises each part by its size, since the stream shows none. These faults were planted one at a time, here and in [the counts](shared-blobs.md) and [totals](bucket-totals.md#logging-totals-rarely).
+
+| Fault | Seeds that failed |
+|---|---|
+| A blob or a set of parts is freed with one holder left. The fault rig's `BlobRaces` caught it too, in a run of 12 s | 12 of 60 |
+| Removing the unused parts takes the used ones too | 10 of 60 |
+| A new leader does not look for pending removals | 0 of 60, and 3 of 300 |
+| An older reader of changes is not refused | 1 of 60 |
+| A new leader forgets the totals that were not logged | 4 of 60 |
+
+The simulator's uploads have at most three parts, so a removal there is one step. `UploadsTest` covers 79 steps across ten changes of leader.
