@@ -66,7 +66,7 @@ and nor were peak writes or latency.
 
 ## Logging totals rarely
 
-The leader now logs a bucket's row once it has lagged for 524,288 changes of any bucket. Each replica notes what the effects of an apply step add, by bucket, in one row `y` of its own store (`UsageJournal`).
+The leader now logs a bucket's row once it has lagged for 16 changes for each bucket in use, and at most 524,288. Each replica notes what the effects of an apply step add, by bucket, in one row `y` of its own store (`UsageJournal`).
 It looks nothing up to do so. A bucket's totals are its row and the notes since that was logged. The notes are in the same atomic write as the effects, so pins, crashes and checkpoints need no code for them.
 The leader logs a horizon, below which replicas delete their notes. A bucket that is still being counted is logged in each entry, as before, since replicas cannot tell which of its changes count.
 
@@ -92,3 +92,6 @@ The raw times show no gain in two of the three turns, so these shares are rough.
 
 The price falls on those who ask for totals. They run on a worker and take turns, and a node's first one reads all the notes, about 10 MB. So does each page of buckets under a pin, and so does a new leader before its first write.
 None of the three was timed on a running cluster.
+
+The first version always waited for 524,288 changes. With one bucket and a few keys, the notes were then most of the store, and `CatchUpTest` could not copy it over its slow link in time.
+The wait now follows the number of buckets in use. The table above is from the first version; with 40,000 buckets both reach the same limit.

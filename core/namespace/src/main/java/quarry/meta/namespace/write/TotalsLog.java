@@ -36,6 +36,11 @@ final class TotalsLog {
   /** An entry may log a row for each of its effects, and this many more. */
   private static final int SPARE_ROWS = 32;
 
+  // With few buckets in use, their rows cost little, and a long journal would outweigh a small
+  // store.
+  private static final int MIN_AGE = 256;
+  private static final int AGE_PER_BUCKET = 16;
+
   private static final int INHERITED_PER_STEP = 256;
   private static final int HORIZON_WEIGHT = Effect.weight(UsageJournal.HORIZON, 2 * Long.BYTES);
 
@@ -109,8 +114,7 @@ final class TotalsLog {
     urgent.clear();
     logOldest(draft);
     if (inherited.isEmpty()
-        && clock >= maxAge
-        && clock - clockAtHorizon > maxAge / HORIZONS_PER_TURN
+        && clock - clockAtHorizon > Math.max(Math.min(maxAge, MIN_AGE), age() / HORIZONS_PER_TURN)
         && hasRoom(draft, HORIZON_WEIGHT)) {
       clockAtHorizon = clock;
       long horizon = lags.isEmpty() ? draft.number() : lags.getFirst().payload - 1;
@@ -121,7 +125,7 @@ final class TotalsLog {
 
   /** Logs some of the inherited totals if they are due. Their rows must first be read. */
   void settleInherited(Consumer<PendingWrite> pipeline) {
-    if (isSettling || clock < maxAge || inherited.isEmpty()) {
+    if (isSettling || clock < age() || inherited.isEmpty()) {
       return;
     }
     isSettling = true;
@@ -152,13 +156,18 @@ final class TotalsLog {
     int rows = SPARE_ROWS + draft.effects().size();
     for (Lag lag = lags.peek(); lag != null; lags.remove(), lag = lags.peek()) {
       if (lag.equals(lag.account.lag)) {
-        boolean isDue = clock - lag.clock >= maxAge || lags.size() > maxLagging;
+        boolean isDue = clock - lag.clock >= age() || lags.size() > maxLagging;
         if (!isDue || rows-- == 0 || !hasRoom(draft, lag.account.weight())) {
           return;
         }
         log(lag.account, draft);
       }
     }
+  }
+
+  /** How far a bucket's row may lag. */
+  private long age() {
+    return Math.min(maxAge, MIN_AGE + (long) AGE_PER_BUCKET * (lags.size() + inherited.size()));
   }
 
   private static boolean hasRoom(Draft draft, int weight) {

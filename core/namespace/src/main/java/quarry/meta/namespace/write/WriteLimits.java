@@ -14,8 +14,8 @@ import quarry.meta.protocol.Limits;
  * @param sessionAnswers unsettled writes in one session; more are refused
  * @param totalAnswers beyond this many in all sessions together, the longest idle expires
  * @param sessionIdle a session may expire when it has not written for this long
- * @param unloggedChanges a bucket's totals are logged once they are this many changes, of any
- *     bucket, behind
+ * @param unloggedChanges a bucket's totals are logged before they are more than this many changes,
+ *     of any bucket, behind
  */
 public record WriteLimits(
     int heldKeys,
