@@ -11,3 +11,11 @@ freed 156 twice.
 
 The first sweep listed the blobs, took a snapshot, and followed the stream from that snapshot. `ObjectStoreExampleTest` found two leaked
 blobs. A blob that is made after the listing and displaced before the snapshot is seen by neither. The stream now starts from before the listing.
+
+## Since format level 3
+
+The pending record was an object under `.uploads/`, which any caller could list or delete. It is now a part of an open upload, and the collector deletes only what `frees` names.
+The order is the same: the record, then the blob, then the commit. The example lost its commit of several objects at once, since a batch cannot complete uploads.
+A second bucket for pending records would have kept that, but they would still have been objects, and billed as such.
+
+When the tests were moved over, one failed because two of them gave blobs in different buckets the same name. Counts span the cluster, so the blob was never freed.

@@ -30,3 +30,4 @@ defers only after an earlier one has lost the log.
 ## Costs
 
 Every object is now written to the local disk twice. We have not timed that against 0.3.0. The archiver still reads changes through its own `ChangeReader`, since it also fills gaps from named nodes.
+It also stores whole pages with their cursors, and `LogFollower` hands out single entries. What the two share is about ten lines, so they stay apart.

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -179,9 +181,11 @@ class UploadInterfacesTest {
     assertThat(s3.listObjectsV2(r -> r.bucket(bucket)).contents()).isEmpty();
   }
 
-  @Test
-  void s3CountsAnObjectsPartsFromOneWhateverTheirNumbers() {
-    List<Part> parts = IntStream.rangeClosed(1, 2500).mapToObj(i -> part("k", 2 * i)).toList();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void s3CountsAnObjectsPartsFromOneWhateverTheirNumbers(int step) {
+    List<Part> parts =
+        IntStream.rangeClosed(1, 2500).mapToObj(i -> part(bucket, step * i)).toList();
     client.put(
         bucket,
         PutOp.of(

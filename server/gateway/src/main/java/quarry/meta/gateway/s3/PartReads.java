@@ -60,7 +60,18 @@ final class PartReads {
    */
   static void find(
       S3Call call, ObjectRecord object, int place, Consumer<Part> then, Runnable onReplaced) {
-    findAfter(0, call, object, place, then, onReplaced);
+    if (place <= Limits.PAGE_KEYS) {
+      findAfter(0, call, object, place, then, onReplaced);
+      return;
+    }
+    // If no number is above the count, none was skipped, and the pages before need not be read.
+    ListParts.Builder beyond = partsOf(call.request()).setAfterNumber(object.getPartCount());
+    call.ask(
+        Request.newBuilder().setListParts(beyond.setMaxParts(1)),
+        body -> {
+          int passed = PartPage.parseFrom(body).getPartsCount() == 0 ? place - 1 : 0;
+          findAfter(passed, call, object, place - passed, then, onReplaced);
+        });
   }
 
   private static void findAfter(
