@@ -3,6 +3,7 @@ package quarry.meta.faults.check;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -85,6 +86,8 @@ final class Replay {
         unspent.stream()
             .filter(w -> facts.frontier.before(w.call().startUs()) < index)
             .filter(w -> !w.got504() || latestStartUs <= w.call().endUs())
+            // Where two explain a change alike, spend the one that could not explain a later one.
+            .sorted(Comparator.comparingLong(w -> w.got504() ? w.call().endUs() : Long.MAX_VALUE))
             .toList();
     EntrySearch search = new EntrySearch(before, changes, answered, begun);
     if (search.run()) {

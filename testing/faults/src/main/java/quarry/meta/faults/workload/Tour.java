@@ -76,7 +76,12 @@ final class Tour implements Actor {
 
   /** The JSON reads that workers do not make, less those that need a pin. */
   static Tour of(
-      Caller caller, JsonApi api, boolean upgraded, String bucket, Witness witness, RandomGenerator random) {
+      Caller caller,
+      JsonApi api,
+      boolean upgraded,
+      String bucket,
+      Witness witness,
+      RandomGenerator random) {
     return new Tour(
         caller,
         List.of(
@@ -91,7 +96,8 @@ final class Tour implements Actor {
 
   /** Before the upgrade no bucket shares blobs, and a node of 0.3.0 refuses the field for that. */
   private static long readChanges(JsonApi api, boolean upgraded, long index, Freshness freshness) {
-    Map<String, Object> body = new HashMap<>(Map.of("afterIndex", index, "trustIndex", true, "maxBytes", 1));
+    Map<String, Object> body =
+        new HashMap<>(Map.of("afterIndex", index, "trustIndex", true, "maxBytes", 1));
     if (upgraded) {
       body.put("objectModel", true);
     }

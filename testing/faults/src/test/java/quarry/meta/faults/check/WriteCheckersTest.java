@@ -199,6 +199,17 @@ class WriteCheckersTest {
   }
 
   @Test
+  void ofTwoUnknownDeletesTheOneThatGot504ExplainsTheEarlierChange() throws IOException {
+    story.put(1, FIRST);
+    story.write(OUTCOME_UNKNOWN, 0, 0, Step.delete("f/a"));
+    story.got504(Step.delete("f/a"));
+    story.logged(2, "f/a", null);
+    story.put(3, SECOND);
+    story.logged(4, "f/a", null);
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
   void aWriteThatGot504MayLandAfterOneThatOverlappedIt() throws IOException {
     story.concurrent = true;
     story.got504(Step.put(FIRST));
