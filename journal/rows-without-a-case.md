@@ -44,5 +44,5 @@ No fix was built for these.
 | Tokens and S3 keys never expire, and nothing on disk is encrypted | [Credentials](../docs/operations/credentials.md) |
 | A new cluster whose voters were all started without `--create` never serves | [Deploying](../docs/operations/deploying.md) |
 | A reader's open transaction lets SQLite's log grow | [Ledgerview](../docs/guides/ledgerview.md) |
-| CreateBucket's region is ignored, and checksums are checked but not stored. Fourteen of ceph/s3-tests neither pass nor get a 501 | [S3](../docs/reference/s3.md#cephs3-tests) |
+| CreateBucket's region is ignored, and checksums are checked but not stored. Fourteen of ceph/s3-tests neither pass nor get a 501 | [S3](s3-requests.md#cephs3-tests) |
 | A backup of version 1 ends with a count of objects, and has no digest to prove it complete | [Formats](../docs/reference/formats.md) |

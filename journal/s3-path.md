@@ -75,6 +75,18 @@ A body needs flow control, more buffers and more promises, which used up most of
 - A write begins only once the rest of its read has been decoded, so that a reset which came with it is seen.
 - Netty ends a connection after 200 resets in 30 s, and a proxy can send that many when one job dies. Instead, a reset request counts against the connection until the node has finished with it.
 
+## Under `bench --protocol s3`
+
+These results are from single runs of the mix, with a million keys and 2,000 writes/s.
+The machine was overloaded and the proxy shared its core, which explains the long tails.
+
+| Reads/s | Listener's cores in use | Proxy's cores in use | p50 | p99 | Failed or wrong |
+|---|---|---|---|---|---|
+| 8,000, direct | 0.7 | | 2.9 ms | 42 ms | 0 |
+| 4,000, through the proxy | 0.5 | 0.5 | 4.8 ms | 416 ms | 0 |
+
+At such low rates each read costs a listener more, because fewer reads share a wake-up and a read check.
+
 ## Wrong guesses
 
 - We expected the prototype's 0.65 for a direct HEAD from signatures and templates. Those gave 0.85. The prototype also went round Netty's codec, the table of headers and part of the accounting.

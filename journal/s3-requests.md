@@ -47,3 +47,22 @@ figure is the last 200,000 of 1.6 million requests, on a busy 32-core machine.
 
 A whole listener spends about 30 µs on one. A profile showed no single cause: looking headers up took 2.5%, and the rest is spread over
 building and encoding a longer reply. It was not measured on a real listener.
+
+## ceph/s3-tests
+
+We ran the 247 listing, bucket, head, get, delete and conditional tests of ceph/s3-tests, at commit `8f0ae7b`, against a listener. Of these, 146 pass, one skips
+itself, and 84 use a feature that [gives 501](../docs/reference/s3.md#headers-and-parameters). Two more expect `.-` and `-.` in a new bucket's name to be refused, which `S3WriteTest` checks instead. The remaining 14 differ:
+
+| Tests | What they expect | What a node does |
+|---|---|---|
+| 7 | A put of over 4 KiB succeeds. | It gives 400 `EntityTooLarge`. |
+| 2 | Creating your own bucket again succeeds. | It gives 409, as S3 does outside `us-east-1`. |
+| 1 | Another tenant's bucket gives 409. | It gives 403, which does not reveal that the bucket exists. |
+| 1 | An anonymous ListBuckets succeeds.* | It gives 403. |
+| 1 | Deleting a missing key with `If-Match` succeeds.* | It gives 404. |
+| 1 | Metadata outside ASCII comes back unencoded.† | It returns an RFC 2047 word. |
+| 1 | A key with a C1 control character gives 400.† | It gives 404, since the key is valid. |
+
+The suite marks these tests as failing on AWS (*) or on Ceph (†) too.
+
+Of the 120 tests with `copy` in their names, at commit `5b39871`, 14 pass, 87 use a feature that gives 501, and 18 put an object of over 4 KiB. The last needs a second user, which that run lacked.
