@@ -165,13 +165,14 @@ The reviews are model-labelled.
 | [separate-machines](separate-machines.md) | What real networks changed in checks, pacing and failover | Yes, though its figures are of 0.1.0 |
 | [fifty-million-on-machines](fifty-million-on-machines.md) | Crossed links, the ahead-of-time cache, and whether each adaptive rule earns its place | Yes |
 | [trained-caches](trained-caches.md) | Who makes the JVM's ahead-of-time caches, and why the script must check them | Yes |
-| [tick](tick.md) | A busy listener checks every 2 ms, gets entries with the answers, and applies them on its core thread | Yes |
+| [tick](tick.md) | A busy listener checks every 1 or 2 ms, gets entries with the answers, and applies them on its core thread | Yes |
 | [read-waits](read-waits.md) | Each step of a read on separate machines, twice the checks, why there are no leases, a leader's first time, and loss of power | Yes |
 | [leaders-packets](leaders-packets.md) | Gathered writes, earlier hedges, each rule on checks switched off, and a new leader's first seconds | Yes |
 | [measured-builds](measured-builds.md) | Which build each current figure is of, and the runs that they replaced | Yes |
 | [release-0.1.0-figures](release-0.1.0-figures.md) | Every recorded run of that release | No. [performance.md](../docs/reference/performance.md) has the current figures |
 | [release-0.3.0-figures](release-0.3.0-figures.md) | Every figure that 0.3.0 published | No |
-| [the-number-in-0.4.0](the-number-in-0.4.0.md) | The main job on an idle machine, beside 0.3.0 | Yes |
+| [the-number-in-0.4.0](the-number-in-0.4.0.md) | The main job on an idle machine, beside 0.3.0, before the work on bursts | Yes |
+| [bursts](bursts.md) | The doubled second: a shorter tick, `core` ahead of the loops, late reads step aside, and the generator's faults | Yes |
 | [thousand-nodes](thousand-nodes.md) | 500 machines with 50 million keys: the fill, the peak, faults, and why routed reads wait for each other | Yes |
 
 ## Older names

@@ -1,6 +1,6 @@
 # The main job on an idle machine, beside 0.3.0
 
-The [batches](batched-reads.md), [grouped runs](grouped-runs.md), [tick](tick.md) and [cheaper generator](client-cost.md) were each timed by CPU on a busy machine. This entry has their latency together.
+The [batches](batched-reads.md), [grouped runs](grouped-runs.md), [tick](tick.md) and [cheaper generator](client-cost.md) were each timed by CPU on a busy machine. This entry has their latency together. [The work on bursts](bursts.md) followed it.
 
 ## Beside 0.3.0
 

@@ -28,7 +28,7 @@ With five voters, a listener that asks them itself sends three probes and wakes 
 
 ## When it is used
 
-The tick adds 0.6 ms to the median read, so three conditions guard it.
+The tick adds 0.6 ms to the median read, so three conditions guard it. [Runs on an idle machine](bursts.md) later changed its length and thresholds.
 
 - **The listener's cores are over 65% busy,** not counting merges. It ends below 50%. We first chose 45% and 30%, so that a doubled second would fit.
   Reads then became cheaper, and a listener at 45% had room to spare, yet one burst would have turned the tick on for good. The new thresholds are a judgement, and were not timed.
