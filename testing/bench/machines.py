@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one machine's part of a benchmark on separate machines. See docs/operations/benchmarking.md.
+"""Runs one machine's part of a benchmark on separate machines. See testing/bench/README.md.
 
 'plan' gives every address a role. Each other step is then the same command on every machine, with
 --at naming that machine, and does nothing where it does not apply.
