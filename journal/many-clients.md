@@ -124,6 +124,7 @@ Three voters shared two cores, two listeners one, and the generators the fourth.
 | 20 s from the restart | 427,017; 0; 163 ms | 456,530; **3,303**; 97 ms |
 
 It is a trade. Writes' tails about halve, and the reads that voters no longer serve wait in the clients, where 0.5% ran out of time. We kept it because commits come first. Recovery was no quicker, so the known issue stays open.
+[A review](review-of-the-read-path.md) then raised the 5 ms to 250 ms, and kept the longer waits for connections to new clients.
 
 - The simulator caught the first version refusing a caller of one stat because of others' reads (seed 931853). A modest connection or credential now only waits.
 - Starting the window itself at 32 made new listeners look overloaded, and delayed a failover by 2 s. The ramp is now apart from the window.

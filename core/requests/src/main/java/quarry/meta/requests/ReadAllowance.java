@@ -15,9 +15,9 @@ public final class ReadAllowance {
 
   /**
    * Commits count as harmed above twice their usual time plus this. Reads that are held back pile
-   * up in their clients and then fail, which a few milliseconds of a write are not worth.
+   * up in their clients and then fail, so writes must first be losing as much as a read may wait.
    */
-  private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long SLACK_NANOS = LoadShedder.MAX_WAIT_NANOS;
 
   private static final long FIRST_USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 

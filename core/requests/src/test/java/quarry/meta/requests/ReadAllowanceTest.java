@@ -30,14 +30,14 @@ class ReadAllowanceTest {
   }
 
   @Test
-  void noReadIsGivenUpForAFewMillisecondsOfACommit() {
+  void noReadIsHeldBackForCommitsThatWritersCanBear() {
     run(5, 0, _ -> 2);
-    assertThat(run(10, OFFERED, rate -> 2 + rate / 2500)).isEqualTo(OFFERED);
+    assertThat(run(10, OFFERED, rate -> 2 + rate / 500)).isEqualTo(OFFERED);
   }
 
   @Test
   void theRateSettlesNearWhatCommitsCanBearAndThenRecovers() {
-    LongUnaryOperator commitMs = rate -> rate > 30_000 ? 80 : 4;
+    LongUnaryOperator commitMs = rate -> rate > 30_000 ? 300 : 4;
     run(5, 0, commitMs);
     run(2, OFFERED, commitMs);
     assertThat(run(30, OFFERED, commitMs)).isBetween(20_000L, 35_000L);
@@ -48,8 +48,8 @@ class ReadAllowanceTest {
   @Test
   void aDiskThatHasBecomeSlowerCostsReadsOnlyForAWhile() {
     run(5, 0, _ -> 2);
-    assertThat(run(10, OFFERED, _ -> 80)).isGreaterThan(ReadAllowance.MIN_RATE);
-    assertThat(run(1, OFFERED, _ -> 80)).isEqualTo(OFFERED);
+    assertThat(run(30, OFFERED, _ -> 300)).isGreaterThan(ReadAllowance.MIN_RATE);
+    assertThat(run(1, OFFERED, _ -> 300)).isEqualTo(OFFERED);
   }
 
   @Test
