@@ -69,5 +69,5 @@ The second look of `upgrade` is right for what it claims. A first look of an aba
 ## Read, and not tried
 
 - Rights cover both ends of a copy and every bucket of a batch, in `Grant`. No cluster with credentials was run.
-- A tenant can delete its empty bucket and make it again, without owner or quotas. The manual now says so.
-- That also clears the bucket's mark, while another bucket may still hold a copy. An old sweep of the new bucket's blobs would not be refused.
+- A tenant can delete its empty bucket and make it again, without owner or quotas. The leader now refuses that delete: the node that checks the credential passes its patterns on with the request.
+- Deleting a bucket also clears the bucket's mark, while another bucket may still hold a copy. An old sweep of the new bucket's blobs would not be refused.

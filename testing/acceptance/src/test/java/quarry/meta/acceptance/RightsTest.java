@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.acceptance.RightsTable.Caller;
 import quarry.meta.acceptance.RightsTable.Row;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.CompleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -123,6 +124,35 @@ class RightsTest {
                 .post("update-bucket", "{\"bucket\":\"shared\",\"quotaBytes\":-1}", token)
                 .statusCode())
         .isEqualTo(403);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--owner=acme", "--quota-bytes=0", "--quota-objects=5"})
+  void aTenantCannotShedAnOwnerOrAQuotaByDeletingItsBucket(String limit) throws Exception {
+    String bucket = RightsTable.OWN + "-limited";
+    String body = "{\"bucket\":\"%s\"}".formatted(bucket);
+    try (QuarryClient admin = cluster.client("admin");
+        QuarryClient tenant = cluster.client("limited-writer");
+        S3Client s3 = cluster.s3("limited-writer")) {
+      assertThat(cluster.as("admin", "mb", bucket, limit).code()).isZero();
+
+      assertThat(cluster.as("limited-writer", "rb", bucket).code()).isEqualTo(7);
+      HttpResponse<String> json =
+          cluster.post("delete-bucket", body, cluster.token("limited-writer"));
+      assertThat(json.statusCode()).isEqualTo(403);
+      assertThat(json.body()).contains("AccessDenied", "an owner or a quota");
+      assertThatThrownBy(() -> s3.deleteBucket(r -> r.bucket(bucket)))
+          .isInstanceOfSatisfying(
+              S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(403));
+      assertThat(cluster.post("delete-bucket", body, cluster.token("writer")).statusCode())
+          .isEqualTo(200);
+
+      admin.createBucket(bucket);
+      admin.updateBucket(bucket, BucketUpdate.of().owner("acme"));
+      admin.updateBucket(bucket, BucketUpdate.of().owner(""));
+      tenant.deleteBucket(bucket);
+      assertThat(admin.statBucket(bucket)).isEmpty();
+    }
   }
 
   /** A token is at most a writer's, even an admin's. Nodes have none. */

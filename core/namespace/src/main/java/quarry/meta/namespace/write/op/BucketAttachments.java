@@ -78,6 +78,11 @@ final class BucketAttachments {
     return ErrorCode.OK;
   }
 
+  boolean hasOwnerOrQuota(Transaction txn) {
+    BucketConfig now = BucketConfigs.decode(txn.get(config));
+    return !now.getOwner().isEmpty() || now.hasQuotaBytes() || now.hasQuotaObjects();
+  }
+
   boolean isEmpty(Transaction txn) {
     return txn.range(KeyRange.withPrefix(Keys.object(bucket, ByteString.EMPTY)), 1).isEmpty()
         && (!sharing.hasBegun(txn)

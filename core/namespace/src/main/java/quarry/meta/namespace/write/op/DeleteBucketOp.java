@@ -7,16 +7,22 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteOp;
+import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.wire.ErrorCode;
 
-/** Deletes a bucket that holds no object. */
+/**
+ * Deletes a bucket that holds no object. Its owner and quotas end with it, so a tenant, which may
+ * not remove those, may not delete a bucket that has any.
+ */
 final class DeleteBucketOp implements WriteOp {
   private final RowKey bucket;
 
   private final DeleteTracker deletes;
   private final BucketAttachments attachments;
+  private final boolean isByTenant;
 
-  DeleteBucketOp(ByteString bucket) {
+  DeleteBucketOp(ByteString bucket, boolean isByTenant) {
+    this.isByTenant = isByTenant;
     this.bucket = new RowKey(Keys.bucket(bucket));
     this.attachments = new BucketAttachments(bucket);
 
@@ -31,9 +37,13 @@ final class DeleteBucketOp implements WriteOp {
   }
 
   @Override
-  public Outcome decide(Transaction txn) {
+  public Outcome decide(Transaction txn) throws WriteRefusal {
     if (txn.get(bucket) == null) {
       return Outcome.refused(ErrorCode.NO_SUCH_BUCKET);
+    } else if (isByTenant && attachments.hasOwnerOrQuota(txn)) {
+      throw new WriteRefusal(
+          ErrorCode.ACCESS_DENIED,
+          "the bucket has an owner or a quota, so only a credential for all buckets may delete it");
     } else if (!attachments.isEmpty(txn)) {
       return Outcome.refused(ErrorCode.BUCKET_NOT_EMPTY);
     }

@@ -14,10 +14,11 @@ public final class WriteOps {
 
   /** Readies a validated request for the pipeline. Any thread. */
   public static PendingWrite prepare(Request request, Consumer<Reply> done) {
-    return new PendingWrite(request, of(request.getWrite()), done);
+    return new PendingWrite(request, of(request), done);
   }
 
-  private static WriteOp of(Write write) {
+  private static WriteOp of(Request request) {
+    Write write = request.getWrite();
     ByteString bucket = write.getBucketBytes();
     return switch (write.getKindCase()) {
       case PUT -> new SingleOp(bucket, new PutChange(bucket, write.getPut()));
@@ -34,7 +35,7 @@ public final class WriteOps {
           new SingleOp(bucket, new AbortUploadChange(bucket, write.getAbortUpload()));
       case BATCH -> new BatchWriteOp(bucket, write.getBatch());
       case CREATE_BUCKET -> new CreateBucketOp(bucket, write.getCreateBucket());
-      case DELETE_BUCKET -> new DeleteBucketOp(bucket);
+      case DELETE_BUCKET -> new DeleteBucketOp(bucket, request.getCallerBucketsCount() > 0);
       case UPDATE_BUCKET -> new UpdateBucketOp(bucket, write.getUpdateBucket());
       case BEGIN_MIGRATION -> new BeginMigrationOp(bucket);
       case FINISH_MIGRATION -> new FinishMigrationOp(bucket, write.getFinishMigration());
