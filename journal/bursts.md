@@ -44,7 +44,7 @@ doubling still fits. We expected the 2 ms tick to be the cure, but it spends mos
 ## Late reads step aside
 
 A read that has waited 3 ms for its turn now lets newer ones of its credential pass, for up to 100 ms, and while less than 32,768 stats' work is aside. Past those bounds the order is that of arrival, and connections are held up as before.
-The idle machine was not to be had for this comparison. One listener on a busy machine took 160,000 reads/s in bursts, with a spin added to each read to fill its cores. Settings alternated.
+One listener on a busy machine took 160,000 reads/s in bursts, with a spin added to each read to fill its cores. Settings alternated.
 
 | The loops' CPU | Late, %: in order | Stepping aside | The burst's p99: in order | Stepping aside |
 |---|---|---|---|---|
@@ -53,6 +53,15 @@ The idle machine was not to be had for this comparison. One listener on a busy m
 | 150 | 17, 6 | 4, 3 | 24, 24 | 36, 36 |
 
 **This is a trade.** Near the limit fewer reads are late, and those few are later. We took it because the target is a p99, and blocking callers see the same mean. It adds no capacity: well past the limit both orders made nearly every read late.
+
+**A later comparison on the idle machine did not confirm the gain.** Three listeners took 900,000 reads/s, and the settings alternated:
+
+| | Late, % of a burst | The burst's p99 | Hedges, % of its reads |
+|---|---|---|---|
+| In order | 29, 20, 11, 17 | 36, 36, 24, 36 | 1.7, 0.8, 0.5, 0.7 |
+| Stepping aside | 18, 43, 2, 24 | 84, 60, 12, 60 | 2.2, 4.2, 0.5, 3.5 |
+
+With other listeners to go to, the client hedges the reads that were set aside, which adds load just when there is none to spare. The change stays only because the figures below were measured with it. The next step is to time it without those hedges, and to remove it if it still gains nothing.
 
 ## The generator
 
@@ -90,5 +99,8 @@ On the others, 1.2 and 9.8 million requests failed, and the compiler never caugh
 
 **Surges.** On the busy machine, one listener with a spin in each read could answer about 150,000 a second. It got 75,000, and 450,000 for 30 s, through the Java client. That is three times its capacity, and not the target's four.
 It answered 115,000 to 156,000 in the sampled seconds of two runs, and 76,000 to 157,000 in one run in the order of arrival. In all three, nothing failed from the first second after the surge, whose p99 was 223 to 264 ms. The next had 11 to 49, within that machine's noise.
+On the idle machine, though, [a fifth of reads went on failing](bugs/reads-fail-after-a-long-surge.md) after a surge, so the target of 2 s is missed. That run answered 1.2 to 1.7 million reads a second, with 5 million keys and one listener.
+If the listener gave them all, a read in a deep queue costs half as much, which is a lead toward the goal.
 
-**Writes.** Their p99 was 13 to 16 ms at 600,000 reads/s. 0.3.0 had 11, 15 and 25 at 400,000. The cause of the rise is still not known: the run that paused Ledgerview fell on a crowded host.
+**Writes.** Their p99 was 13 to 16 ms at 600,000 reads/s. 0.3.0 had 11, 15 and 25 at 400,000. In one run at 600,000, calm seconds had a write p99 of 18 to 18.5 ms with Ledgerview running, 10.5 to 12 while it was paused, and 16 as it caught up.
+So Ledgerview, which shares the voters' disk here, is the likely cause of the rise. That is not fixed. That run had a burst every 3 s, and a stat p99 of 11.4 ms.
