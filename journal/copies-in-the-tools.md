@@ -11,7 +11,20 @@ All of these were found by reading, before any test.
 | `import` into a bucket that exists | It sets a bucket's configuration last, because of quotas. Records would have arrived uncounted, and the first delete of a counted twin would have freed their blob | Counting is settled before the first object. A bucket that cannot count alike ends the import |
 | A tenant's `export` | It gets no other rows, so the file did not say that blobs were shared | It takes `countBlobs` and the mark from the pinned list of buckets |
 | `load` | It has no leader. It would have refused counted buckets, and dropped the mark of uncounted ones | It counts by an external sort of the locations |
-| A delete during an import | The blob is freed before its second record arrives | The manual forbids writers until the import ends. To enforce that, the leader would need a state in which it frees nothing |
+| A delete during an import | The blob is freed before its second record arrives | The import refuses counted blobs unless the user vouches for them. See below |
+
+## Writers during an import
+
+At first only the manual forbade them. The check for deleted keys does not help: it sees no overwrite, and no delete in another bucket.
+So the last stored holder could go, the stream freed the blob, and the import then stored its twin and exited with 0. The blob was live though announced free, and would be announced again.
+No other writer is even needed. A delete marker and the new key of a rename can fall into different batches, and the runbook's recovery of deleted objects stores blobs that their deletes announced.
+
+| Option | |
+|---|---|
+| A state in which the leader frees nothing | The full cure, which would also let an import run beside a collector. It needs a new kind of row, and a later step that announces what was held back. Not built |
+| Look for `frees` in the stream afterwards | The collector may already have acted |
+| Refuse files in which two rows share a location | It misses a holder that is already stored, or is in the next file |
+| **Refuse every location for a counted bucket, unless `--blobs-kept` is given** | Chosen. It costs one read for each bucket that has locations. It also refuses harmless imports, and nothing checks the user's word |
 
 ## CopyObject
 

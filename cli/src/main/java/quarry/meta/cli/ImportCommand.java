@@ -56,6 +56,13 @@ final class ImportCommand extends ClientCommand {
   private boolean reclassify;
 
   @Option(
+      names = "--blobs-kept",
+      description =
+          "Let rows put locations into buckets that count blobs. You vouch that their blobs exist,"
+              + " and that nobody frees one for a change made before the last import ends.")
+  private boolean blobsKept;
+
+  @Option(
       names = "--max-bad-rows",
       paramLabel = "N",
       description = "Stop past this many. Default: ${DEFAULT-VALUE}.")
@@ -85,7 +92,8 @@ final class ImportCommand extends ClientCommand {
     try (ProgressBar progress = new ProgressBar(output.err())) {
       Importer importer = new Importer(input.files, options, progress);
       try {
-        report = dryRun ? importer.check(stateDir) : importer.load(reached(client), stateDir);
+        report =
+            dryRun ? importer.check(stateDir) : importer.load(reached(client), stateDir, blobsKept);
       } finally {
         noteDone(importer.changes());
       }

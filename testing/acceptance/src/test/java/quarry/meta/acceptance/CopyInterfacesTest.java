@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -168,15 +169,48 @@ class CopyInterfacesTest {
     for (List<String> refused :
         List.of(List.of("filled", "countBlobs"), List.of(to, "objectModel"))) {
       Files.writeString(file, rows.formatted(refused.toArray()));
-      assertThat(cli.run("import", file, "--state-dir", dir).err())
+      assertThat(cli.run("import", file, "--state-dir", dir, "--blobs-kept").err())
           .contains("No object was stored");
       assertThat(client.stat(refused.getFirst(), "k").exists()).isFalse();
     }
     Files.writeString(file, rows.formatted("empty", "countBlobs"));
-    cli.ok("import", file, "--state-dir", dir);
+    cli.ok("import", file, "--state-dir", dir, "--blobs-kept");
 
     assertThat(client.describeBucket("empty").value().countsBlobs()).isTrue();
     assertThat(client.describeBucket("empty").value().owner()).isEqualTo("ann");
+  }
+
+  @Test
+  void anImportStoresNoCountedBlobUnlessTheUserVouchesForIt(@TempDir Path dir) throws Exception {
+    String blob = Base64.getEncoder().encodeToString(from.getBytes(UTF_8));
+    String fresh = "fresh-" + start;
+    String row = "{'bucket':'%s','key':'twin','size':5,'etag':'e',%s}\n";
+    String located = "'location':'" + blob + "'";
+    String inParts = "'partCount':1,'parts':[{'partNumber':1,'size':5,'etag':'e'," + located + "}]";
+    String made = "{'bucket':'" + fresh + "','createdMs':1,'bucketConfig':{'countBlobs':true}}\n";
+    Path file = dir.resolve("rows.jsonl");
+    client.put(from, PutOp.of("a", 1, "replaced"));
+    JsonNode page = json.postOnly("changes", "'objectModel':true," + afterStart()).body();
+    assertThat(page.findValue("frees").get(0).asText()).isEqualTo(blob);
+
+    for (String rows :
+        List.of(
+            row.formatted(to, located),
+            row.formatted(to, inParts),
+            made + row.formatted(fresh, located))) {
+      Files.writeString(file, rows.replace('\'', '"'));
+      Cli.Run run = cli.run("import", file, "--state-dir", dir);
+      assertThat(run.code()).as(rows).isEqualTo(2);
+      assertThat(run.err()).contains("--blobs-kept");
+    }
+    assertThat(client.stat(to, "twin").exists()).isFalse();
+    assertThat(client.statBucket(fresh)).isEmpty();
+
+    Files.writeString(file, "{\"key\":\"no-blob\",\"size\":0}\n");
+    cli.ok("import", file, "--bucket", to, "--state-dir", dir);
+    Files.writeString(file, row.formatted(to, located).replace('\'', '"'));
+    cli.ok("import", file, "--state-dir", dir, "--blobs-kept");
+    assertThat(stat(to, "twin").location().toStringUtf8()).isEqualTo(from);
   }
 
   /** Pages without changes may come first. */

@@ -218,15 +218,15 @@ class ObjectModelCopiesTest {
 
   private void checkImport(QuarryClient client, Cli cli) throws IOException {
     Path file = dir.resolve("live.jsonl");
-    cli.ok("import", file);
-    cli.ok("import", file);
+    cli.ok("import", file, "--blobs-kept");
+    cli.ok("import", file, "--blobs-kept");
     checkParts(client);
     assertThat(cli.ok("export", dir.resolve("again.jsonl")).err()).doesNotContain("holds only");
     assertThat(rowsOf("again.jsonl")).isEqualTo(rowsOf("live.jsonl"));
 
     client.updateBucket("over-quota", BucketUpdate.of().noQuotaBytes().noQuotaObjects());
     client.patch("plain", PatchOp.of("c", ByteString.copyFromUtf8("later")));
-    Cli.Run older = cli.run("import", file);
+    Cli.Run older = cli.run("import", file, "--blobs-kept");
 
     assertThat(older.code()).isEqualTo(4);
     assertThat(older.err()).contains("another owner, quota or setting", "other attributes");

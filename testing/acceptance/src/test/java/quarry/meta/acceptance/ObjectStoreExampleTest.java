@@ -34,6 +34,7 @@ import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Part;
 
 /** The store in examples/object-store, with racing writers and a collector in its own process. */
 @Tag("slow")
@@ -123,7 +124,8 @@ class ObjectStoreExampleTest {
     Files.writeString(blobs.resolve("7.dat"), "old");
     Path rows =
         Files.writeString(dir.resolve("old.csv"), "key,size,location\nmoved in,3,Ny5kYXQ=\n");
-    new Cli(dir.resolve("cluster")).ok("import", rows, "--bucket", BUCKET, "--as-of", begun);
+    new Cli(dir.resolve("cluster"))
+        .ok("import", rows, "--bucket", BUCKET, "--as-of", begun, "--blobs-kept");
     client.migrations().finish(BUCKET);
   }
 
@@ -132,14 +134,12 @@ class ObjectStoreExampleTest {
     Set<String> live = new HashSet<>();
     for (ObjectInfo object :
         client.listAll(ListQuery.of(BUCKET).fullRecords()).objects().toList()) {
-      live.add(object.location().toStringUtf8());
-      client
-          .uploads()
-          .parts(BUCKET, object.key())
-          .getPartsList()
-          .forEach(part -> live.add(part.getLocation().toStringUtf8()));
+      List<Part> parts = client.uploads().parts(BUCKET, object.key()).getPartsList();
+      if (parts.isEmpty()) {
+        live.add(object.location().toStringUtf8());
+      }
+      parts.forEach(part -> live.add(part.getLocation().toStringUtf8()));
     }
-    live.remove("");
     assertThat(blobs.toFile().list((_, name) -> !name.equals(".object-store")))
         .containsExactlyInAnyOrderElementsOf(live);
   }

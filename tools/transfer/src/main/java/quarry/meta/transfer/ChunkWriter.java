@@ -69,9 +69,17 @@ final class ChunkWriter {
     this.batches = new ImportWriter(cluster, options.overwrite(), deletes, this::count);
   }
 
-  /** Makes the missing buckets that have a row of their own. Returns the rows that it left out. */
-  ImportCounts makeBuckets() {
+  /**
+   * Makes the missing buckets that have a row of their own. Returns the rows that it left out.
+   *
+   * @param blobsKept see {@link Importer#load}
+   */
+  ImportCounts makeBuckets(boolean blobsKept) {
     findDeletedBuckets();
+    // Below the format level of tombstones, no bucket counts blobs.
+    if (!blobsKept && deletes.areTracked) {
+      refuseCountedBlobs();
+    }
     ImportCounts leftOut = new ImportCounts();
     buckets.forEach(
         (name, bucket) -> {
@@ -91,6 +99,18 @@ final class ChunkWriter {
         });
     awaitAll();
     return leftOut;
+  }
+
+  private void refuseCountedBlobs() {
+    buckets.forEach(
+        (name, bucket) -> {
+          if (bucket.namesBlobs && !deletedBuckets.containsKey(name)) {
+            start(
+                BUCKET_READ_COST,
+                () -> configs.requireUncounted(name, knownBuckets.contains(name), bucket.config));
+          }
+        });
+    awaitAll();
   }
 
   /** Follows the last chunk. Returns the rows of buckets that keep another owner or settings. */

@@ -69,8 +69,11 @@ public final class Importer {
    * Stores every good row, making buckets as needed. After a failure, the same call resumes.
    *
    * @param stateFolder where the sorted rows and the checkpoint are kept until the import ends
+   * @param blobsKept whether the caller vouches that no blob of the rows is freed before the import
+   *     is complete. If not, rows that name blobs in a bucket that counts them end it at once
    */
-  public ImportReport load(QuarryClient client, Path stateFolder) throws IOException {
+  public ImportReport load(QuarryClient client, Path stateFolder, boolean blobsKept)
+      throws IOException {
     String history = client.clusterId() + "/" + client.historyId();
     Path stateFile = ResumePoint.fileFor(stateFolder, history, inputs, options);
     ResumePoint start = ResumePoint.read(stateFile);
@@ -79,7 +82,7 @@ public final class Importer {
     }
     try (SortedInput input = new SortedInput(stateFolder)) {
       InputReader.read(inputs, options, observer, input);
-      ImportReport report = store(client, input, start, stateFile).plus(input.dropped());
+      ImportReport report = store(client, input, start, stateFile, blobsKept).plus(input.dropped());
       Files.deleteIfExists(stateFile);
       return report;
     }
@@ -92,7 +95,7 @@ public final class Importer {
 
   /** One chunk is cut while the one before is stored. */
   private ImportReport store(
-      QuarryClient client, SortedInput input, ResumePoint saved, Path stateFile)
+      QuarryClient client, SortedInput input, ResumePoint saved, Path stateFile, boolean blobsKept)
       throws IOException {
     SortedKeys keys = input.keys();
     keys.skip(saved.rows());
@@ -107,7 +110,7 @@ public final class Importer {
     ChunkWriter writer =
         new ChunkWriter(client, input, options, deletes, changes, observer::onNotice);
     // Not part of any checkpoint, since a resumed import meets these rows again.
-    ImportCounts buckets = writer.makeBuckets();
+    ImportCounts buckets = writer.makeBuckets(blobsKept);
     buckets.notices().forEach(observer::onNotice);
     CompletableFuture<ResumePoint> stored = CompletableFuture.completedFuture(start);
     try (ExecutorService writing = Executors.newSingleThreadExecutor()) {

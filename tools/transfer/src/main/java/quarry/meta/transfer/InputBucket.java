@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.UpdateBucket;
 
 /** What an import's files say of one bucket. Filled by one thread, then handed on. */
@@ -15,6 +16,9 @@ final class InputBucket {
   boolean namedElsewhere;
 
   boolean hasExportedObjects;
+
+  /** Whether a row names a blob, as its location or in a part. */
+  boolean namesBlobs;
 
   /** Its own row, if it has one. */
   @Nullable Place row;
@@ -42,15 +46,18 @@ final class InputBucket {
     this.rowsExport = export;
   }
 
-  void addObject(ExportFormat.@Nullable Origin export) {
-    nameIn(export);
-    hasExportedObjects |= export != null;
+  void addObject(Row object) {
+    nameIn(object.export());
+    hasExportedObjects |= object.export() != null;
+    ObjectRecord record = object.state().record();
+    namesBlobs |= !record.getLocation().isEmpty() || record.getPartListCount() > 0;
   }
 
   void addObjectsOf(InputBucket other) {
     exports.addAll(other.exports);
     namedElsewhere |= other.namedElsewhere;
     hasExportedObjects |= other.hasExportedObjects;
+    namesBlobs |= other.namesBlobs;
   }
 
   void nameIn(ExportFormat.@Nullable Origin export) {

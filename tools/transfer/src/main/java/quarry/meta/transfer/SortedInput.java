@@ -83,7 +83,7 @@ final class SortedInput implements Closeable {
         export = row.export();
         source = packing.addSourceOf(row);
       }
-      named.computeIfAbsent(bucket, _ -> new InputBucket()).addObject(export);
+      named.computeIfAbsent(bucket, _ -> new InputBucket()).addObject(row);
       long number = (long) file << ROW_BITS | rows++;
       try {
         sorter.add(
