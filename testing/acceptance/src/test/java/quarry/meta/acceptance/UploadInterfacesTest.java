@@ -9,13 +9,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.CompleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Upload;
@@ -84,6 +88,60 @@ class UploadInterfacesTest {
     s3.close();
     client.close();
     cluster.discard();
+  }
+
+  @Test
+  void compareJudgesAMultipartObjectByItsSizeEtagAndNumberOfParts(@TempDir Path dir)
+      throws IOException {
+    List.of("same", "no-parts-listed", "other-count", "other-size", "other-etag", "deleted")
+        .forEach(this::completeTwoParts);
+    client.put(bucket, PutOp.of("in-one-piece", 2, "e-2"));
+    client.uploads().begin(bucket, PutOp.of("still-open", 0, ""));
+    Instant asOf = client.put(bucket, PutOp.of("replaced", 1, "e")).modified().plusMillis(1);
+    await().until(() -> client.put(bucket, PutOp.of("clock", 1, "e")).modified().isAfter(asOf));
+    client.delete(bucket, "clock");
+    client.delete(bucket, "deleted");
+    completeTwoParts("replaced");
+    String part = "{'partNumber':%d,'size':%d,'etag':'p','location':'eA=='}";
+    String one = ",'partCount':1,'parts':[" + part.formatted(1, 2) + "]";
+    String two =
+        ",'partCount':2,'parts':[" + part.formatted(1, 1) + "," + part.formatted(2, 1) + "]";
+    String rows =
+        """
+        {'key':'same','size':2,'etag':'e-2'%2$s}
+        {'key':'no-parts-listed','size':2,'etag':'e-2'}
+        {'key':'deleted','size':2,'etag':'e-2'%2$s}
+        {'key':'replaced','size':1,'etag':'e'}
+        {'key':'other-count','size':2,'etag':'e-2'%1$s}
+        {'key':'in-one-piece','size':2,'etag':'e-2'%2$s}
+        {'key':'other-size','size':1,'etag':'e-2'}
+        {'key':'other-etag','size':2,'etag':'f-2'%2$s}
+        """
+            .formatted(one, two);
+    Path file = Files.writeString(dir.resolve("inventory.jsonl"), rows.replace('\'', '"'));
+
+    Cli.Run run = cli.run("compare", file, "--bucket", bucket, "--as-of", asOf, "--state-dir", dir);
+
+    assertThat(run.out())
+        .as(run.err())
+        .contains("2 the same, 2 changed since the inventory, 4 different");
+    assertThat(run.err())
+        .contains(
+            "other-count' has another number of parts",
+            "in-one-piece' has another number of parts",
+            "other-size' has another size",
+            "other-etag' has another etag");
+    assertThat(run.code()).isEqualTo(4);
+  }
+
+  private void completeTwoParts(String key) {
+    Upload upload = client.uploads().begin(bucket, PutOp.of(key, 0, ""));
+    List<Part> parts =
+        Stream.of(1, 2)
+            .map(number -> Part.newBuilder().setNumber(number).setSize(1).setEtag("p").build())
+            .toList();
+    parts.forEach(part -> client.uploads().putPart(upload, part));
+    client.uploads().complete(upload, CompleteOp.of("e-2", parts));
   }
 
   @Test
