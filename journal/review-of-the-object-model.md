@@ -66,6 +66,25 @@ At the first, the leader was silent until just when the rig's copy of its folder
 
 The second look of `upgrade` is right for what it claims. A first look of an abandoned attempt counts for 30 s, and a listener that is missing at both looks is still missed. It is then shut out, and answers nothing wrongly.
 
+### A second look
+
+Another model-labelled reviewer judged the later changes, by their diffs.
+
+| Test or checker | Verdict |
+|---|---|
+| The rig's `Replay` | Sound. The filters and the rules of a match are as before, and each unknown write is still spent at most once, so any order that succeeds is a legal explanation. A new test shows that two deletes that both got 504 still raise P7. Without the new order, the legal history in `WriteCheckersTest` raises it too |
+| Its alarm | The history had been deleted, so it was not examined again. The run's report fits the account above: one delete, with no answer in its entry. That the history passes the corrected checker rests on the first reviewer's run |
+| `Tour` | As strict. It drops `objectModel` only before the upgrade. It leaves out lists of parts, so only `BlobRaces` and the simulator make those |
+| `ObjectStoreExampleTest` | It had come to accept an object with neither a location nor parts, and rejects that again |
+| `RightsTest`'s table | Weaker. Its own uploads mark the buckets, after which the native `read_changes` rows are refused, and cannot show a leak. Two rows now ask with `object_model` |
+| `ObjectStoreMishapsTest` | As strict. A batch still moves a blob in both orders, and the wait for the collector now includes the removal of parts |
+| `S3WriteTest` | As strict. CopyObject is supported now, and `AwsSdkTest` has its refusals |
+| `ListenerCopyTest` | As strict. The new prefix has the same scope as the old |
+| `BucketUsageTest` | Stricter. Now even a write that changes the totals must log no row for them |
+| `MemoryStore.splits` | As strict. It may give fewer keys, as its interface allows, and `PinAndScanTest` still demands an exact number |
+
+`compare` had no test with multipart objects. The one that was added found no fault.
+
 ## Read, and not tried
 
 - Rights cover both ends of a copy and every bucket of a batch, in `Grant`. No cluster with credentials was run.

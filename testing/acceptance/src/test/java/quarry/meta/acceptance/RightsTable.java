@@ -28,7 +28,7 @@ final class RightsTable {
           new Caller("limited-writer", Role.WRITE, PATTERNS));
 
   /**
-   * One operation. In both forms BUCKET stands for a bucket's name. None changes the cluster.
+   * One operation. In both forms BUCKET stands for a bucket's name. None changes an object.
    *
    * @param json the name of the JSON operation, a space and its body; empty if there is none
    */
@@ -80,7 +80,6 @@ final class RightsTable {
           read("list_objects {bucket: 'BUCKET'}", "list {'bucket': 'BUCKET'}"),
           read("read_tombstones {bucket: 'BUCKET' keys: 'k'}", ""),
           read("read_key_ranges {}", ""),
-          read("list_parts {bucket: 'BUCKET' key: 'k'}", ""),
           read("list_buckets {}", "list-buckets {}"),
           read("open_pin {ranges: 8 lease_ms: 1}", "open-pin {'ranges': 8, 'leaseMs': 1}"),
           read(
@@ -95,6 +94,9 @@ final class RightsTable {
           read("scan {usage_only: true}", ""),
           read("scan {} caller_buckets: 'shared-*'", ""),
           read("read_changes {}", "changes {'objectModel': true, 'afterIndex': 0}"),
+          // Once the table has begun an upload, only these two get any changes.
+          read("read_changes {object_model: true}", ""),
+          read("read_changes {object_model: true bucket: 'BUCKET'}", ""),
           read("read_changes {full_entries: true}", ""),
           read(
               "read_changes {bucket: 'BUCKET'}",

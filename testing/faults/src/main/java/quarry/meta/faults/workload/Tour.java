@@ -47,7 +47,7 @@ final class Tour implements Actor {
   }
 
   /**
-   * All but stats, whose key may be missing, and which every worker makes.
+   * All but stats and lists of parts, whose key may be missing, and which other actors make.
    *
    * @param upgraded whether the cluster is at the newest format level, and so must serve every read
    */

@@ -210,6 +210,17 @@ class WriteCheckersTest {
   }
 
   @Test
+  void butNoDeleteThatGot504ExplainsTheLaterOne() throws IOException {
+    story.put(1, FIRST);
+    story.got504(Step.delete("f/a"));
+    story.got504(Step.delete("f/a"));
+    story.logged(2, "f/a", null);
+    story.put(3, SECOND);
+    story.logged(4, "f/a", null);
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
   void aWriteThatGot504MayLandAfterOneThatOverlappedIt() throws IOException {
     story.concurrent = true;
     story.got504(Step.put(FIRST));
