@@ -19,7 +19,7 @@ final class Balancer {
   private static final int BURST = 128;
 
   /** About the time between a listener's checks, so that the replies share a packet too. */
-  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A voter that stands in for listeners owes no more. It reads slowly, and commits need it. */
   private static final int MAX_OWED_BY_STAND_IN = 64;

@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.Request;
 
 /**
  * Sends a read to the listener that keeps its key range in memory, while the directory names owners
- * and this client reads enough to repay the map and the connections. It never holds a read back:
+ * and this client reads enough to repay the map and the connections, and {@link RoutingGain} finds that it pays. It never holds a read back:
  * any that it does not place goes to the {@link Balancer}. See journal/routing-by-key-range.md.
  */
 final class RangeRouter {
@@ -48,6 +48,7 @@ final class RangeRouter {
   private final OwnerLinks links;
   private final RandomGenerator random;
   private final Consumer<Call> submit;
+  private final RoutingGain gain;
 
   private RangeOwners owners = RangeOwners.getDefaultInstance();
   private RangeMap map = RangeMap.NONE;
@@ -66,6 +67,7 @@ final class RangeRouter {
 
   private long countedAt;
   private long fetchedAt;
+  private boolean isBusy;
   private boolean isRouting;
 
   RangeRouter(
@@ -80,6 +82,7 @@ final class RangeRouter {
     this.links = links;
     this.random = random;
     this.submit = submit;
+    this.gain = new RoutingGain(now);
     this.countedAt = now;
     this.fetchedAt = now - FETCH_GAP_NANOS;
   }
@@ -91,6 +94,7 @@ final class RangeRouter {
     }
     follow(discovery.owners(), now);
     if (groups.isEmpty()) {
+      isBusy = false;
       isRouting = false;
       return;
     }
@@ -99,7 +103,9 @@ final class RangeRouter {
     int cost = READS_PER_CONNECTION * groups.size() + owners.getRanges() / RANGES_PER_READ;
     surplus = Math.min(left + 1, Math.max((double) cost, LINGER_NANOS * leak));
     countedAt = now;
-    isRouting = isRouting ? left > 0 : surplus >= cost;
+    isBusy = isBusy ? left > 0 : surplus >= cost;
+    gain.onRead(groups.size(), owners.getMemoryShare(), now);
+    isRouting = isBusy && gain.pays();
     if (isRouting && map.version() != owners.getVersion() && now - fetchedAt >= FETCH_GAP_NANOS) {
       fetchedAt = now;
       fetchMap();

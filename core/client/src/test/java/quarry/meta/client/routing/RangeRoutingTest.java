@@ -31,7 +31,7 @@ class RangeRoutingTest {
   private final SplittableRandom random = new SplittableRandom(2);
   private final ScriptedCluster cluster =
       new ScriptedCluster(LISTENERS, RoutingOptions.of(List.of("v2")));
-  private final RangeOwners.Builder owners = RangeOwners.newBuilder().setRanges(RANGES);
+  private final RangeOwners.Builder owners = RangeOwners.newBuilder().setRanges(RANGES).setMemoryShare(0.125f);
   private RangeMap map = RangeMap.NONE;
   private Reply mapReply = Replies.ok(1);
   private int fetches;
@@ -111,6 +111,19 @@ class RangeRoutingTest {
     }
 
     assertThat(fetches).isZero();
+  }
+
+  @Test
+  void itRoutesOnlyWhileListenersLackMuchOfTheStore() {
+    announce(owners.setMemoryShare(0.9f));
+    read(5000);
+    assertThat(fetches).isZero();
+    announce(owners.setMemoryShare(0.125f));
+    read(5000);
+    assertThat(read(200)).allMatch(this::isFromOwner);
+    announce(owners.setMemoryShare(0.9f));
+    read(5000);
+    assertThat(read(200)).filteredOn(this::isFromOwner).hasSizeLessThan(150);
   }
 
   @Test

@@ -73,7 +73,7 @@ public final class RangeOwnership {
     this.selfId = selfId;
   }
 
-  /** Whether routing would pay: at least half of several listeners have outgrown their memory. */
+  /** Whether routing could pay: at least half of several listeners have outgrown their memory. */
   static boolean isWanted(List<NodeInfo> listeners) {
     long outgrown = listeners.stream().filter(node -> node.getRanges().getOutgrown()).count();
     return listeners.size() > 1 && 2 * outgrown >= listeners.size();
@@ -102,6 +102,9 @@ public final class RangeOwnership {
       heat = isOn ? new RangeHeat(map, now) : null;
     }
     isOutgrown = memory.capacity() < (isOutgrown ? FITS_AGAIN : 1);
+    if (isOutgrown) {
+      report.setMemoryShare((float) Math.min(1, memory.capacity()));
+    }
     if (isServing) {
       keepOwnRanges(memory, new OwnerGroups(isOn ? owners(listeners, selfId) : List.of()));
     }
@@ -156,9 +159,19 @@ public final class RangeOwnership {
         RangeOwners.newBuilder()
             .setVersion(map.version())
             .setRanges(map.size())
+            .setMemoryShare(meanMemoryShare(listeners))
             .putAllSpreads(RangeHeat.spreads(listeners, groups.all().size(), map.size()))
             .build(),
         groups);
+  }
+
+  private static float meanMemoryShare(List<NodeInfo> listeners) {
+    return (float)
+        listeners.stream()
+            .map(NodeInfo::getRanges)
+            .mapToDouble(report -> report.getOutgrown() ? report.getMemoryShare() : 1)
+            .average()
+            .orElse(1);
   }
 
   /** Returns the listeners that own ranges, or would if the one named had loaded its own. */
