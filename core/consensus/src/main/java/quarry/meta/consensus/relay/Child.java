@@ -52,6 +52,10 @@ final class Child {
   }
 
   int subtreeSize() {
-    return Math.max(1, lastFollow.getSubtreeSize());
+    return claim().subtreeSize();
+  }
+
+  Claim claim() {
+    return Claim.of(lastFollow);
   }
 }

@@ -24,7 +24,7 @@ import quarry.meta.consensus.wire.StateMetadata;
 /**
  * The parent's side of the tree: admits children, feeds them and answers their pings. A full parent
  * still takes a subtree much larger than its smallest, which then moves, so that a subtree cut
- * loose by a failure does not end up hanging from a leaf.
+ * loose by a failure does not end up hanging from a leaf. It also takes a wider listener: see {@link Claim}.
  */
 final class Children {
   /**
@@ -63,11 +63,6 @@ final class Children {
     this.restartPoint = new RestartPoint(node);
   }
 
-  /** Whether a subtree of one size may take the place of one of another. */
-  static boolean displaces(int size, int smallestSize) {
-    return smallestSize > 0 && size > 2 * smallestSize;
-  }
-
   List<Peer> peers() {
     return children.values().stream().filter(Child::isAccepted).map(child -> child.peer).toList();
   }
@@ -102,9 +97,8 @@ final class Children {
     return isOpen() ? freePlaces() : 0;
   }
 
-  /** Zero if no child could be displaced. */
-  int smallestSubtree() {
-    return isOpen() ? smallest().map(Child::subtreeSize).orElse(0) : 0;
+  Claim weakestClaim() {
+    return isOpen() ? weakest().map(Child::claim).orElse(Claim.NONE) : Claim.NONE;
   }
 
   /** Returns whether the sender has just become a child. */
@@ -215,10 +209,10 @@ final class Children {
     return children.values().stream().filter(child -> !child.voter);
   }
 
-  private Optional<Child> smallest() {
+  private Optional<Child> weakest() {
     return children.values().stream()
         .filter(Child::holdsPlace)
-        .min(Comparator.comparingInt(Child::subtreeSize));
+        .min(Comparator.comparing(Child::claim, Claim.WEAKEST_FIRST));
   }
 
   private FeedRefusal.@Nullable Reason obstacle(
@@ -252,7 +246,7 @@ final class Children {
     long displaced = listeners().filter(child -> child.displaced).count();
     return !isFull()
         || (displaced < node.settings().maxChildren()
-            && (displaces(follow.getSubtreeSize(), smallestSubtree()) || isStranded(follow)));
+            && (weakestClaim().yieldsTo(follow) || isStranded(follow)));
   }
 
   /**
@@ -289,9 +283,9 @@ final class Children {
 
   private Child admit(Peer from, boolean voter, ChildFeed feed, Follow follow) {
     boolean isExtra = !voter && isFull();
-    boolean takesPlace = isExtra && displaces(follow.getSubtreeSize(), smallestSubtree());
+    boolean takesPlace = isExtra && weakestClaim().yieldsTo(follow);
     if (takesPlace) {
-      Child displaced = smallest().orElseThrow();
+      Child displaced = weakest().orElseThrow();
       displaced.displaced = true;
       sendFeeding(displaced);
     }

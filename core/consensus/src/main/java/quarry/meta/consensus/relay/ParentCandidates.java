@@ -136,7 +136,7 @@ final class ParentCandidates {
     return info.getVacancies() > 0
         || node.progress().isVoter()
         || isSparedLeader(info)
-        || Children.displaces(demand.getSubtreeSize(), info.getSmallestSubtree());
+        || Claim.weakestAt(info).yieldsTo(demand);
   }
 
   private int rank(NodeInfo info) {

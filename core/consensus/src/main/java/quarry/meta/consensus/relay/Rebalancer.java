@@ -17,7 +17,7 @@ import quarry.meta.consensus.wire.NodeInfo;
  * Looks in the directory for a better place than a working parent gives: one that gets entries
  * clearly sooner, or else one in this node's zone, or else one that is shallower, or else a voter
  * with fewer children. For the last two a node tries by chance, so that the tries are about as many
- * as the vacancies.
+ * as the vacancies. A shallower place that a narrower listener holds is always worth a try.
  */
 final class Rebalancer {
   /** The mean. It is longer than the directory takes to show a move. */
@@ -133,11 +133,17 @@ final class Rebalancer {
       Predicate<NodeInfo> sound, Predicate<NodeInfo> inReach, int depth) {
     long vacancies = 0;
     long rivals = 1;
+    boolean isServing = false;
+    boolean seesNarrower = false;
     for (NodeInfo info : directory.get()) {
-      vacancies += info.getDepth() + 1 < depth && sound.test(info) ? info.getVacancies() : 0;
+      if (info.getDepth() + 1 < depth && sound.test(info)) {
+        vacancies += info.getVacancies();
+        seesNarrower |= Claim.weakestAt(info).isNarrowerThan(node.settings().maxChildren());
+      }
+      isServing |= info.getId().equals(node.id()) && info.getServing();
       rivals += info.getDepth() == depth && inReach.test(info) ? 1 : 0;
     }
-    return random.nextLong(rivals) < vacancies ? new Wish(sound, depth, false) : null;
+    return random.nextLong(rivals) < vacancies || (isServing && seesNarrower) ? new Wish(sound, depth, false) : null;
   }
 
   /** A follower's link carries one stream for each child, and the fullest fills first. */

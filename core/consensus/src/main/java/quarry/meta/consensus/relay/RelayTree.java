@@ -141,9 +141,11 @@ public final class RelayTree {
     if (parent != null && !node.progress().isVoter()) {
       info.setParentId(parent.id()).setDepth(Math.max(1, path().size() - 1));
     }
+    Claim weakest = children.weakestClaim();
     return info.setVacancies(children.vacancies())
         .setDelayNanos(delayNanos())
-        .setSmallestSubtree(children.smallestSubtree())
+        .setSmallestSubtree(weakest.subtreeSize())
+        .setNarrowestChild(weakest.width())
         .build();
   }
 

@@ -242,6 +242,7 @@ final class Uplink {
     return Follow.newBuilder()
         .setLast(node.log().last())
         .setRank(rank.wanted())
+        .setWidth(node.settings().maxChildren())
         .setSubtreeSize(subtreeSize.getAsInt())
         .setPaceMicros((int) MICROSECONDS.convert(node.settings().pace()));
   }

@@ -136,7 +136,7 @@ public record Setup(
         seeds,
         retentionBytes,
         Duration.ofNanos(maxLagNanos),
-        maxChildren,
+        voter ? maxChildren : widthOf(self),
         snapshotBytesPerSecond,
         batchBytes,
         voter ? Duration.ZERO : paceOf(self),
@@ -148,6 +148,12 @@ public record Setup(
   BudgetLimits budget() {
     long bytes = (256L << 10) << (latencyNanos % 4);
     return new BudgetLimits(bytes, bytes, bytes, 32);
+  }
+
+  /** Two in seven listeners of a random set-up are wider than the rest, and displace them. */
+  private int widthOf(Peer listener) {
+    int luck = Math.floorMod(syncNanos + listener.id().hashCode(), 7);
+    return maxChildren + (mixedPaces && luck % 3 == 1 ? 1 + luck / 3 : 0);
   }
 
   /** A third of the listeners of a random set-up have a pace, of up to 20 ms. */

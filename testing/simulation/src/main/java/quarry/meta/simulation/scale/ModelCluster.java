@@ -44,7 +44,7 @@ final class ModelCluster {
     this.network = new ModelNetwork(world, model);
     this.voterPeers =
         IntStream.rangeClosed(1, Model.VOTERS).mapToObj(n -> peer("voter-" + n)).toList();
-    voterPeers.forEach(peer -> voters.add(start(peer, voterPeers, true)));
+    voterPeers.forEach(peer -> voters.add(start(peer, voterPeers, true, model.voterChildren())));
     runUntil(() -> voters.stream().anyMatch(ModelNode::isLeading), 10 * World.SECONDS);
   }
 
@@ -75,10 +75,22 @@ final class ModelCluster {
 
   /** Starts every listener at once, empty, and knowing only the voters' addresses. */
   void startListeners() {
+    startListenersExcept(0);
+  }
+
+  /** Starts ordinary listeners until the model lacks only so many. */
+  void startListenersExcept(int count) {
+    startListeners(model.listeners() - listeners.size() - count, model.listenerChildren());
+  }
+
+  /** Starts some more, each of which feeds so many, and returns them. */
+  List<ModelNode> startListeners(int count, int maxChildren) {
+    int first = listeners.size();
     List<Peer> seeds = voterPeers.stream().map(voter -> new Peer("", voter.address())).toList();
-    for (int n = 1; n <= model.listeners(); n++) {
-      listeners.add(start(peer("listener-" + n), seeds, false));
+    for (int n = first + 1; n <= first + count; n++) {
+      listeners.add(start(peer("listener-" + n), seeds, false, maxChildren));
     }
+    return List.copyOf(listeners.subList(first, first + count));
   }
 
   /** Starts the writes, and the listeners only once the voters have compacted their logs. */
@@ -192,14 +204,14 @@ final class ModelCluster {
         World.SECONDS * store.writesPerEntry() / Model.WRITES_PER_SECOND, () -> write(payload));
   }
 
-  private ModelNode start(Peer self, List<Peer> seeds, boolean voter) {
+  private ModelNode start(Peer self, List<Peer> seeds, boolean voter, int maxChildren) {
     ReplicaSettings settings =
         new ReplicaSettings(
             self,
             seeds,
             Model.RETENTION_BYTES,
             Duration.ofSeconds(2),
-            voter ? model.voterChildren() : model.listenerChildren(),
+            maxChildren,
             model.checkpointBytesPerSecond(),
             ReplicaSettings.DEFAULT_BATCH_BYTES,
             Duration.ofMillis(voter ? 0 : model.paceMillis()),

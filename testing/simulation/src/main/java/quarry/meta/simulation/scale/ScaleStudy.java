@@ -5,12 +5,15 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import quarry.meta.simulation.world.World;
 
 /** Runs one scenario on the model, and prints what it measured. */
 public final class ScaleStudy {
   private static final String USAGE =
-      "usage: ScaleStudy steady|failures|crowd LISTENERS VOTER_CHILDREN LISTENER_CHILDREN"
+      "usage: ScaleStudy steady|failures|crowd|relays-first|relays-last LISTENERS VOTER_CHILDREN LISTENER_CHILDREN"
           + " LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED [PACE_MS [FIRST_CONTACT_MS]]";
 
   private static final long LIMIT_NANOS = 300 * World.SECONDS;
@@ -20,6 +23,9 @@ public final class ScaleStudy {
 
   /** Long enough under load for each paced listener to find its pace. */
   private static final long ADAPT_NANOS = 4 * World.SECONDS;
+
+  private static final int RELAYS = 14;
+  private static final int RELAY_CHILDREN = 24;
 
   private ScaleStudy() {}
 
@@ -35,6 +41,8 @@ public final class ScaleStudy {
       case "steady" -> steady(cluster);
       case "failures" -> failures(cluster);
       case "crowd" -> crowd(cluster);
+      case "relays-first" -> relays(cluster, true);
+      case "relays-last" -> relays(cluster, false);
       default -> throw new IllegalArgumentException(USAGE);
     }
   }
@@ -62,6 +70,46 @@ public final class ScaleStudy {
   static long fillCrowd(ModelCluster cluster) {
     cluster.startListenersBehindTheLog(LIMIT_NANOS);
     return cluster.runUntilAllServe(LIMIT_NANOS);
+  }
+
+  /** Makes some listeners wide, starts them before or after the others, and returns them. */
+  static List<ModelNode> addRelays(ModelCluster cluster, int count, boolean first) {
+    if (!first) {
+      cluster.startListenersExcept(count);
+      settle(cluster);
+    }
+    List<ModelNode> relays = cluster.startListeners(count, RELAY_CHILDREN);
+    settle(cluster);
+    if (first) {
+      cluster.startListeners();
+      settle(cluster);
+    }
+    return relays;
+  }
+
+  private static void settle(ModelCluster cluster) {
+    cluster.runUntilAllServe(LIMIT_NANOS);
+    cluster.world().runFor(SETTLE_NANOS);
+  }
+
+  static Map<Integer, Long> countByDepth(List<ModelNode> nodes) {
+    return nodes.stream()
+        .map(node -> node.replica().status().self().getDepth())
+        .collect(Collectors.groupingBy(depth -> depth, TreeMap::new, Collectors.counting()));
+  }
+
+  private static void relays(ModelCluster cluster, boolean first) {
+    List<ModelNode> relays = addRelays(cluster, RELAYS, first);
+    Runnable print =
+        () ->
+            System.out.printf(
+                "by depth: relays %s, all %s%n",
+                countByDepth(relays), countByDepth(cluster.listeners()));
+    print.run();
+    cluster.leader().kill(false);
+    settle(cluster);
+    System.out.print("after the leader is killed, ");
+    print.run();
   }
 
   private static void steady(ModelCluster cluster) {

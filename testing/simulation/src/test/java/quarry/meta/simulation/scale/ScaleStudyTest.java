@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.simulation.world.World;
@@ -49,6 +52,19 @@ class ScaleStudyTest {
     // The shortest pace is three tenths of the longest.
     assertThat(calm.listenerMessagesPerSecond()).isLessThan(400 * 10 / 3);
     assertThat(calm.readMicros().getMean() + 2_000).isLessThan(busy.readMicros().getMean());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void wideListenersEndUpAtTheTopWhetherTheyComeFirstOrLast(boolean first) {
+    ModelCluster cluster = new ModelCluster(new Model(60, 1, 2, 1000, 150, 1, 10, 0), 1);
+    List<ModelNode> relays = ScaleStudy.addRelays(cluster, 4, first);
+    assertThat(ScaleStudy.countByDepth(relays)).containsOnlyKeys(1);
+    assertThat(ScaleStudy.countByDepth(cluster.listeners())).containsOnlyKeys(1, 2);
+
+    cluster.leader().kill(false);
+    cluster.world().runFor(20 * World.SECONDS);
+    assertThat(ScaleStudy.countByDepth(relays)).containsOnlyKeys(1);
   }
 
   @Test
