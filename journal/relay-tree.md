@@ -164,3 +164,23 @@ the three, and only made listeners ask their seeds in a random order, so that th
 
 Repair does suffer. With a tenth of 241 listeners gone, all answered after 0.7 s with prompt contacts, and after 3.9 s with slow
 ones (2.8 s with 3 s to connect). Keeping a spare parent in touch has not been tried.
+
+## Wide listeners at the top
+
+[On 500 machines](thousand-nodes.md#the-fill), half of fourteen relays with `--max-children 24` lost their places at the voters. A full parent gave up its smallest subtree for one over twice the size, and a relay
+without children counted as one. Nothing ever moved a relay back up, except a vacancy.
+
+A child now states its width, which is its `maxChildren`. A parent gives up its narrowest child first, and never for a narrower one. A listener that serves reads also takes a shallower place from a narrower one.
+Width is fixed, so these moves end. Where all listeners are alike, nothing changes. We did not build the alternative of counting a listener as the larger of its subtree and its width,
+since it would make a cut-off subtree of ordinary listeners need eleven members instead of three to displace a leaf.
+
+`ScaleStudy relays-first 450 6 4 1000 150 1 1 10`, and `relays-last`, one run each. Each cell has the relays that are children of voters, and the listeners at the third level.
+
+| The fourteen relays start | Before | After a change of leader | Now | After a change of leader |
+|---|---|---|---|---|
+| First | 14; 0 | 14; 0 | 14; 0 | 14; 0 |
+| First, with first contacts of 1.5 s | 13; 0 | 12; 30 | 14; 0 | 14; 0 |
+| Last | 0; 210 | 0; 270 | 14; 0 | 14; 0 |
+
+We expected the first row to show the fault. It takes slow first contacts, and even then the model loses fewer relays than the machines did. We did not measure latency.
+The simulator's random clusters now mix widths.

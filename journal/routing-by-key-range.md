@@ -66,6 +66,39 @@ took under half of its two cores, so we suspect the cores that the generator sha
 With pools of 1.5 times the store, the same cluster stopped routing by itself. At 40,000 reads/s, a profile found routing code in none of 2,966 samples of a listener's request loops,
 and in 11 of 7,047 samples of the client's I/O thread. The thread that follows the directory took 0.3 ms a second, or 1 ms with routing on.
 
+## When routing pays
+
+At first, routing was on whenever the store was larger than a pool. [On 500 machines](thousand-nodes.md#routing-by-key-range-costs-packets) the pools held nearly all of it, and routing doubled the p99.
+
+| Rule | Verdict |
+|---|---|
+| A fixed share of the store, such as a half | Not built. Routing adds 0.1 packets a read for a very slow or very busy client and 0.7 for one in between, so no one share is right |
+| The listeners' measured misses | Not built. Routing removes the misses that justify it, so it would turn itself off and on |
+| The measured cost of a page and of a packet | Not built. A tunnel's or a host's work does not show in a node's CPU time |
+| **Each client thread counts both, and a trip to the disk weighs as much as a request's packet with its reply** | Kept, as `RoutingGain` |
+
+Listeners report the share *m* of the store that their memory holds, and the directory gives the mean. With *G* owners, a read saves min(1, *Gm*) - *m* trips. The *k*-th read of a burst of 2 ms adds a packet with
+a chance of (1 - 1/*G*)^(*k* - 1), except for the first. That comes to at most 0.74 packets a read for 24 owners, so an eighth, which saves 0.875, is routed at every rate despite the margin of 15%.
+The two loads that suffered on 500 machines add 0.63 and 0.35, against about 0.15 saved. That run did not record the pools' size, so the 0.15 is our estimate.
+
+Twenty listeners, a voter and the generator shared four busy cores, with 1.5 million keys, 6,000 reads/s, no writes and no TLS. Each row is one window of 5 s, on the same nodes and in the order run.
+Segments are all those sent on the machine, so they include replies, acknowledgements and read checks. No read failed or was wrong.
+
+| Pool, of the store | Client | Routed | Pages a read | Segments a read |
+|---|---|---|---|---|
+| 13% | New | Yes | 0.014 | 3.14 |
+| 13% | Old | Yes | 0.014 | 2.82 |
+| 13% | New, with `--max-listeners 19` | No | 0.64 | 1.36 |
+| 89% | Old | Yes | 0.016 | 2.12 |
+| 89% | New, twice | No | 0.33, 0.25 | 1.30, 1.33 |
+| 74%, eight listeners | New, old, new | No, yes, no | 0.12, 0.012, 0.093 | 1.10, 2.32, 0.95 |
+
+- At 89% the pools were still cold, since each listener had seen only a few thousand reads. The rule goes by the warm figure, which we expect to be under 0.1, and so ignores that routing warms a fleet sooner.
+- At 74% the new client fetched the map once in each run, so it chose to route for a while, though not in the window.
+- At 13% a saved trip was 0.63 pages and not 0.87, and routing added 1.5 to 1.8 segments. So the rule leans towards routing.
+- It takes keys to be read evenly. Skewed reads miss less than it thinks. It also takes reads within 2 ms to share a packet, which a caller that awaits each reply does not do.
+- Where a packet costs many pages, slow clients can still swamp listeners that cache little.
+
 ## What failed
 
 **Passing over slow owners by the balancer's rule.** That rule goes by a mean of 512 reads, and tries a slow node once a second. After a slow start, owners stayed shunned for tens of seconds, and their reads

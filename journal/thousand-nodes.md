@@ -75,7 +75,7 @@ The segments include the tunnel's own, and the feed's. On these machines a read 
 |---|---|
 | **A routed read waits for others, by a third of what its listener's mean latency exceeds 8 ms, up to 6 ms** | Kept. It took 35 to 45% off the p99 in each of four pairs, and lowered the median too. The fourth pair, on 32 listeners at 150,000 reads/s, gave 76 and 43. A fifth run, during a fill, gave 139 and has no partner |
 | The same from a lower latency | Not tried. Two-core listeners answer in about 7 ms, and their callers would pay for it |
-| No routing while a listener's pool holds most of the store | Not built. It was best here, but the point at which disks cost more than packets depends on the machines, and we have one data point |
+| No routing while a listener's pool holds most of the store | Best here. [Each client now weighs the two](routing-by-key-range.md#when-routing-pays), which has not run on these machines |
 
 A read waits only while eight or more are in flight to its listener. So the change should do little for many slow clients, as in the swamped run, though we did not repeat that run with it.
 It also makes a busy client wait up to 6 ms for listeners that are merely far away. We have not measured that case.
@@ -138,10 +138,26 @@ Over the whole run the read p99 was 295, and Ledgerview's lag had a p99 of 1.46 
 `faults watch` recorded 367,084 operations through all of this, on the voters and 24 listeners drawn at random. Every promise that it checked held, and the longest gap in its writes was 306 ms.
 It had no access to Ledgerview's database, so it checked only the change stream. The same faults on 32 listeners at 150,000 reads/s, gathered, gave a slowest read of 360 ms, and that history passed too.
 
+## Why a restart took 54 s
+
+The 46 killed listeners were ready after 20 to 54 s, with a median of 35. The two that we examined copied no checkpoint and had a parent within 10 s. After that their one core was never idle for more than 1% of the time.
+
+| Seconds | The median listener | The slowest |
+|---|---|---|
+| Until it listened | 8 | 8 |
+| CPU of the compilers | 10.2 | 13.6 |
+| CPU of applying | 7.1 | 12.3 |
+| CPU of the merge threads | 3.9 | 9.2 |
+| CPU of the collector, nearly all at the start in the slowest | 2.8 | 2.8 |
+
+So the usual 35 s is a cold JVM replaying 73 s of writes, and a third of it is compiling. The slowest had the same keys at 30 s as the median one, within a second or two of replay. Then its `merge_backlog_ratio` stayed at 1
+for 20 s, in which it applied an eighth as fast, and the applying thread's CPU kept rising. That fits a long merge: a store does one job at a time, so no flush can start, and the writer helps with the merge instead.
+The logs do not name the job. Nothing was changed. Letting a flush interrupt a merge should cut the tail, and holding back the optimising compiler the median.
+
 ## What to fix next
 
-1. Many slow clients swamp small listeners through routing, and the overload is not shed: the median read took 1.3 s at 100,000 reads/s.
+1. Many slow clients swamp small listeners through routing, and the overload is not shed: the median read took 1.3 s at 100,000 reads/s. Clients should no longer route at this size, but still do where listeners cache little.
 2. The write p99 is over 25 ms in every run on 500 machines.
-3. The tree does not keep large machines at its top.
+3. The tree did not keep large machines at its top. [It does now](relay-tree.md#wide-listeners-at-the-top), in the model.
 4. A restarted one-core listener takes up to 54 s to serve after 73 s away.
 5. Ledgerview's lag passes 1 s while listeners fail or are swamped. We did not trace it.
