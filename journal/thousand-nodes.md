@@ -140,7 +140,7 @@ It had no access to Ledgerview's database, so it checked only the change stream.
 
 ## Why a restart took 54 s
 
-The 46 killed listeners were ready after 20 to 54 s, with a median of 35. The two that we examined copied no checkpoint and had a parent within 10 s. After that their one core was never idle for more than 1% of the time.
+The 46 killed listeners were ready after 20 to 54 s, with a median of 35. The two that we examined copied no checkpoint and had a parent within 10 s. After that their one core was idle for about 1% of the time at most.
 
 | Seconds | The median listener | The slowest |
 |---|---|---|
@@ -151,7 +151,7 @@ The 46 killed listeners were ready after 20 to 54 s, with a median of 35. The tw
 | CPU of the collector, nearly all at the start in the slowest | 2.8 | 2.8 |
 
 So the usual 35 s is a cold JVM replaying 73 s of writes, and a third of it is compiling. The slowest had the same keys at 30 s as the median one, within a second or two of replay. Then its `merge_backlog_ratio` stayed at 1
-for 20 s, in which it applied an eighth as fast, and the applying thread's CPU kept rising. That fits a long merge: a store does one job at a time, so no flush can start, and the writer helps with the merge instead.
+for 20 s, in which it applied a sixth as fast as the other, and the applying thread's CPU kept rising. That fits a long merge: a store does one job at a time, so no flush can start, and the writer helps with the merge instead.
 The logs do not name the job. Nothing was changed. Letting a flush interrupt a merge should cut the tail, and holding back the optimising compiler the median.
 
 ## What to fix next

@@ -21,8 +21,9 @@ import quarry.meta.protocol.wire.Request;
 
 /**
  * Sends a read to the listener that keeps its key range in memory, while the directory names owners
- * and this client reads enough to repay the map and the connections, and {@link RoutingGain} finds that it pays. It never holds a read back:
- * any that it does not place goes to the {@link Balancer}. See journal/routing-by-key-range.md.
+ * and this client reads enough to repay the map and the connections, and {@link RoutingGain} finds
+ * that it pays. It never holds a read back: any that it does not place goes to the {@link
+ * Balancer}. See journal/routing-by-key-range.md.
  */
 final class RangeRouter {
   /**

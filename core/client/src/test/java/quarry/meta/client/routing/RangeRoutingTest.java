@@ -31,7 +31,8 @@ class RangeRoutingTest {
   private final SplittableRandom random = new SplittableRandom(2);
   private final ScriptedCluster cluster =
       new ScriptedCluster(LISTENERS, RoutingOptions.of(List.of("v2")));
-  private final RangeOwners.Builder owners = RangeOwners.newBuilder().setRanges(RANGES).setMemoryShare(0.125f);
+  private final RangeOwners.Builder owners =
+      RangeOwners.newBuilder().setRanges(RANGES).setMemoryShare(0.125f);
   private RangeMap map = RangeMap.NONE;
   private Reply mapReply = Replies.ok(1);
   private int fetches;

@@ -73,7 +73,8 @@ class ZoneRoutingTest {
 
   @Test
   void aRangeIsReadFromItsOwnerWithinTheZone() {
-    RangeOwners.Builder owners = RangeOwners.newBuilder().setVersion(1).setRanges(1).setMemoryShare(0.125f);
+    RangeOwners.Builder owners =
+        RangeOwners.newBuilder().setVersion(1).setRanges(1).setMemoryShare(0.125f);
     for (int i = 1; i <= 20; i++) {
       OwnerGroup one = OwnerGroup.newBuilder().setSize(1).addAddresses("l" + i).build();
       owners.addGroups(one.toBuilder().setSeed(i).putZones(zoneOf("l" + i), one));

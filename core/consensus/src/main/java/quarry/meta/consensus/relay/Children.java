@@ -24,7 +24,8 @@ import quarry.meta.consensus.wire.StateMetadata;
 /**
  * The parent's side of the tree: admits children, feeds them and answers their pings. A full parent
  * still takes a subtree much larger than its smallest, which then moves, so that a subtree cut
- * loose by a failure does not end up hanging from a leaf. It also takes a wider listener: see {@link Claim}.
+ * loose by a failure does not end up hanging from a leaf. It also takes a wider listener: see
+ * {@link Claim}.
  */
 final class Children {
   /**

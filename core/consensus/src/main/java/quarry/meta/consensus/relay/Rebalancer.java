@@ -143,7 +143,9 @@ final class Rebalancer {
       isServing |= info.getId().equals(node.id()) && info.getServing();
       rivals += info.getDepth() == depth && inReach.test(info) ? 1 : 0;
     }
-    return random.nextLong(rivals) < vacancies || (isServing && seesNarrower) ? new Wish(sound, depth, false) : null;
+    return random.nextLong(rivals) < vacancies || (isServing && seesNarrower)
+        ? new Wish(sound, depth, false)
+        : null;
   }
 
   /** A follower's link carries one stream for each child, and the fullest fills first. */

@@ -13,8 +13,9 @@ import quarry.meta.simulation.world.World;
 /** Runs one scenario on the model, and prints what it measured. */
 public final class ScaleStudy {
   private static final String USAGE =
-      "usage: ScaleStudy steady|failures|crowd|relays-first|relays-last LISTENERS VOTER_CHILDREN LISTENER_CHILDREN"
-          + " LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED [PACE_MS [FIRST_CONTACT_MS]]";
+      "usage: ScaleStudy steady|failures|crowd|relays-first|relays-last LISTENERS VOTER_CHILDREN"
+          + " LISTENER_CHILDREN LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED [PACE_MS"
+          + " [FIRST_CONTACT_MS]]";
 
   private static final long LIMIT_NANOS = 300 * World.SECONDS;
 
