@@ -55,3 +55,5 @@ The fault runs had three voters and 2,000 operations a second, on four cores tha
 | `secure.sh`, 70 s, in which all nodes were killed and a voter emptied, before the changes | Passed |
 | `faults run --large --ranges`, seed 648024772, 8 faults, with a margin of 50 ms | Passed |
 | The simulator, seeds 770,000 to 770,999, with a margin of 50 ms | Passed |
+| `secure.sh`, 70 s, with a pause and two emptied disks, after all changes | Passed |
+| The simulator, 4,000 seeds from 780,000, after all changes | Passed |
