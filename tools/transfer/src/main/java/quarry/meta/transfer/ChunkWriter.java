@@ -115,6 +115,7 @@ final class ChunkWriter {
 
   /** Follows the last chunk. Returns the rows of buckets that keep another owner or settings. */
   ImportCounts finishBuckets() {
+    deletes.watch.finish();
     buckets.forEach(
         (name, bucket) -> {
           Place row = bucket.row;
@@ -169,6 +170,7 @@ final class ChunkWriter {
     if (deletes.followsStream()) {
       // In this order, a key that is deleted meanwhile is either found or known to be deleted.
       inBatches(chunk, this::markFound);
+      watchFreeKeys(chunk);
       count(deletes.catchUp());
     }
     inBatches(chunk, batches::store);
@@ -201,6 +203,17 @@ final class ChunkWriter {
                 }
               }
             });
+  }
+
+  private void watchFreeKeys(Chunk chunk) {
+    Chunk free = new Chunk();
+    chunk.objects.forEach(
+        (bucket, keys) ->
+            keys.stream()
+                .filter(key -> !key.found() && key.rows().stream().anyMatch(deletes::needsWatch))
+                .forEach(key -> free.add(bucket, key)));
+    deletes.watch.prepare(List.copyOf(free.objects.keySet()), onNotice);
+    inBatches(free, deletes.watch::note);
   }
 
   private void makeBucket(String bucket, long createdMs, UpdateBucket config) {

@@ -21,6 +21,7 @@ import quarry.meta.protocol.wire.Tombstones;
 final class DeletedKeys {
   final OwnExports exports;
   final ForeignRows foreign;
+  final DeleteWatch watch;
 
   /** Whether the cluster's format level has tombstones. */
   final boolean areTracked;
@@ -50,6 +51,7 @@ final class DeletedKeys {
             ? null
             : new LoggedDeletes(client, firstIndex, buckets, _ -> true);
     this.foreign = new ForeignRows(inputs, options, own, sinceFirstRun);
+    this.watch = new DeleteWatch(client.migrations(), this::read);
     this.streams = Stream.of(own.deletes, sinceFirstRun).filter(Objects::nonNull).toList();
   }
 
@@ -99,6 +101,11 @@ final class DeletedKeys {
     return exports.aloneName(bucket)
         ? exports.vetoOfBucket(name, bucket)
         : foreign.vetoOfBucket(name, trackingOf(name));
+  }
+
+  /** Whether the row takes a free key only under the {@link #watch}. */
+  boolean needsWatch(Row row) {
+    return areTracked && exports.deletes != null && exports.include(row);
   }
 
   boolean followsStream() {

@@ -96,7 +96,7 @@ final class LoggedDeletes {
   }
 
   /**
-   * Reads the deletes up to now. No write can be made conditional on them, so this also reports the
+   * Reads the deletes up to now. Below format level 3 there is no {@link DeleteWatch}, so this also reports the
    * rows that may have been stored just after one.
    */
   ImportCounts catchUp() {

@@ -21,6 +21,9 @@ final class Plan {
       "the row gives the same object another class, and no time shows which class is the later; if"
           + " the file is newer than the record, add --reclassify";
 
+  private static final String DELETED_MEANWHILE =
+      "the key may have been deleted while the import ran; import the file again to find out";
+
   final List<Op> ops = new ArrayList<>();
 
   /** The keys behind {@link #ops}. */
@@ -60,11 +63,11 @@ final class Plan {
   }
 
   /**
-   * Plans as if every key were free and had no tombstone. Only the writes can show that, so all
+   * Plans as if every key were free and had no unknown tombstone. Only the writes can show that, so all
    * keys need one.
    */
   Plan unseen(List<KeyRows> keys) {
-    keys.forEach(key -> settleFree(key, Tombstone.getDefaultInstance()));
+    keys.forEach(key -> settleFree(key, deletes.watch.tombstoneOf(bucket, key)));
     return this;
   }
 
@@ -120,9 +123,12 @@ final class Plan {
     }
     if (winner == null) {
       leave(settlement);
+    } else if (deletes.needsWatch(winner.row())
+        && !deletes.watch.isAsNoted(bucket, key, tracking, tombstone)) {
+      leave(settlement).unsettled(winner.row().place(), DELETED_MEANWHILE);
     } else if (!winner.state().deleted()) {
       PutOp put = put(winner.state()).ifAbsent();
-      boolean isGuarded = deletes.areTracked && deletes.foreign.govern(winner.row());
+      boolean isGuarded = deletes.needsWatch(winner.row()) || (deletes.areTracked && deletes.foreign.govern(winner.row()));
       add(key, settlement, isGuarded ? put.ifNotDeletedSince(tracking, tombstone) : put)
           .stored(winner.state());
     } else if (tracking.getState() == DeleteTracking.State.UNTRACKED) {
