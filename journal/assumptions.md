@@ -18,6 +18,9 @@ If any reachable machine holds evidence that tells them apart, the row is a bug.
 | [A revoked node acknowledges writes](bugs/clients-believe-revoked-node.md) | A real cluster of one voter, before any revocation | An assumption | `RevokedNodeTest` |
 | [Another program writes SQLite's file](bugs/sqlite-log-trusted-after-failed-sync.md) | None is needed: the other program does the damage, even while Ledgerview is stopped | An assumption | `SqliteFileTest` |
 | [Most clocks drift slowly](bugs/exact-bills-after-wrong-clocks.md), and records keep a wrong time | That much time has really passed | An assumption. A step that a running voter sees is evidence, and so a bug | `WrongClocksTest` |
+| [Most clocks come up wrong after all voters restart](bugs/exact-bills-after-wrong-clocks.md) | An outage of that length | An assumption | None |
+| [A user's `sum` in SQLite rounds](bugs/sqlite-sum-rounds.md) | None is needed: the stored cells are exact, and another program adds them | An assumption | `ManualSqlTest` |
+| [An older row beats a backdated put, or a wrong clock's time](bugs/import-lets-older-data-win.md) | A store that reports its writes out of order, with true times. The row is then the later, and must repair the record | An assumption | None |
 | [A bare index in another log](bugs/bare-index-goes-on-in-another-log.md) | A reader at the same index of the new log | An assumption. A token that we issue could say more, so that was a bug, and is fixed | `TwoHistoriesTest` |
 | [A frozen machine's bounded-stale read](bugs/frozen-machine-answers-past-its-bound.md) | A read 1 ms after the last check | An assumption | `ReadCheckTest` |
 

@@ -49,6 +49,19 @@ Below level 3 the import reads the log from its first entry, and refuses if the 
 
 The cost is that an upgraded cluster needs `--as-of` or `--revive` for each first load of a file without a time. As in a migration, the file's clock is believed.
 
+## Own exports
+
+A cluster's own export learns of deletes from the change stream, and no put can be conditional on that. A key that was written and deleted between the reading and the put came back.
+Our first idea was to add the existing condition to those puts. That covers too little: the main use is undoing a mass delete, and such a bucket tracks nothing.
+
+So the import begins a migration where a chunk has a free key in an untracked bucket, and finishes it at the end. The order matters: begin, note the keys' tombstones, read the stream, and put
+on condition of what was noted. A tombstone that is read after the stream can hide a delete, and refusing every key with a tombstone would refuse a mass delete that happened during a migration.
+
+It costs one more read for each 1,000 free keys. An import that is stopped leaves its migration on, and says so beforehand. Two other ways were not built:
+
+- Have the operator begin the migration. That adds two steps to the runbook, and breaks 0.3.0's.
+- Have the leader remember recent deletes, for a condition on an index. That leaves no state behind, but costs every delete something, and each election fails all puts in flight.
+
 ## Passed over
 
 | Option | Why not |

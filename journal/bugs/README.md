@@ -81,7 +81,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
 | fixed; an assumption remains | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
 | fixed | [Periods that a reset under 0.2.0 left unmarked stayed exact](periods-left-unmarked-by-0.2.0.md) |
-| narrowed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |
+| assumed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |
 | fixed; an assumption remains | [Through the proxy, a HEAD lacks headers that the store's GET has](head-lacks-the-stores-headers.md) |
 | fixed | [A client reports another history where there is none](false-wrong-cluster.md) |
 | fixed | [A leader answers an operator from what it knew before the request](admin-answer-from-old-knowledge.md) |

@@ -60,7 +60,10 @@ The migration marks [what 0.2.0 left unmarked](periods-left-unmarked-by-0.2.0.md
 
 ## What remains
 
-These are [assumptions](../../docs/concepts/guarantees.md#assumptions), since no clock in the cluster witnesses them:
+Below format level 3 no step is logged, so a jump that nobody resets leaves its periods exact. The voters do see that step, so it is a bug, but they may log only what 0.3.0 can read.
+`WrongClocksTest.norDoesOneBeforeTheUpgrade` is expected to fail.
+
+These two are [assumptions](../../docs/concepts/guarantees.md#assumptions), since no clock in the cluster witnesses them:
 
 - Most clocks drift, or move in steps of 5 s or less. A later step back marks 31 days, or less if a restart seems to explain it. A drift that is slewed back is never noticed.
   `WrongClocksTest.anOutageDoesNotHideADrift` is expected to fail.

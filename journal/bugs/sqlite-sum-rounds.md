@@ -1,7 +1,7 @@
 # SQLite's `sum` rounds amounts past 64 bits
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** assumed
 - **Found by:** the manual, which gave it as a caveat
 - **Cases:** none
 
@@ -33,6 +33,6 @@ None.
 
 ## What remains
 
-A user's own `sum` or `+` over such a cell still rounds, to about 16 digits. No stored value can both be read exactly and make `sum` fail.
+A user's own `sum` or `+` over such a cell still rounds, to about 16 digits. No stored value can both be read exactly and make `sum` fail, so this is [an assumption](../../docs/concepts/guarantees.md#other-software).
 
 `ManualSqlTest.aPlainSumPastSixtyFourBitsIsExactOrFails` is expected to fail.

@@ -213,6 +213,18 @@ class WrongClocksTest extends OnEachEngine {
     assertThat(bill().coverage().flaws()).singleElement().asString().contains("provisional");
   }
 
+  /** Below format level 3 the leader logs no step, so the log only shows the later time. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneBeforeTheUpgrade() throws Exception {
+    tick(520, 600);
+    mirror();
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+  }
+
   @Test
   void confirmingAStepMakesItsPeriodsExact() throws Exception {
     step(250, 520);

@@ -55,7 +55,8 @@ final class DeleteWatch {
   }
 
   CompletableFuture<?> note(String bucket, List<KeyRows> keys) {
-    return reader.apply(bucket, keys.stream().map(key -> key.key().toStringUtf8()).toList())
+    return reader
+        .apply(bucket, keys.stream().map(key -> key.key().toStringUtf8()).toList())
         .thenAccept(
             found -> {
               for (int i = 0; i < keys.size(); i++) {

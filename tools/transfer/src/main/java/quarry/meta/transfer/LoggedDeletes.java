@@ -96,8 +96,8 @@ final class LoggedDeletes {
   }
 
   /**
-   * Reads the deletes up to now. Below format level 3 there is no {@link DeleteWatch}, so this also reports the
-   * rows that may have been stored just after one.
+   * Reads the deletes up to now. Below format level 3 there is no {@link DeleteWatch}, so this also
+   * reports the rows that may have been stored just after one.
    */
   ImportCounts catchUp() {
     ImportCounts raced = new ImportCounts();

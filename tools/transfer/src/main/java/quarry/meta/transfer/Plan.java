@@ -63,8 +63,8 @@ final class Plan {
   }
 
   /**
-   * Plans as if every key were free and had no unknown tombstone. Only the writes can show that, so all
-   * keys need one.
+   * Plans as if every key were free and had no unknown tombstone. Only the writes can show that, so
+   * all keys need one.
    */
   Plan unseen(List<KeyRows> keys) {
     keys.forEach(key -> settleFree(key, deletes.watch.tombstoneOf(bucket, key)));
@@ -128,7 +128,9 @@ final class Plan {
       leave(settlement).unsettled(winner.row().place(), DELETED_MEANWHILE);
     } else if (!winner.state().deleted()) {
       PutOp put = put(winner.state()).ifAbsent();
-      boolean isGuarded = deletes.needsWatch(winner.row()) || (deletes.areTracked && deletes.foreign.govern(winner.row()));
+      boolean isGuarded =
+          deletes.needsWatch(winner.row())
+              || (deletes.areTracked && deletes.foreign.govern(winner.row()));
       add(key, settlement, isGuarded ? put.ifNotDeletedSince(tracking, tombstone) : put)
           .stored(winner.state());
     } else if (tracking.getState() == DeleteTracking.State.UNTRACKED) {
