@@ -99,7 +99,7 @@ class ImportRaceTest {
           public void onProgress(double fraction, long rows) {}
         };
     ImportReport report =
-        new Importer(List.of(export), ImportOptions.DEFAULTS, racer).load(client, dir);
+        new Importer(List.of(export), ImportOptions.DEFAULTS, racer).load(client, dir, false);
     if (!hasRaced.get()) {
       throw new IllegalStateException("the import added no class, so there was no race");
     }
