@@ -38,6 +38,13 @@ final class LoadShedder {
   /** In {@link Call#work}. */
   private long credit;
 
+  /**
+   * The highest price since the credit was last empty. Every refusal waits for this much credit.
+   * Otherwise what is saved up for a batch would pay for refusing every single read, and a client
+   * that has been refused sends only single reads until one is answered.
+   */
+  private long highestPrice;
+
   private long drainedAt;
 
   LoadShedder(BooleanSupplier areMergesBehind, RequestCounters counters) {
@@ -56,7 +63,8 @@ final class LoadShedder {
     drainedAt += drained * NANOS_PER_DRAINED_WORK;
     credit = Math.clamp(credit - drained, 0, credit);
     long price = (long) ANSWERS_PER_REFUSAL * read.work();
-    if (credit < price) {
+    highestPrice = Math.min(MAX_CREDIT, credit == 0 ? price : Math.max(highestPrice, price));
+    if (credit < Math.max(highestPrice, price)) {
       credit = Math.min(MAX_CREDIT, credit + read.work());
       return null;
     }
