@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -41,11 +42,18 @@ class ListedPageTest extends S3Fixture {
         .collect(Collectors.joining());
   }
 
+  /** An MD5, or a little shorter or longer. */
+  private String hexEtag() {
+    byte[] bytes = new byte[RecordHead.MD5_BYTES + random.nextInt(-1, 2)];
+    random.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
   /** Every field but the key is sometimes absent, so that one kept from a neighbour shows. */
   private ObjectRecord record() {
     return ObjectRecord.newBuilder()
         .setKey(ByteString.copyFromUtf8(text(1)))
-        .setEtag(text(0))
+        .setEtag(random.nextBoolean() ? text(0) : hexEtag())
         .setSize(random.nextBoolean() ? 0 : random.nextLong(Long.MAX_VALUE))
         .setStorageClass(random.nextBoolean() ? "" : "GLACIER")
         .setModifiedMs(random.nextBoolean() ? 0 : random.nextLong(YEAR_9999_MS))
@@ -65,12 +73,19 @@ class ListedPageTest extends S3Fixture {
       out.writeRawByte(EntryReader.OBJECT);
       out.writeUInt32NoTag(0);
       out.writeBytesNoTag(record.getKey());
+      String etag = record.getEtag();
+      int form = etag.matches("[0-9a-f]{30,}") ? RecordHead.ETAG_HEX : 0;
+      form = form != 0 && etag.length() == 2 * RecordHead.MD5_BYTES ? RecordHead.ETAG_MD5 : form;
       out.writeRawByte(
-          RecordHead.CLASSES.indexOf(StorageClasses.of(record)) << RecordHead.CLASS_SHIFT);
+          form | RecordHead.CLASSES.indexOf(StorageClasses.of(record)) << RecordHead.CLASS_SHIFT);
       out.writeUInt64NoTag(record.getVersion());
       out.writeUInt64NoTag(record.getModifiedMs());
       out.writeUInt64NoTag(record.getSize());
-      out.writeStringNoTag(record.getEtag());
+      switch (form) {
+        case RecordHead.ETAG_MD5 -> out.writeRawBytes(HexFormat.of().parseHex(etag));
+        case RecordHead.ETAG_HEX -> out.writeByteArrayNoTag(HexFormat.of().parseHex(etag));
+        default -> out.writeStringNoTag(etag);
+      }
     }
     out.flush();
     return rows.toByteString();

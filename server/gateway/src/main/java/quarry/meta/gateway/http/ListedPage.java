@@ -61,6 +61,8 @@ public final class ListedPage {
     }
   }
 
+  public static final int MD5_DIGITS = 2 * RecordHead.MD5_BYTES;
+
   private static final byte[][] CLASSES =
       RecordHead.CLASSES.stream().map(name -> name.getBytes(US_ASCII)).toArray(byte[][]::new);
 
@@ -77,8 +79,8 @@ public final class ListedPage {
    */
   public final Span name = new Span();
 
-  public final Span etag = new Span();
-  public final Span storageClass = new Span();
+  private final Span etag = new Span();
+  private final Span storageClass = new Span();
 
   private final EntryReader rows = new EntryReader();
   private final ByteBuilder rowBytes = new ByteBuilder();
@@ -135,24 +137,7 @@ public final class ListedPage {
     }
     name.set(rows.name(), 0, rows.nameLength());
     isPrefix = rows.isPrefix();
-    if (!isPrefix) {
-      showLabel(rows.head(), rows.label());
-    }
     return true;
-  }
-
-  private void showLabel(RecordHead head, byte[] label) {
-    if (head.hasHexEtag()) {
-      Words.unpackDigits(label, head.etagAt, digits, 0, 2 * head.etagLength);
-      etag.set(digits, 0, 2 * head.etagLength);
-    } else {
-      etag.set(label, head.etagAt, head.etagLength);
-    }
-    if (head.classNumber() == RecordHead.OTHER_CLASS) {
-      storageClass.set(label, head.classAt, head.classLength);
-    } else {
-      storageClass.set(CLASSES[head.classNumber()], 0, CLASSES[head.classNumber()].length);
-    }
   }
 
   private boolean nextParsed() {
@@ -162,8 +147,6 @@ public final class ListedPage {
     if (!isPrefix) {
       record = objects.get(entry);
       name.set(record.getKey());
-      etag.set(record.getEtagBytes());
-      storageClass.set(ByteString.copyFromUtf8(StorageClasses.of(record)));
       return true;
     } else if (entry - objects.size() < parsed.getPrefixesCount()) {
       name.set(parsed.getPrefixes(entry - objects.size()));
@@ -182,11 +165,43 @@ public final class ListedPage {
     return isPrefix;
   }
 
-  /**
-   * Whether the etag is known to be hexadecimal, and the storage class to be the standard class.
-   */
+  /** Whether the etag is known to be an MD5, and the storage class to be the standard class. */
   public boolean hasUsualLabel() {
-    return record == null && rows.head().hasHexEtag() && rows.head().classNumber() == 0;
+    RecordHead head = rows.head();
+    return record == null
+        && head.hasHexEtag()
+        && head.etagLength == RecordHead.MD5_BYTES
+        && head.classNumber() == 0;
+  }
+
+  /** Writes the {@link #MD5_DIGITS} of a usual label's etag. */
+  public void fillMd5(byte[] out, int at) {
+    Words.unpackDigits(rows.label(), rows.head().etagAt, out, at, MD5_DIGITS);
+  }
+
+  public Span etag() {
+    RecordHead head = rows.head();
+    if (record != null) {
+      etag.set(record.getEtagBytes());
+    } else if (head.hasHexEtag()) {
+      Words.unpackDigits(rows.label(), head.etagAt, digits, 0, 2 * head.etagLength);
+      etag.set(digits, 0, 2 * head.etagLength);
+    } else {
+      etag.set(rows.label(), head.etagAt, head.etagLength);
+    }
+    return etag;
+  }
+
+  public Span storageClass() {
+    RecordHead head = rows.head();
+    if (record != null) {
+      storageClass.set(ByteString.copyFromUtf8(StorageClasses.of(record)));
+    } else if (head.classNumber() == RecordHead.OTHER_CLASS) {
+      storageClass.set(rows.label(), head.classAt, head.classLength);
+    } else {
+      storageClass.set(CLASSES[head.classNumber()], 0, CLASSES[head.classNumber()].length);
+    }
+    return storageClass;
   }
 
   public long size() {

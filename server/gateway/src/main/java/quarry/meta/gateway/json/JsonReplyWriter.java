@@ -144,9 +144,9 @@ final class JsonReplyWriter {
     out.writeFieldName(SIZE);
     out.writeNumber(page.size());
     out.writeFieldName(ETAG);
-    text(page.etag);
+    text(page.etag());
     out.writeFieldName(STORAGE_CLASS);
-    text(page.storageClass);
+    text(page.storageClass());
     out.writeFieldName(MODIFIED_MS);
     out.writeNumber(page.modifiedMs());
     out.writeFieldName(VERSION);

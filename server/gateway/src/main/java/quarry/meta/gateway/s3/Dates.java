@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.util.Date;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.rows.Words;
 
 /**
  * S3's two ways to write a time. Both show whole seconds, as S3 does, so that a listing and a HEAD
@@ -20,6 +21,8 @@ final class Dates {
   private static final byte[] HTTP_FORM = "Thu, 01 Jan 1970 00:00:00 GMT".getBytes(US_ASCII);
   private static final byte[] WEEKDAYS = "MonTueWedThuFriSatSun".getBytes(US_ASCII);
   private static final byte[] MONTHS = "JanFebMarAprMayJunJulAugSepOctNovDec".getBytes(US_ASCII);
+
+  private static final long MIDNIGHT = Words.get("00:00:00".getBytes(US_ASCII), 0);
 
   private Dates() {}
 
@@ -47,27 +50,23 @@ final class Dates {
 
   /** Formats a listing's times. Neighbours are mostly of one day, so the last date is kept. */
   static final class IsoWriter {
-    private final byte[] out;
-    private final int at;
+    static final String FORM = "1970-01-01T00:00:00.000Z";
+
+    private final byte[] date = FORM.getBytes(US_ASCII);
     private long day;
 
-    /** Takes the markup that surrounds each time. */
-    IsoWriter(String before, String after) {
-      out = (before + "1970-01-01T00:00:00.000Z" + after).getBytes(US_ASCII);
-      at = before.length();
-    }
-
-    /** The result lasts until the next call. */
-    byte[] format(long epochMillis) {
+    /** Fills in a copy of {@link #FORM}. */
+    void fill(byte[] out, int at, long epochMillis) {
       if (day(epochMillis) != day) {
         day = day(epochMillis);
-        LocalDate date = LocalDate.ofEpochDay(day);
-        year(out, at, date);
-        twoDigits(out, at + 5, date.getMonthValue());
-        twoDigits(out, at + 8, date.getDayOfMonth());
+        LocalDate local = LocalDate.ofEpochDay(day);
+        year(date, 0, local);
+        twoDigits(date, 5, local.getMonthValue());
+        twoDigits(date, 8, local.getDayOfMonth());
       }
+      Words.set(out, at, Words.get(date, 0));
+      Words.set(out, at + Long.BYTES, Words.get(date, Long.BYTES));
       timeOfDay(out, at + 11, epochMillis);
-      return out;
     }
   }
 
@@ -80,11 +79,12 @@ final class Dates {
     twoDigits(out, at + 2, date.getYear() % 100);
   }
 
+  /** Writes {@code 11:46:41} as one word, dividing its three numbers by ten at once. */
   private static void timeOfDay(byte[] out, int at, long epochMillis) {
     int second = Math.floorMod(seconds(epochMillis), SECONDS_PER_DAY);
-    twoDigits(out, at, second / 3600);
-    twoDigits(out, at + 3, second / 60 % 60);
-    twoDigits(out, at + 6, second % 60);
+    long numbers = second / 3600 | (long) (second / 60 % 60) << 24 | (long) (second % 60) << 48;
+    long tens = ((numbers * 103) >>> 10) & 0x000F00000F00000FL;
+    Words.set(out, at, MIDNIGHT + tens + ((numbers - 10 * tens) << Byte.SIZE));
   }
 
   private static void twoDigits(byte[] out, int at, int value) {

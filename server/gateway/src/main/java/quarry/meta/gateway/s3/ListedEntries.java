@@ -17,20 +17,29 @@ final class ListedEntries {
     VERSIONS("Version", "<VersionId>null</VersionId><IsLatest>true</IsLatest>", Xml.OWNER);
 
     private final byte[] opening;
-    private final String afterKey;
+    private final int timeAt;
+    private final byte[] keyToEtag;
+
+    /** Has room for the digits of an MD5. */
+    private final byte[] keyToSize;
+
     private final byte[] closing;
     private final byte[] standardClosing;
 
     Template(String element, String version, String owner) {
       opening = ascii('<' + element + "><Key>");
-      afterKey = "</Key>" + version + "<LastModified>";
+      String beforeTime = "</Key>" + version + "<LastModified>";
+      String beforeEtag = beforeTime + Dates.IsoWriter.FORM + "</LastModified><ETag>&quot;";
+      timeAt = beforeTime.length();
+      keyToEtag = ascii(beforeEtag);
+      keyToSize = ascii(beforeEtag + "0".repeat(ListedPage.MD5_DIGITS) + AFTER_ETAG);
       String afterClass = "</StorageClass>" + owner + "</" + element + '>';
       closing = ascii(afterClass);
       standardClosing = ascii("</Size><StorageClass>" + StorageClasses.STANDARD + afterClass);
     }
   }
 
-  private static final byte[] AFTER_ETAG = ascii("&quot;</ETag><Size>");
+  private static final String AFTER_ETAG = "&quot;</ETag><Size>";
   private static final byte[] AFTER_SIZE = ascii("</Size><StorageClass>");
   private static final byte[] BEFORE_PREFIX = ascii("<CommonPrefixes><Prefix>");
   private static final byte[] AFTER_PREFIX = ascii("</Prefix></CommonPrefixes>");
@@ -41,13 +50,12 @@ final class ListedEntries {
   final ByteBuilder objects = OBJECTS.get().clear();
   final ByteBuilder prefixes = PREFIXES.get().clear();
 
-  private final Dates.IsoWriter times;
+  private final Dates.IsoWriter times = new Dates.IsoWriter();
   private final Template template;
   private final boolean urlEncoded;
 
   ListedEntries(Template template, boolean urlEncoded) {
     this.template = template;
-    this.times = new Dates.IsoWriter(template.afterKey, "</LastModified><ETag>&quot;");
     this.urlEncoded = urlEncoded;
   }
 
@@ -65,18 +73,20 @@ final class ListedEntries {
     return count;
   }
 
+  /** Digits are written over the copied markup. Copying digits that are fresh stalls a processor. */
   private void writeObject(ListedPage page, ByteBuilder out) {
     writeName(page.name, out.add(template.opening));
-    out.add(times.format(page.modifiedMs()));
+    int keyEnd = out.length();
     if (page.hasUsualLabel()) {
-      out.add(page.etag.bytes(), page.etag.offset(), page.etag.length());
-      out.add(AFTER_ETAG).addDecimal(page.size()).add(template.standardClosing);
+      page.fillMd5(out.add(template.keyToSize).array(), keyEnd + template.keyToEtag.length);
+      out.addDecimal(page.size()).add(template.standardClosing);
     } else {
-      writeText(page.etag, out);
+      writeText(page.etag(), out.add(template.keyToEtag));
       out.add(AFTER_ETAG).addDecimal(page.size());
-      writeText(page.storageClass, out.add(AFTER_SIZE));
+      writeText(page.storageClass(), out.add(AFTER_SIZE));
       out.add(template.closing);
     }
+    times.fill(out.array(), keyEnd + template.timeAt, page.modifiedMs());
   }
 
   private void writeName(ListedPage.Span name, ByteBuilder out) {

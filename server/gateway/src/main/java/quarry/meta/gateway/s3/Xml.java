@@ -76,7 +76,8 @@ final class Xml {
 
   /** Appends a time as {@code 2027-01-05T11:46:41.000Z}. */
   Xml time(long epochMillis) {
-    out.add(new Dates.IsoWriter("", "").format(epochMillis));
+    int at = out.length();
+    new Dates.IsoWriter().fill(out.add(Dates.IsoWriter.FORM).array(), at, epochMillis);
     return this;
   }
 
