@@ -52,6 +52,41 @@ Each row compares the request loops' CPU of two builds in the same turns, as the
 
 Three small changes are below what these turns can show, so we give their shares of a profile from before. Netty's check of header values took 4.5%, its leak detector 2%, and `String.hashCode` of the access key and credential 2%.
 
+## A second pass
+
+`testing/bench/s3.sh` now runs this method in one command, and also looks for the highest rate within a p99 of 10 ms. Its mix is 80% HEADs, and 10%, 9.5% and 0.5% lists of 2, 20 and 1,000, evenly spaced.
+**That rate is still unmeasured.** The only run shared four cores with other clusters, at a load of 100, and had a p99 of 95 ms at its first step of 1,000 reads a second.
+
+**Where the time goes.** These profiles are of `9f0f3592` behind a one-core proxy, with 400,000 keys, on an AMD EPYC whose cores were free just then. Shares are of the request loops.
+
+| | Reads/s | Listener, µs | Loops, µs | The largest parts |
+|---|---|---|---|---|
+| HeadObject | 14,900 | 34 | 20 | Signature 13%; system calls 12%; HPACK's decoding 10%; the store 3% |
+| List of 20 | 13,800 | 71 | 53 | Sending 19%; other system calls 12%; the store 12%; TLS 10%; XML 9% |
+| Page of 1,000 | 2,100 | 636 | 529 | The store 28%; decoding rows and writing XML 27%; sending 15%; TLS 11% |
+
+The core thread took 0.45 of what the loops took for HEADs. A sixth of that was applying writes, and most of the rest was waking, timers and read checks. That cost depends little on the rate, so a faster proxy should shrink its share.
+The kernel and TLS take two fifths of a short list, and only shared connections can divide that. We know of no other way to its floor.
+
+| Change | Loops' CPU against the build before, as the median and range of rounds | |
+|---|---|---|
+| An object's markup from key to size is copied once, and its time and MD5 are written over the copy. An object takes four copies and not six | Page: 0.96 (0.74–1.06), and 0.95 (0.88–1.01) in a second run. List of 20: 0.99 (0.95–1.02) | Kept |
+| HTTP/2's header values are checked without a copy, and one word says which of a request's fields are absent | HEAD: 0.99 (0.89–1.04), and 1.02 to 1.07 in the four warm rounds of a second run | Reverted |
+
+Both were in one build. The first does almost nothing for a HEAD, and the second is a negligible part of a page. Looking up absent fields had 2.6% of the profile, which we took for misses in their map. Removing the lookups showed no gain.
+
+**Beside 0.3.0,** in one run with two million keys. Other clusters took two thirds of the same cores, so the rates were a third to a seventh of those above, and costs that do not depend on the rate weighed more.
+
+| The listener's µs: median (range) of five rounds | 0.3.0 | `9f0f3592` | With both changes | Its ratio to 0.3.0; floor |
+|---|---|---|---|---|
+| HeadObject through the proxy | 112 (91–138) | 46 (39–60) | 45 (34–57) | 0.40; 0.5, met in this run |
+| List of 20 through the proxy | 163 (153–176) | 147 (125–156) | 142 (129–154) | 0.87; 0.5, missed |
+| Page of 1,000 through the proxy | 1,193 (1,129–1,246) | 970 (773–1,150) | 885 (813–948) | 0.74; 0.5, missed |
+| HeadObject, direct. nginx took 29 | 94 (65–104) | 113 (82–138) | 123 (91–173) | 4.3 times nginx; 1.5, missed |
+
+In the last row tests ran on the same cores too, and the newer listeners answered a third as many reads as 0.3.0. Their loops run at a lower priority ([bursts](bursts.md)), which probably let the other processes starve them.
+No answer was wrong. Three warm-ups on those crowded cores met a 503, twice from the newest listener and once from a proxy. We did not record why, and no measured round had one. The manual keeps the first pass's figures, which came from quieter cores.
+
 ## Designs that lost
 
 **Every read over HTTP/2.** This was the plan. But HAProxy 2.6 acknowledges data that it cannot pass on, and then stops reading the whole connection. A job that asked for a page of 1.1 MB and did not read it

@@ -14,6 +14,8 @@ bench=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
 # A build's ports, from its first.
 json=1 s3=2 listener_native=10 listener_json=11 listener_s3=12 proxied=30
 nginx_port=$((PORT - 1)) quarry_port=$((PORT - 2))
+# The mean, when eleven connections send batches of 22 and one sends the canary.
+WRITES_A_REQUEST=20
 declare -A first_port listener proxy
 
 start() {
@@ -89,7 +91,7 @@ start_build() {
 
 # Overwrites keys at this rate a second, and sets $writer. A canary among them lets readers check freshness.
 start_writes() {
-  LOAD_CORES=$VOTER_CORES send "$1" admin $json mode=write conns=12 rate=$(($2 / 20)) batch=22 secs="$3" label=writes >"$work/$1-writes.log" &
+  LOAD_CORES=$VOTER_CORES send "$1" admin $json mode=write conns=12 rate=$(($2 / WRITES_A_REQUEST)) batch=22 secs="$3" label=writes >"$work/$1-writes.log" &
   writer=$!
 }
 
@@ -144,7 +146,7 @@ cpu() {
   kill "${writers[@]}"
 }
 
-# The load is open loop. A rate counts if 99% of it was answered, and nothing failed or went to Quarry.
+# The load is open loop. A rate counts if 99% of it and of the writes was answered, and nothing failed or went to Quarry.
 number() {
   local rate result best=0 options=(mode=mix conns=1024 threads=4 ramp=400)
   (measure this $proxied "${options[@]}" secs="$WARM" >/dev/null)
@@ -156,6 +158,8 @@ number() {
     cat "$work/this-writes.log" >&2
     [[ $result =~ \ ([0-9]+)/s.*\ p99=([0-9]+)\.([0-9]).*\ 5xx=0\ broken=0\  && $result != *TO-QUARRY* ]] || break
     ((BASH_REMATCH[1] * 100 >= rate * 99 && BASH_REMATCH[2] * 10 + BASH_REMATCH[3] <= 100)) || break
+    [[ $(<"$work/this-writes.log") =~ \ ([0-9]+)/s ]] || break
+    ((BASH_REMATCH[1] * WRITES_A_REQUEST * 100 >= 20000 * 99)) || break
     best=$rate
   done
   echo "Reads a second behind the proxy within a p99 of 10 ms: $best"

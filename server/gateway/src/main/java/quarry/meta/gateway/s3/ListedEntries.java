@@ -73,7 +73,9 @@ final class ListedEntries {
     return count;
   }
 
-  /** Digits are written over the copied markup. Copying digits that are fresh stalls a processor. */
+  /**
+   * Digits are written over the copied markup. Copying digits that are fresh stalls a processor.
+   */
   private void writeObject(ListedPage page, ByteBuilder out) {
     writeName(page.name, out.add(template.opening));
     int keyEnd = out.length();
