@@ -4,7 +4,6 @@ import static quarry.meta.protocol.rows.Words.ONES;
 
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeadersFactory;
-import io.netty.util.AsciiString;
 import io.netty.util.concurrent.FastThreadLocal;
 import quarry.meta.protocol.rows.Words;
 
@@ -28,25 +27,14 @@ final class HeaderValues {
   }
 
   private static boolean isPrintableAscii(CharSequence value) {
-    if (value.length() < Long.BYTES) {
-      return false;
-    } else if (value instanceof AsciiString ascii) {
-      return isPrintableAscii(ascii.array(), ascii.arrayOffset(), ascii.length());
+    ByteBuilder copy = COPIES.get().clear().add(value);
+    byte[] bytes = copy.reserve(Long.BYTES);
+    Words.set(bytes, copy.length(), 'a' * ONES);
+    long outside = 0;
+    for (int at = 0; at < copy.length(); at += Long.BYTES) {
+      long word = Words.get(bytes, at);
+      outside |= (word - ' ' * ONES) | word | (word + ONES);
     }
-    return isPrintableAscii(COPIES.get().clear().add(value).array(), 0, value.length());
-  }
-
-  private static boolean isPrintableAscii(byte[] bytes, int from, int length) {
-    // The last word overlaps the word before it.
-    int last = from + length - Long.BYTES;
-    long outside = markOutside(Words.get(bytes, last));
-    for (int at = from; at < last; at += Long.BYTES) {
-      outside |= markOutside(Words.get(bytes, at));
-    }
-    return (outside & Words.TOPS) == 0 && bytes[from] != ' ';
-  }
-
-  private static long markOutside(long word) {
-    return (word - ' ' * ONES) | word | (word + ONES);
+    return (outside & Words.TOPS) == 0 && bytes[0] != ' ';
   }
 }

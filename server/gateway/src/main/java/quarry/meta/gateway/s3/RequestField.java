@@ -259,12 +259,6 @@ enum RequestField {
     return String.join(" or ", rule.values.stream().map(Texts::quote).toList());
   }
 
-  /** One of a word's bits. There are more fields than bits, so some share theirs. */
-  @SuppressWarnings("EnumOrdinal") // It is never stored or sent.
-  long bit() {
-    return 1L << (ordinal() % Long.SIZE);
-  }
-
   /** Whether the row stands for every header that begins with its name. */
   boolean isFamily() {
     return this == METADATA || this == CHECKSUMS;

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -27,12 +26,6 @@ final class S3Request {
 
   /** The headers of the rows that stand for many, by their names in lower case. */
   private final SortedMap<String, String> families = new TreeMap<>();
-
-  /**
-   * Has the bit of each field that was sent, which up to two fields share. Most that are asked for
-   * are absent, and the map has left the processor's cache while a read waited for its check.
-   */
-  private long sentBits;
 
   S3Request(HttpRequest head, Target target) {
     this.target = target;
@@ -79,7 +72,6 @@ final class S3Request {
 
   private void add(RequestField field, String name, String value) {
     field.check(operation, value);
-    sentBits |= field.bit();
     BinaryOperator<String> join = (earlier, later) -> repeated(field, name, earlier, later);
     if (field.isFamily()) {
       families.merge(name, value, join);
@@ -126,11 +118,11 @@ final class S3Request {
   }
 
   @Nullable String get(RequestField field) {
-    return (sentBits & field.bit()) == 0 ? null : values.get(field);
+    return values.get(field);
   }
 
   String getOrEmpty(RequestField field) {
-    return Objects.requireNonNullElse(get(field), "");
+    return values.getOrDefault(field, "");
   }
 
   boolean has(RequestField field) {
