@@ -85,7 +85,7 @@ Both were in one build. The first does almost nothing for a HEAD, and the second
 | HeadObject, direct. nginx took 29 | 94 (65–104) | 113 (82–138) | 123 (91–173) | 4.3 times nginx; 1.5, missed |
 
 In the last row tests ran on the same cores too, and the newer listeners answered a third as many reads as 0.3.0. Their loops run at a lower priority ([bursts](bursts.md)), which probably let the other processes starve them.
-No answer was wrong. Three warm-ups on those crowded cores met a 503, twice from the newest listener and once from a proxy. We did not record why, and no measured round had one. The manual keeps the first pass's figures, which came from quieter cores.
+No answer was wrong. Three runs of the generator met 503s on those crowded cores, outside their measured turns: two from the newest listener, and one from a proxy. We did not record how many, or why. The manual keeps the first pass's figures, which came from quieter cores.
 
 ## Designs that lost
 
