@@ -267,11 +267,15 @@ final class Children {
     return freePlaces() == 0;
   }
 
+  private int freePlaces() {
+    return Math.max(0, node.settings().maxChildren() - heldHalves() / 2);
+  }
+
   /**
    * A paced child takes half a place at a voter, since it costs few packets there and none at the
    * leader. That keeps a thousand small listeners within three levels.
    */
-  private int freePlaces() {
+  private int heldHalves() {
     boolean voter = node.progress().isVoter();
     int halves = 0;
     for (Child child : children.values()) {
@@ -279,16 +283,14 @@ final class Children {
         halves += voter && child.isPaced() ? 1 : 2;
       }
     }
-    return Math.max(0, node.settings().maxChildren() - halves / 2);
+    return halves;
   }
 
   private Child admit(Peer from, boolean voter, ChildFeed feed, Follow follow) {
     boolean isExtra = !voter && isFull();
     boolean takesPlace = isExtra && weakestClaim().yieldsTo(follow);
     if (takesPlace) {
-      Child displaced = weakest().orElseThrow();
-      displaced.displaced = true;
-      sendFeeding(displaced);
+      displaceWeakest();
     }
     NodeInfo presumed =
         NodeInfo.newBuilder()
@@ -301,7 +303,19 @@ final class Children {
     Child child = new Child(from, voter, feed, follow, presumed);
     child.displaced = isExtra && !takesPlace;
     children.put(from.id(), child);
+    // An unpaced child needs the room of two paced ones.
+    if (takesPlace
+        && heldHalves() > 2 * node.settings().maxChildren()
+        && weakestClaim().yieldsTo(follow)) {
+      displaceWeakest();
+    }
     return child;
+  }
+
+  private void displaceWeakest() {
+    Child displaced = weakest().orElseThrow();
+    displaced.displaced = true;
+    sendFeeding(displaced);
   }
 
   private void sendFeeding(Child child) {

@@ -44,7 +44,7 @@ final class ModelCluster {
     this.network = new ModelNetwork(world, model);
     this.voterPeers =
         IntStream.rangeClosed(1, Model.VOTERS).mapToObj(n -> peer("voter-" + n)).toList();
-    voterPeers.forEach(peer -> voters.add(start(peer, voterPeers, true, model.voterChildren())));
+    voterPeers.forEach(peer -> voters.add(start(peer, voterPeers, true, model.voterChildren(), 0)));
     runUntil(() -> voters.stream().anyMatch(ModelNode::isLeading), 10 * World.SECONDS);
   }
 
@@ -85,10 +85,14 @@ final class ModelCluster {
 
   /** Starts some more, each of which feeds so many, and returns them. */
   List<ModelNode> startListeners(int count, int maxChildren) {
+    return startListeners(count, maxChildren, model.paceMillis());
+  }
+
+  List<ModelNode> startListeners(int count, int maxChildren, long paceMillis) {
     int first = listeners.size();
     List<Peer> seeds = voterPeers.stream().map(voter -> new Peer("", voter.address())).toList();
     for (int n = first + 1; n <= first + count; n++) {
-      listeners.add(start(peer("listener-" + n), seeds, false, maxChildren));
+      listeners.add(start(peer("listener-" + n), seeds, false, maxChildren, paceMillis));
     }
     return List.copyOf(listeners.subList(first, first + count));
   }
@@ -204,7 +208,8 @@ final class ModelCluster {
         World.SECONDS * store.writesPerEntry() / Model.WRITES_PER_SECOND, () -> write(payload));
   }
 
-  private ModelNode start(Peer self, List<Peer> seeds, boolean voter, int maxChildren) {
+  private ModelNode start(
+      Peer self, List<Peer> seeds, boolean voter, int maxChildren, long paceMillis) {
     ReplicaSettings settings =
         new ReplicaSettings(
             self,
@@ -214,7 +219,7 @@ final class ModelCluster {
             maxChildren,
             model.checkpointBytesPerSecond(),
             ReplicaSettings.DEFAULT_BATCH_BYTES,
-            Duration.ofMillis(voter ? 0 : model.paceMillis()),
+            Duration.ofMillis(paceMillis),
             ReplicaSettings.DEFAULT_PROBES_PER_SECOND,
             Zones.NONE);
     ModelNode node = new ModelNode(this, settings, voter, model.machines(voter));

@@ -68,6 +68,20 @@ class ScaleStudyTest {
   }
 
   @Test
+  void anUnpacedListenerThatMovesUpTakesTheRoomOfTwoPacedOnes() {
+    ModelCluster cluster = new ModelCluster(new Model(32, 2, 4, 1000, 150, 1, 10, 0), 1);
+    cluster.startListenersExcept(16);
+    cluster.world().runFor(20 * World.SECONDS);
+    assertThat(ScaleStudy.countByDepth(cluster.listeners())).containsOnlyKeys(1);
+
+    List<ModelNode> unpaced = cluster.startListeners(16, 6, 0);
+    cluster.world().runFor(30 * World.SECONDS);
+
+    assertThat(ScaleStudy.countByDepth(unpaced)).containsEntry(1, 8L);
+    assertThat(ScaleStudy.countByDepth(cluster.listeners())).containsEntry(1, 8L);
+  }
+
+  @Test
   void aFollowerTakesTwiceAsManyPacedListeners() {
     assertThat(steady(new Model(16, 2, 4, 1000, 150, 1_000, 10, 0)).depth()).isEqualTo(1);
     assertThat(steady(new Model(17, 2, 4, 1000, 150, 1_000, 10, 0)).depth()).isEqualTo(2);
