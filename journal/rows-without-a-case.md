@@ -14,6 +14,12 @@ These are the rest, and those whose entry does not say how they ended. None has 
 | [Five in six JSON calls had no answer](fifty-million-on-machines.md) in one history | Unexplained. Missing names in a certificate are suspected |
 | Write p99 was once 1.9 s while an archive copied its base | It did not show in one run at `2f4eb440`, with 8 million keys and 20,000 writes/s. The slowest write took 35 ms during the 41 s of the copy, and 21 ms in the 20 s before the archiver started. That namespace fits in memory, so a copy that competes for the disk is untried. Bases are still [not paced](archive.md#bases), since a slower copy is likelier to [lose its pin](bugs/long-scan-starts-again.md) |
 
+## Open, with no deterministic test
+
+| Fault | Why it has none |
+|---|---|
+| [A restarted one-core listener takes up to a minute to serve](bugs/restarted-small-listener-is-slow-to-serve.md) | The time goes to the compilers, replay and merges that share one core. The simulator has no processors, and a limit in seconds on real processes would pass or fail with the machine |
+
 ## Probably fixed, and not shown to be
 
 | Fault | What is known |
