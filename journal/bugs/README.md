@@ -226,7 +226,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A copy in the old format can be far larger than its estimate](old-format-copy-exceeds-estimate.md) |
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | narrowed | [A fifth of reads go on failing after a long surge](reads-fail-after-a-long-surge.md) |
-| open | [A fifth of reads go on failing after a long surge](reads-fail-after-a-long-surge.md) |
 | open | [A restarted one-core listener takes up to a minute to serve](restarted-small-listener-is-slow-to-serve.md) |
 | fixed | [Every large fault run fails for want of a log line](large-fault-run-misses-a-log-line.md) |
 | fixed | [A log time that was stuck ahead ended a secret's overlap](stuck-time-ends-an-overlap.md) |
