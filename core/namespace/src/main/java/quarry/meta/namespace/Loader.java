@@ -19,7 +19,6 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.Totals;
-import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.OrderedStore;
@@ -168,10 +167,9 @@ public final class Loader {
     if (row.key()[0] == Keys.OBJECT) {
       newestVersion = Math.max(newestVersion, Records.version(value));
       noteClass(Records.storageClass(value, value.length));
-    } else if (RowKind.of(row.key()) == RowKind.UPLOAD
-        || RowKind.of(row.key()) == RowKind.PART_REMOVAL) {
-      // An upload's id is a version, and must not be given out again while it names parts.
-      newestVersion = Math.max(newestVersion, UploadRows.idOf(row.key()));
+    } else {
+      newestVersion =
+          Math.max(newestVersion, RowKind.of(row.key()).codec().versionInKey(row.key()));
     }
     usage.add(row.key(), value);
     blobs.add(row.key(), value);

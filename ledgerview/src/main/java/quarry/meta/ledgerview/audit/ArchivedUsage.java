@@ -28,7 +28,6 @@ import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.BucketUsage;
-import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -37,7 +36,6 @@ import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.ScanPage;
-import quarry.meta.protocol.wire.StoredRow;
 
 /**
  * Replays an archive's totals by bucket and class. What a bucket with an owner holds is counted a
@@ -88,11 +86,8 @@ public final class ArchivedUsage implements Closeable {
           }
 
           @Override
-          public void otherRow(StoredRow row) {
-            BucketObjects upload = OtherRows.asUpload(row);
-            if (upload != null) {
-              totals.add(ScanPage.newBuilder().addUploads(upload).build());
-            }
+          public void upload(BucketObjects upload) {
+            totals.add(ScanPage.newBuilder().addUploads(upload).build());
           }
 
           @Override

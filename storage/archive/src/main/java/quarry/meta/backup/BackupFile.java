@@ -36,6 +36,9 @@ public final class BackupFile {
     /** Follows each other row that holds part of a bucket: see {@link OtherRows#asBucket}. */
     default void bucketDetails(BucketRecord part) {}
 
+    /** Follows each other row that holds an open upload. */
+    default void upload(BucketObjects upload) {}
+
     default void objects(BucketObjects run) {}
 
     /** Gets each bucket, other row and object again, in its stored form. */
@@ -143,6 +146,10 @@ public final class BackupFile {
       BucketRecord part = OtherRows.asBucket(row);
       if (part != null) {
         visitor.bucketDetails(part);
+      }
+      BucketObjects upload = OtherRows.asUpload(row);
+      if (upload != null) {
+        visitor.upload(upload);
       }
     }
     return header;

@@ -22,6 +22,11 @@ public interface RowCodec {
     return value;
   }
 
+  /** Returns a version in the row's key that a loaded store must not give out again, or 0. */
+  default long versionInKey(byte[] key) {
+    return 0;
+  }
+
   /** The codec of a kind whose rows count towards their bucket's totals and quotas. */
   interface Counted extends RowCodec {
     /** Returns how many objects a value, or its {@link #loggedOldValue}, adds to the totals. */

@@ -21,6 +21,11 @@ public final class UploadRows {
 
   static final class Codec implements RowCodec.Streamed, RowCodec.Counted {
     @Override
+    public long versionInKey(byte[] key) {
+      return idOf(key);
+    }
+
+    @Override
     public int countedObjects(byte[] value) {
       return 0;
     }
@@ -51,6 +56,11 @@ public final class UploadRows {
   }
 
   static final class RemovalCodec implements RowCodec.Streamed {
+    @Override
+    public long versionInKey(byte[] key) {
+      return idOf(key);
+    }
+
     @Override
     public boolean needsObjectModel() {
       return true;
