@@ -16,6 +16,7 @@ import quarry.meta.client.CompleteOp;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Session;
 import quarry.meta.client.Upload;
 import quarry.meta.client.Uploads;
 import quarry.meta.protocol.Texts;
@@ -173,7 +174,8 @@ final class UploadCommand {
     @Override
     int run(QuarryClient client) {
       ObjectPath path = ObjectPath.prefix(target);
-      for (UploadPage page : freshness.apply(client).uploads().list(path.bucket(), path.key())) {
+      Session session = freshness.apply(client);
+      for (UploadPage page : session.uploads().list(path.bucket(), path.key())) {
         for (ObjectRecord upload : page.getUploadsList()) {
           String key = upload.getKey().toStringUtf8();
           output.print(
@@ -185,7 +187,7 @@ final class UploadCommand {
                           upload.getPartCount(),
                           upload.getSize(),
                           new ObjectPath(path.bucket(), key)),
-              () -> ObjectJson.of(new ObjectInfo(key, upload)));
+              () -> ObjectJson.of(new ObjectInfo(key, upload)).put("index", session.index()));
         }
         if (!output.isOpen()) {
           break;
@@ -212,7 +214,8 @@ final class UploadCommand {
     @Override
     int run(QuarryClient client) {
       ObjectPath path = ObjectPath.object(target);
-      Uploads uploads = freshness.apply(client).uploads();
+      Session session = freshness.apply(client);
+      Uploads uploads = session.uploads();
       PartPage all =
           id == null
               ? uploads.parts(path.bucket(), path.key())
@@ -226,7 +229,7 @@ final class UploadCommand {
                         part.getOffset(),
                         part.getSize(),
                         Texts.escape(part.getEtag())),
-            () -> json(part));
+            () -> json(part).put("index", session.index()));
       }
       return ExitCode.OK;
     }

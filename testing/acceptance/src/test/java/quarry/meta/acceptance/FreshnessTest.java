@@ -37,15 +37,19 @@ import quarry.meta.acceptance.ReadTable.Kind;
 import quarry.meta.acceptance.ReadTable.Row;
 import quarry.meta.acceptance.ReadTable.Way;
 import quarry.meta.client.AsyncSession;
+import quarry.meta.client.CompleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.client.Upload;
+import quarry.meta.client.Uploads;
 import quarry.meta.faults.inject.Network;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.server.NodeConfig;
 
@@ -58,6 +62,7 @@ import quarry.meta.server.NodeConfig;
 class FreshnessTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final NodeConfig.Tuning ONE_CHILD = new NodeConfig.Tuning(0, 0, 0, 0, 1, 0);
+  private static final Part PART = Part.newBuilder().setNumber(1).setSize(1).setEtag("p").build();
 
   private final List<Row> rows = new ReadTable().rows;
   private final Network network = new Network();
@@ -66,6 +71,7 @@ class FreshnessTest {
   private final Path dir;
   private final LocalCluster cluster;
   private final QuarryClient client;
+  private final Upload upload;
 
   FreshnessTest(@TempDir Path dir) throws IOException, InterruptedException {
     this.dir = dir;
@@ -78,6 +84,11 @@ class FreshnessTest {
     client =
         QuarryClient.builder(cluster.describe().addresses()).timeout(Duration.ofSeconds(8)).build();
     client.withTimeout(PATIENCE).createBucket(ReadTable.BUCKET);
+    client
+        .withTimeout(PATIENCE)
+        .uploads()
+        .complete(beginUpload(), CompleteOp.of("e", List.of(PART)));
+    upload = beginUpload();
     write();
   }
 
@@ -114,6 +125,7 @@ class FreshnessTest {
   @Test
   void aHealthyNodeAnswersEachReadWithAnIndexThatKeepsItsPromise() throws IOException {
     openSites();
+    beginUpload(); // No pin may show it.
     long written = write();
 
     forEachCell(
@@ -231,7 +243,7 @@ class FreshnessTest {
             .orElseThrow();
     for (ClusterFile.Node node :
         Stream.concat(Stream.of(follower), file.listeners().stream()).toList()) {
-      sites.add(new ReadSite(file, node, client, dir));
+      sites.add(new ReadSite(file, node, client, upload, dir));
     }
     await("a listener below another")
         .atMost(PATIENCE)
@@ -246,6 +258,13 @@ class FreshnessTest {
   private long write() {
     PutOp put = PutOp.of(ReadTable.KEY, 1, "e").body(ByteString.copyFromUtf8("x"));
     return client.withTimeout(PATIENCE).put(ReadTable.BUCKET, put).index();
+  }
+
+  private Upload beginUpload() {
+    Uploads uploads = client.withTimeout(PATIENCE).uploads();
+    Upload begun = uploads.begin(ReadTable.BUCKET, PutOp.of(ReadTable.PARTED, 0, ""));
+    uploads.putPart(begun, PART);
+    return begun;
   }
 
   /** A loaded machine may make a healthy node refuse for a moment. */

@@ -26,6 +26,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.client.Upload;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.OpenPin;
@@ -61,18 +62,22 @@ final class ReadSite implements AutoCloseable {
   final long pinId;
   final long pinIndex;
   final Snapshot snapshot;
+  final Upload upload;
   private final QuarryClient client;
   private final S3Client s3;
   private final Path files;
 
-  ReadSite(ClusterFile cluster, ClusterFile.Node node, QuarryClient client, Path files)
+  ReadSite(
+      ClusterFile cluster, ClusterFile.Node node, QuarryClient client, Upload upload, Path files)
       throws InvalidProtocolBufferException {
     this.node = node;
     this.client = client;
+    this.upload = upload;
     this.files = files;
-    Session at = client.newSession().at(node.address());
+    // The bucket has parts, so its changes and pinned records need the object model.
+    Session at = client.newSession().withObjectModel().at(node.address());
     snapshot = at.snapshot();
-    OpenPin.Builder open = OpenPin.newBuilder().setLeaseMs(PIN_LEASE_MS);
+    OpenPin.Builder open = OpenPin.newBuilder().setLeaseMs(PIN_LEASE_MS).setObjectModel(true);
     Reply pinned = at.async().send(Request.newBuilder().setOpenPin(open).build()).join();
     pinId = Pin.parseFrom(pinned.getBody()).getPinId();
     pinIndex = pinned.getIndex();
@@ -99,7 +104,9 @@ final class ReadSite implements AutoCloseable {
     if (reply.getError() == ErrorCode.UNAVAILABLE || reply.getMessage().contains("minIndex")) {
       return OptionalLong.empty();
     }
-    assertThat(reply.getError()).isIn(ErrorCode.OK, ErrorCode.NO_SUCH_KEY);
+    assertThat(reply.getError())
+        .as("%s: %s", request, reply.getMessage())
+        .isIn(ErrorCode.OK, ErrorCode.NO_SUCH_KEY);
     return OptionalLong.of(reply.getIndex());
   }
 
@@ -142,7 +149,12 @@ final class ReadSite implements AutoCloseable {
   }
 
   OptionalLong java(Ask ask, ToLongFunction<Session> read) {
-    Session session = client.resume(cursorAt(ask.minIndex())).at(node.address()).withoutRetries();
+    Session session =
+        client
+            .resume(cursorAt(ask.minIndex()))
+            .withObjectModel()
+            .at(node.address())
+            .withoutRetries();
     try {
       return OptionalLong.of(
           read.applyAsLong(ask.stale() ? session.withMaxStaleness(ANY_AGE) : session));

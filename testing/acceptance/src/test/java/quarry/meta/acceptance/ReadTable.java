@@ -20,6 +20,7 @@ import quarry.meta.client.Cursor;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.client.Uploads;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Request;
 import software.amazon.awssdk.awscore.AwsResponse;
@@ -32,6 +33,9 @@ import software.amazon.awssdk.services.s3.S3Client;
 final class ReadTable {
   static final String BUCKET = "fresh";
   static final String KEY = "key";
+
+  /** Has an object made of parts, and an open upload with a part. */
+  static final String PARTED = "parted";
 
   enum Way {
     NATIVE,
@@ -70,24 +74,24 @@ final class ReadTable {
           Way.JSON,
           words(
               "create-bucket delete-bucket update-bucket put delete rename batch add-voter"
-                  + " remove-voter"
+                  + " remove-voter copy patch begin-upload put-part complete-upload abort-upload"
                   + " transfer-leader add-storage-class remove-storage-class reset-time"),
           Way.JAVA,
           words(
               "createBucket deleteBucket updateBucket put delete rename renameIfAbsent batch"
-                  + " admin async at requiringCompleteBuckets"
+                  + " copy patch admin async at requiringCompleteBuckets"
                   + " writeReturningPrevious batchReturningPrevious withMaxStaleness withTimeout"
                   + " withoutRetries index cursor send resumeSnapshot Snapshot.token Snapshot.index"
                   + " Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges Snapshot.close"
                   + " Snapshot.digest Snapshot.settings Snapshot.isLimited Snapshot.timeMs"
-                  + " Snapshot.otherRowsLevel Snapshot.scanOtherRows"),
+                  + " Snapshot.otherRowsLevel Snapshot.oldReset withObjectModel"),
           Way.S3,
-          words("PutObject DeleteObject DeleteObjects CreateBucket DeleteBucket"),
+          words("PutObject CopyObject DeleteObject DeleteObjects CreateBucket DeleteBucket"),
           Way.COMMAND,
           words(
               "demo up init node listener bench faults mb rb put mv rm import status voter upgrade"
                   + " credentials restore ledgerview storage-class reset-time archive migration"
-                  + " train bootstrap update-bucket compare"));
+                  + " train bootstrap update-bucket compare cp patch batch load"));
 
   final List<Row> rows = new ArrayList<>();
 
@@ -104,6 +108,8 @@ final class ReadTable {
     command("ls " + BUCKET + " --pinned", Kind.DEFAULT_OR_STALE);
     command("ls " + BUCKET + " --glob k*", Kind.DEFAULT_OR_STALE);
     command("du " + BUCKET, Kind.DEFAULT_OR_STALE);
+    command("upload list " + BUCKET, Kind.DEFAULT_OR_STALE);
+    command("upload parts " + BUCKET + "/" + PARTED, Kind.DEFAULT_OR_STALE);
     command("watch --limit 0", Kind.ALWAYS_DEFAULT);
     command("export FILE", Kind.ALWAYS_DEFAULT);
     command("backup FILE", Kind.ALWAYS_DEFAULT);
@@ -121,17 +127,29 @@ final class ReadTable {
     wire(Kind.IN_SESSION, (r, _) -> r.getOpenPinBuilder().setLeaseMs(1));
     wire(Kind.IN_SESSION, (r, _) -> r.getClosePinBuilder().setPinId(1));
     wire(Kind.IN_SESSION, (r, _) -> r.getScanBuilder());
-    wire(Kind.IN_SESSION, (r, _) -> r.getReadChangesBuilder().setAfterIndex(1));
+    wire(
+        Kind.IN_SESSION, (r, _) -> r.getReadChangesBuilder().setAfterIndex(1).setObjectModel(true));
     wire(
         Kind.IN_SESSION,
         (r, _) ->
-            r.getReadChangesBuilder().setBucket(BUCKET).setSinceMs(Limits.TIME_MS).setWaitMs(1));
+            r.getReadChangesBuilder()
+                .setBucket(BUCKET)
+                .setSinceMs(Limits.TIME_MS)
+                .setWaitMs(1)
+                .setObjectModel(true));
     wire(Kind.IN_SESSION, (r, _) -> r.getReadIndexBuilder());
     wire(Kind.IN_SESSION, (r, _) -> r.getReadKeyRangesBuilder());
     wire(Kind.IN_SESSION, (r, _) -> r.getListObjectsBuilder().setBucket(BUCKET).setGlob(key));
     wire(Kind.IN_SESSION, (r, _) -> r.getSummarizeBuilder().setBucket(BUCKET));
     wire(Kind.IN_SESSION, (r, _) -> r.getOpenPinBuilder().setLeaseMs(1).setBucket(BUCKET));
+    wire(Kind.IN_SESSION, (r, _) -> r.getStatBucketBuilder().setBucket(BUCKET).setDetails(true));
+    ByteString parted = ByteString.copyFromUtf8(PARTED);
+    wire(Kind.IN_SESSION, (r, _) -> r.getListUploadsBuilder().setBucket(BUCKET));
+    wire(Kind.IN_SESSION, (r, _) -> r.getListPartsBuilder().setBucket(BUCKET).setKey(parted));
     Kind pinned = Kind.PINNED_IN_SESSION;
+    wire(pinned, (r, pin) -> r.getListUploadsBuilder().setBucket(BUCKET).setPinId(pin));
+    wire(
+        pinned, (r, pin) -> r.getListPartsBuilder().setBucket(BUCKET).setKey(parted).setPinId(pin));
     wire(pinned, (r, pin) -> r.getSummarizeBuilder().setBucket(BUCKET).setPinId(pin));
     wire(
         pinned, (r, pin) -> r.getListObjectsBuilder().setBucket(BUCKET).setGlob(key).setPinId(pin));
@@ -151,11 +169,17 @@ final class ReadTable {
     json("read-index", Map.of());
     json("open-pin", Map.of("leaseMs", 1));
     json("close-pin", Map.of("pin", "0000000000000001"));
-    json("changes", Map.of("afterIndex", 1, "trustIndex", true));
+    json("changes", Map.of("afterIndex", 1, "trustIndex", true, "objectModel", true));
     json("list", Map.of("bucket", BUCKET, "glob", "k*", "modifiedSinceMs", 1));
-    json("changes", Map.of("sinceMs", Limits.TIME_MS, "bucket", BUCKET, "prefix", "k"));
+    json(
+        "changes",
+        Map.of("sinceMs", Limits.TIME_MS, "bucket", BUCKET, "prefix", "k", "objectModel", true));
     json("summarize", Map.of("bucket", BUCKET));
     json("open-pin", Map.of("leaseMs", 1, "bucket", BUCKET, "ranges", 4));
+    json("list-uploads", Map.of("bucket", BUCKET));
+    json("list-parts", Map.of("bucket", BUCKET, "key", PARTED));
+    pinnedJson("list-uploads", pin -> Map.of("bucket", BUCKET, "pin", pin));
+    pinnedJson("list-parts", pin -> Map.of("bucket", BUCKET, "key", PARTED, "pin", pin));
     pinnedJson("summarize", pin -> Map.of("bucket", BUCKET, "pin", pin));
     pinnedJson("list", pin -> Map.of("bucket", BUCKET, "pin", pin));
     pinnedJson("list-buckets", pin -> Map.of("pin", pin));
@@ -189,6 +213,26 @@ final class ReadTable {
     java("readChanges", ReadTable::readChanges);
     java("list", s -> s.list(all.glob("k*")).index());
     java("summarize", s -> s.summarize(BUCKET, "").index());
+    java("describeBucket", s -> s.describeBucket(BUCKET).index());
+    java("uploads", s -> newestUpload(s.uploads()) > 0 ? s.index() : 0);
+    java("uploads", s -> s.uploads().parts(BUCKET, PARTED).getPartsCount() * s.index());
+    java("uploads", s -> s.uploads().parts(BUCKET, PARTED, 0, 1).getPartsCount() * s.index());
+    rows.add(
+        new Row(
+            Way.JAVA,
+            "uploads",
+            Kind.IN_SESSION,
+            (at, ask) ->
+                at.java(ask, s -> s.uploads().parts(at.upload).getPartsCount() * s.index())));
+    // Ids and versions are indexes, so one from after the pin shows here.
+    snapshot("uploads", s -> Math.max(s.index(), newestUpload(s.uploads())));
+    snapshot(
+        "uploads",
+        s -> Math.max(s.index(), s.uploads().parts(BUCKET, KEY).getRecord().getVersion()));
+    snapshot(
+        "scanOtherRows",
+        s -> s.scanOtherRows().iterator().next().getSerializedSize() > 0 ? s.index() : 0);
+    snapshot("describeBuckets", s -> s.describeBuckets("").isEmpty() ? 0 : s.index());
     snapshot("summarize", s -> s.summarize(BUCKET, "").index());
     snapshot("listAsync", s -> joined(s.listAsync(all.glob("k*"))).index());
     snapshot("list", s -> s.list(all).index());
@@ -214,6 +258,24 @@ final class ReadTable {
     s3("GetBucketVersioning", c -> c.getBucketVersioning(r -> r.bucket(BUCKET)));
     s3("HeadBucket", c -> c.headBucket(r -> r.bucket(BUCKET)));
     s3("ListBuckets", S3Client::listBuckets);
+    s3("ListMultipartUploads", c -> c.listMultipartUploads(r -> r.bucket(BUCKET)));
+    rows.add(
+        new Row(
+            Way.S3,
+            "ListParts",
+            Kind.ALWAYS_DEFAULT,
+            (at, _) ->
+                at.s3(
+                    c ->
+                        c.listParts(
+                            r ->
+                                r.bucket(BUCKET)
+                                    .key(PARTED)
+                                    .uploadId(Long.toString(at.upload.id()))))));
+  }
+
+  private static long newestUpload(Uploads uploads) {
+    return uploads.list(BUCKET, "").iterator().next().getUploadsList().getLast().getUploadId();
   }
 
   private static long pinAndClose(Session session) {
