@@ -13,10 +13,6 @@ import quarry.meta.protocol.wire.Reply;
  * Shares one event loop by credential. In a turn of the loop each gets a fraction of a millisecond,
  * however many connections it has. Its other reads wait until the loop has looked at its sockets
  * again, and if they are many, their connections are not read meanwhile. Called on the loop.
- *
- * <p>In the order of arrival, a short stall of a busy loop would make every read late until the
- * backlog had gone, which takes many times as long. So a read that is late already steps aside for
- * those that are not, within bounds. See journal/bursts.md.
  */
 final class LoopTurns implements Consumer<Call> {
   /** A read that lies unseen in a socket may miss a check, and have to wait for the next. */
@@ -31,62 +27,13 @@ final class LoopTurns implements Consumer<Call> {
   /** Behind this many of its credential's, a read holds up its connection. */
   static final int CROWDED_READS = 2048;
 
-  /** A loop that keeps up answers all that one check releases in less. */
-  static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-
-  /** After waiting this long a read goes first again. */
-  static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** With this much work aside, a credential's reads go in the order of their arrival. */
-  static final int MAX_STATS_ASIDE = 32_768;
-
   private record Waiting(Call read, long sinceNanos) {}
 
   private static final class Share {
     final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
-    final ArrayDeque<Waiting> aside = new ArrayDeque<>(0);
     int waitingReads;
-    int statsAside;
     int spent;
     long turnEndNanos;
-
-    boolean isEmpty() {
-      return waiting.isEmpty() && aside.isEmpty();
-    }
-
-    void add(Call read, long now) {
-      waiting.add(new Waiting(read, now));
-      waitingReads += read.size();
-      read.holdInput(waitingReads > CROWDED_READS);
-    }
-
-    /** Takes out the read whose turn it is. There must be one. */
-    Waiting next(long now) {
-      while (statsAside < MAX_STATS_ASIDE && hasWaited(waiting, LATE_NANOS, now)) {
-        Waiting late = endWait();
-        aside.add(late);
-        statsAside += late.read.work();
-      }
-      if (!waiting.isEmpty()
-          && statsAside < MAX_STATS_ASIDE
-          && !hasWaited(aside, OVERDUE_NANOS, now)) {
-        return endWait();
-      }
-      Waiting oldest = aside.removeFirst();
-      statsAside -= oldest.read.work();
-      return oldest;
-    }
-
-    private Waiting endWait() {
-      Waiting first = waiting.removeFirst();
-      waitingReads -= first.read.size();
-      first.read.holdInput(false);
-      return first;
-    }
-
-    private static boolean hasWaited(ArrayDeque<Waiting> queue, long nanos, long now) {
-      return !queue.isEmpty() && now - queue.getFirst().sinceNanos > nanos;
-    }
 
     boolean hasRoom(long now) {
       return spent < UNTIMED_STATS || (spent < STATS_PER_TURN && now - turnEndNanos < 0);
@@ -109,10 +56,12 @@ final class LoopTurns implements Consumer<Call> {
   public void accept(Call read) {
     Share share = shares.computeIfAbsent(read.credential(), _ -> new Share());
     long now = loop.nanos();
-    if (share.hasRoom(now) && share.isEmpty()) {
+    if (share.hasRoom(now) && share.waiting.isEmpty()) {
       pass(share, read, 0, now);
     } else {
-      share.add(read, now);
+      share.waiting.add(new Waiting(read, now));
+      share.waitingReads += read.size();
+      read.holdInput(share.waitingReads > CROWDED_READS);
     }
   }
 
@@ -141,16 +90,20 @@ final class LoopTurns implements Consumer<Call> {
 
   private void onTurn() {
     isTurnScheduled = false;
-    shares.values().removeIf(Share::isEmpty);
+    shares.values().removeIf(share -> share.waiting.isEmpty());
     for (Share share : List.copyOf(shares.values())) {
       share.spent = 0;
-      for (long now = loop.nanos(); share.hasRoom(now) && !share.isEmpty(); now = loop.nanos()) {
-        resume(share, share.next(now), now);
+      for (long now = loop.nanos();
+          share.hasRoom(now) && !share.waiting.isEmpty();
+          now = loop.nanos()) {
+        resume(share, share.waiting.removeFirst(), now);
       }
     }
   }
 
   private void resume(Share share, Waiting first, long now) {
+    share.waitingReads -= first.read.size();
+    first.read.holdInput(false);
     first.read.resume(read -> pass(share, read, now - first.sinceNanos, now));
   }
 }

@@ -1,7 +1,6 @@
 package quarry.meta.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static quarry.meta.requests.LoopTurns.STATS_PER_TURN;
 
 import java.util.ArrayList;
@@ -75,62 +74,6 @@ class LoopTurnsTest {
     }
 
     assertThat(passed).hasSizeBetween(LoopTurns.UNTIMED_STATS, LoopTurns.UNTIMED_STATS + 100);
-  }
-
-  @Test
-  void lateReadsStepAsideForNewOnesAndNoLongerHoldUpTheirConnection() {
-    Connection connection = new Connection("");
-    List<Call> late = backlog(connection, 2 * STATS_PER_TURN, LoopTurns.LATE_NANOS + 1);
-    List<Call> fresh = connection.reads(STAT, 10);
-    fresh.forEach(turns);
-
-    loop.fireTimers();
-
-    assertThat(passed).startsWith(fresh.toArray(Call[]::new));
-    assertThat(connection.share.awaitsTurn()).isFalse();
-    loop.fireTimers();
-    loop.fireTimers();
-    assertThat(passed.subList(fresh.size(), passed.size())).isEqualTo(late);
-  }
-
-  @Test
-  void newReadsCannotKeepALateOneWaitingForLong() {
-    Connection connection = new Connection("");
-    Call late = backlog(connection, 1, LoopTurns.LATE_NANOS + 1).getFirst();
-    long since = loop.nanos;
-
-    for (int turn = 0; turn < 1000 && !passed.contains(late); turn++) {
-      passed.clear();
-      connection.reads(STAT, STATS_PER_TURN).forEach(turns);
-      loop.nanos += LoopTurns.LATE_NANOS / 2;
-      loop.fireTimers();
-    }
-
-    assertThat(loop.nanos - since)
-        .isCloseTo(LoopTurns.OVERDUE_NANOS, within(2 * LoopTurns.LATE_NANOS));
-  }
-
-  @Test
-  void aLongBacklogIsAnsweredInOrderAndHoldsUpItsConnection() {
-    Connection connection = new Connection("");
-    int count = LoopTurns.MAX_STATS_ASIDE + 2 * STATS_PER_TURN;
-    List<Call> late = backlog(connection, count, LoopTurns.LATE_NANOS + 1);
-    connection.reads(STAT, 10).forEach(turns);
-
-    loop.fireTimers();
-
-    assertThat(passed).isEqualTo(late.subList(0, STATS_PER_TURN));
-    assertThat(connection.share.awaitsTurn()).isTrue();
-  }
-
-  /** Uses up a turn, and returns further reads, which have then waited this long. */
-  private List<Call> backlog(Connection connection, int count, long waitedNanos) {
-    connection.reads(STAT, STATS_PER_TURN).forEach(turns);
-    List<Call> reads = connection.reads(STAT, count);
-    reads.forEach(turns);
-    loop.nanos += waitedNanos;
-    passed.clear();
-    return reads;
   }
 
   @Test
