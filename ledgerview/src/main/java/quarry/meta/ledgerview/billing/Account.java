@@ -71,7 +71,8 @@ final class Account {
   }
 
   boolean isEmpty() {
-    return objects == 0 && bytes == 0 && moreBytes.signum() == 0;
+    // The two parts of the bytes can cancel each other.
+    return objects == 0 && bytes().signum() == 0;
   }
 
   /** Starts a period, and returns whether that changed anything. */

@@ -41,4 +41,17 @@ class AccountTest {
       }
     }
   }
+
+  @Test
+  void itIsEmptyAgainAfterHoldingMoreThanALong() {
+    Account account = new Account("CLASS", null);
+    account.add(0, 1, Long.MAX_VALUE);
+    account.add(0, 1, 1);
+    account.add(5, -1, -Long.MAX_VALUE);
+    account.add(5, -1, -1);
+    account.restart();
+
+    assertThat(account.isEmpty()).isTrue();
+    assertThat(account.heldObjects(10)).isFalse();
+  }
 }
