@@ -224,6 +224,19 @@ class BucketUsageTest {
     assertThat(totals()).isEqualTo("1 objects, 9 bytes");
   }
 
+  @Test
+  void aLeaderBelowTheThirdLevelMakesNoBucketWithoutTheOwnerThatWasAskedFor() {
+    node = new TestNode(WriteLimits.DEFAULT, 1 << 20);
+    node.formatLevel = FormatLevel.SECOND;
+    Write.Builder create = createBucket();
+    create.getCreateBucketBuilder().getInitialBuilder().setOwner("ann");
+    assertThat(node.write(create).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    node.formatLevel = FormatLevel.THIRD;
+    assertThat(node.write(create).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(details().getConfig().getOwner()).isEqualTo("ann");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void anUpgradedBucketIsCountedExactlyAmongWritesAndChangesOfLeader(int seed) {

@@ -63,6 +63,8 @@ final class BucketAttachments {
       long id = txn.newVersion();
       txn.put(usage, BucketUsage.ofNewBucket(id).encode());
       write(txn, id, initial);
+    } else if (!initial.equals(UpdateBucket.getDefaultInstance())) {
+      throw new WriteRefusal(ErrorCode.UNAVAILABLE, "the leader has yet to apply format level 3");
     }
   }
 
