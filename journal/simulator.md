@@ -133,3 +133,25 @@ The rest were sorted by their last states. Only 1032808 and 2735203 were traced.
 | [A listener that missed changes of voters](bugs/node-that-missed-changes-waits.md) | 1032808, 1108046, 1321986, 2448722, 2469728, 2696099, 2865618, 2913052 |
 | [An old configuration at level 1](bugs/restored-configuration-stops-level-1.md) | 1251122, 1272256, 2522387, 2533174, 2758822, 2774238, 2879479 |
 | [A roll call that waits for a newcomer](bugs/newcomer-blocks-power-cut-recovery.md), which was stopped to be moved | 2735203 |
+
+## The sweep of 0.4.0
+
+At `d44f472f`, seeds 0 to 65,999 failed no safety check. Two stalled with "never saw a write succeed at format level 1". Both were traced, and both keep the assumptions.
+
+| Seed | Cause | Verdict |
+|---|---|---|
+| 38533 | One disk of three was lost. Another voter had started so often without a leader that it had dropped the start id which the log names, so `--trust-disk` could not make it count | A new product bug, [still open](bugs/many-restarts-defeat-trust-disk.md). It is not confined to level 1 |
+| 62938 | Two disks of five were lost, and the other three were trusted. An election on trusted disks first waits 1 s for listeners. `Operator.repair` restarted every voter about every 0.4 s, so the wait never ended | The simulated operator's fault. The advice says to restart once |
+
+In 62938 the operator acts whenever any voter shows the advice, and v1 went on showing it after it had been followed. That voter had lost data, and judged by a log that ended at index 2.
+A person could be misled by that line too, but only until the election, 1 s later or 5 s with listeners.
+
+At first both looked like the operator's fault, since it restarts the voters without end in both. Replays with one change at a time told them apart.
+
+| Change | 38533 | 62938 |
+|---|---|---|
+| The operator follows the advice only once | Stalls | Passes |
+| It follows the advice at most every 8 s | Stalls | Passes |
+| A voter keeps 1,000 former start ids, not 16 | Passes | Not run |
+
+None of these changes is committed, so both seeds still fail. `Operator.repair` should let the wait for listeners pass before it restarts the voters again.

@@ -9,6 +9,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
@@ -62,6 +63,34 @@ class FirstElectionTest {
 
     story.write();
     story.read(story.cluster.machine("v3"));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/many-restarts-defeat-trust-disk.md")
+  void aDiskCanBeTrustedAfterManyStartsWithoutALeader() {
+    Story story = new Story(1, Setup.plain(3, 0), FormatLevel.FIRST);
+    Machine restarted = story.followers().getFirst();
+    Machine emptied = story.followers().getLast();
+    long before = story.committed();
+    restarted.cutPower();
+    restarted.start();
+    // The cluster stops once the log names this start, and before the voter is verified.
+    long end = story.world.now() + SECONDS;
+    while (story.committed() == before && story.world.now() < end) {
+      story.world.runFor(MILLIS / 100);
+    }
+    story.cluster.stopForUpgrade();
+    story.cluster.voters().forEach(Machine::cutPower);
+    emptied.disk().wipe();
+    for (int starts = 0; starts < 15; starts++) {
+      restarted.start();
+      story.world.runFor(100 * MILLIS);
+      restarted.kill();
+    }
+
+    story.cluster.voters().forEach(voter -> voter.start(true));
+
+    story.write();
   }
 
   @Test

@@ -1,0 +1,49 @@
+# After many starts without a leader, `--trust-disk` has no effect
+
+- **Kind:** crash or hang
+- **State:** open
+- **Found by:** the simulator, at seed 38533 of `d44f472f`
+- **Cases:** none
+
+## How it showed
+
+Three voters at format level 1 were stopped for the upgrade just after their first election. The log named a start of v1, which was not yet verified.
+Then v3 lost its log, and v1 started 15 more times with no leader. `status` advised `--trust-disk`. Each time that v1 was given the flag, it logged
+`The log names another start of this voter; starting again unverified`, and nobody was elected. Nothing was lost, and only one disk of three was harmed.
+
+## Cause
+
+An unverified voter draws a new start id at every start. `--trust-disk` vouches for its former ids, and counts only if the log names one of them.
+`VoterRecord.startAgain` keeps 16: the first, which is the last one verified, and the 15 newest. So an id that was named and never verified is dropped
+at the 16th start after it. The voter then takes itself for superseded, and gives up the trust. Release 0.3.0 has the same limit.
+
+It takes all of these:
+
+1. The cluster loses its leader after the log names a voter's start, and before that voter is verified.
+2. That voter starts 16 times before there is a leader again, as it could in a crash loop.
+3. No roll call can succeed, and the trusted majority needs that voter. At level 1 one lost disk stops a roll call. At later levels it takes a voter that stays down.
+
+The runbook's first step, to see every voter `ready` before the upgrade, guards against the first. The assumptions do not ask for it.
+
+## Fix
+
+None yet. `startAgain` should never drop an id that the newest or the committed membership of the voter's own log names. That vouches for nothing that a longer list would not.
+It would not cover a naming that only other voters hold. A larger limit only moves the failure.
+
+Until then, at level 2 or 3, start the missing voter, on an empty folder if need be. At level 1, bring back the lost disk, or
+[restore from a survivor](../../docs/operations/runbook.md#most-of-the-voters-are-lost). Those two were not tried on this state.
+
+## Tests
+
+`FirstElectionTest.aDiskCanBeTrustedAfterManyStartsWithoutALeader` is expected to fail. Its variants were run once, and are not kept.
+
+| Level | The third voter | Starts after the named one | Ids kept | Result |
+|---|---|---|---|---|
+| 1 | Is emptied | 16 | 16 | No leader |
+| 1 | Is emptied | 15 | 16 | A write succeeds |
+| 1 | Is emptied | 16 | 1,000 | A write succeeds |
+| 3 | Is emptied | 16 | 16 | A write succeeds |
+| 3 | Stays down | 16 | 16 | No leader |
+| 3 | Stays down | 16 | 1,000 | A write succeeds |
+
+The seed passes with 1,000 ids kept and no other change. It was not reproduced on real processes.
