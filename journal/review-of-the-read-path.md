@@ -32,7 +32,7 @@ and what they answered varied twofold, whatever the margin. Of the 200,000 reads
 The 14,158 were shed by clients 15 s after the restart, with the listeners' one core full and no voter pacing. In the logged run at 50 ms, some reads did end on a pacing voter's refusal.
 
 Our first guess, 50 ms, still paced voters whose writes were all succeeding. The margin is now as long as a read may wait, so that no read is refused to save a write less than that.
-The price is the gain that pacing had in writes' tails, which was about half. It remains as a guard against commits that nearly stop. A verdict on the failed reads needs an idle machine and warm nodes.
+The price is the gain that pacing had in writes' tails, which was about half. It remains as a guard against commits that nearly stop. [On separate machines](twenty-listeners.md#every-listener-is-killed), the reads failed without any sign of pacing.
 
 `ReadAllowanceTest` took commits of 50 ms for harm, and now takes 300 ms. Its slower disk gets 30 s and not 10, since that test's periods last as long as its commits.
 

@@ -75,7 +75,7 @@ The segments include the tunnel's own, and the feed's. On these machines a read 
 |---|---|
 | **A routed read waits for others, by a third of what its listener's mean latency exceeds 8 ms, up to 6 ms** | Kept. It took 35 to 45% off the p99 in each of four pairs, and lowered the median too. The fourth pair, on 32 listeners at 150,000 reads/s, gave 76 and 43. A fifth run, during a fill, gave 139 and has no partner |
 | The same from a lower latency | Not tried. Two-core listeners answer in about 7 ms, and their callers would pay for it |
-| No routing while a listener's pool holds most of the store | Best here. [Each client now weighs the two](routing-by-key-range.md#when-routing-pays), which has not run on these machines |
+| No routing while a listener's pool holds most of the store | Best here. [Each client now weighs the two](routing-by-key-range.md#when-routing-pays), which has run only on [larger ones](twenty-listeners.md#small-listeners) |
 
 A read waits only while eight or more are in flight to its listener. So the change should do little for many slow clients, as in the swamped run, though we did not repeat that run with it.
 It also makes a busy client wait up to 6 ms for listeners that are merely far away. We have not measured that case.

@@ -19,6 +19,7 @@ An overloaded listener stops reading, keeps its turns short, and refuses a share
 A one-core listener with its store in memory was normal again a second after a surge from callers that shrink their windows, as the Java client does.
 
 What remains: callers that keep thousands of reads in flight on each of 200 connections waited 6 s for those to drain. When all listeners restart under load, voters now limit their reads for the sake of writes, and clients ease listeners in. In [one small run](../many-clients.md#losing-and-restarting-every-listener), writes suffered less, but reads were slow for 15 s and some failed.
+[On separate machines](../twenty-listeners.md#every-listener-is-killed), followers bore 150,000 reads/s with no listener, and 515,000 reads failed once the first listeners were back: clients leave the followers as soon as any listener can serve.
 
 ## Tests
 

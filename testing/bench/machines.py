@@ -42,6 +42,23 @@ def plan(args, options):
     (args.plan / "plan.json").write_text(json.dumps({**roles, "port": args.port, "keys": args.keys}))
 
 
+def voter_config(machine):
+    """Returns the voter's configuration, and whether it has not been used before."""
+    config, state = machine.credentials(machine.name) / "node.json", str(machine.data / "state")
+    settings = json.loads(config.read_text())
+    first = settings["dataDir"] != state
+    if first:
+        config.write_text(json.dumps({**settings, "dataDir": state}))
+        os.sync()  # Or a power cut would leave the voter without it.
+    return config, first
+
+
+def create(machine, _, options):
+    if machine.role == "voter":
+        config, keys = voter_config(machine)[0], str(machine.plan["keys"])
+        sys.exit(subprocess.call([QUARRY, "bench", "create", "--config", config, "--keys", keys, *options]))
+
+
 def start(machine, args, options):
     if args.start_at:
         machine.spawn("start", *machine.step("start"), "--after", args.start_at, *options)
@@ -54,12 +71,7 @@ def start(machine, args, options):
     state = machine.data / "state"
     bare = [machine.folder / "two-trips", "serve", *split(machine.address, BARE)]
     if machine.role == "voter":
-        config = machine.credentials(machine.name) / "node.json"
-        settings = json.loads(config.read_text())
-        first = settings["dataDir"] != str(state)
-        if first:
-            config.write_text(json.dumps({**settings, "dataDir": str(state)}))
-            os.sync()  # Or a power cut would leave the voter without it.
+        config, first = voter_config(machine)
         node = ["node", "--config", config, *(["--create"] if first else [])]
     else:
         node = ["listener", "--credentials", machine.credentials("listener"), "--seeds", machine.seeds,
@@ -203,6 +215,7 @@ def parser():
                          metavar="HOST[:PORT]")
     one.add_argument("--port", type=int, default=7100, help="the first of four on each machine")
     one.add_argument("--keys", type=int, required=True)
+    step(create, "give each voter the keys before its first start, which is quicker than 'load'")
     one = step(start, "start the node and the recorder; other options go to 'listener'")
     one.add_argument("--start-at", type=int, metavar="EPOCH_SECONDS", help="return now, and start then")
     one.add_argument("--after", type=int, default=0, metavar="EPOCH_SECONDS", help="wait, and start then")
