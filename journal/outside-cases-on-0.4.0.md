@@ -18,3 +18,8 @@ The 157 model-written cases, which are kept outside this repository, ran once at
 - The conversion's case gives its voter one core.
 
 Eight of the adapted billing cases were run on 0.2.0, and still show there. Nobody but their adapters has checked the changes.
+
+## A second run
+
+All 157 ran again at `6d1b077f`, with the same patch and without `--control`. That commit has the routing, the small clients, the bulk load, quotas, copies and uploads.
+152 held. The other five are the assumption and the four that no longer apply, above. One of the 152 first failed to set up, because we had left it a Java 17 to compile with.
