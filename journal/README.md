@@ -174,7 +174,8 @@ The reviews are model-labelled.
 | [release-0.1.0-figures](release-0.1.0-figures.md) | Every recorded run of that release | No. [performance.md](../docs/reference/performance.md) has the current figures |
 | [release-0.3.0-figures](release-0.3.0-figures.md) | Every figure that 0.3.0 published | No |
 | [the-number-in-0.4.0](the-number-in-0.4.0.md) | The main job on an idle machine, beside 0.3.0, before the work on bursts | Yes |
-| [bursts](bursts.md) | The doubled second: a shorter tick, `core` ahead of the loops, late reads step aside, and the generator's faults | Yes |
+| [bursts](bursts.md) | The doubled second: a shorter tick, `core` ahead of the loops, late reads that stepped aside, since removed, and the generator's faults | Yes |
+| [ten-minutes-and-the-peer](ten-minutes-and-the-peer.md) | The main job for ten minutes, `engines`, the best peer, a listener with little memory, and S3 | Yes |
 | [thousand-nodes](thousand-nodes.md) | 500 machines with 50 million keys: the fill, the peak, faults, and why routed reads wait for each other | Yes |
 | [twenty-listeners](twenty-listeners.md) | Separate machines with 50 million keys: ten minutes at full load, a failed leader, restarts, 8,000 clients, and why reads fail when listeners return | Yes |
 

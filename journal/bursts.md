@@ -43,7 +43,7 @@ doubling still fits. We expected the 2 ms tick to be the cure, but it spends mos
 
 ## Late reads step aside
 
-A read that has waited 3 ms for its turn now lets newer ones of its credential pass, for up to 100 ms, and while less than 32,768 stats' work is aside. Past those bounds the order is that of arrival, and connections are held up as before.
+**This was removed again, in `9f3dcef1`.** A read that had waited 3 ms for its turn let newer ones of its credential pass, for up to 100 ms, and while less than 32,768 stats' work is aside. Past those bounds the order is that of arrival, and connections are held up as before.
 One listener on a busy machine took 160,000 reads/s in bursts, with a spin added to each read to fill its cores. Settings alternated.
 
 | The loops' CPU | Late, %: in order | Stepping aside | The burst's p99: in order | Stepping aside |
@@ -61,7 +61,17 @@ One listener on a busy machine took 160,000 reads/s in bursts, with a spin added
 | In order | 29, 20, 11, 17 | 36, 36, 24, 36 | 1.7, 0.8, 0.5, 0.7 |
 | Stepping aside | 18, 43, 2, 24 | 84, 60, 12, 60 | 2.2, 4.2, 0.5, 3.5 |
 
-With other listeners to go to, the client hedges the reads that were set aside, which adds load just when there is none to spare. The change stays only because the figures below were measured with it. The next step is to time it without those hedges, and to remove it if it still gains nothing.
+With other listeners to go to, the client hedges the reads that were set aside, which adds load just when there is none to spare. So we timed `30a9df6c` alternately with the same build without the change, with 10 million keys. Each run had 17 s at 600,000 reads/s and then 17 s at 800,000, with one burst in each.
+The burst thus holds 11% of the reads, and the warm-ups were only 18 and 6 s. **The host was crowded.** Times are in ms.
+
+| | The virtual CPUs waited, s of about 2,800 | Read p99 at 600,000 | At 800,000 | The burst's p99 at 600,000 | At 800,000 |
+|---|---|---|---|---|---|
+| Stepping aside | 224, 219, 407 | 200, failed, 173 | Failed, 186, 174 | 14, failed, 139 | Failed, 243, 157 |
+| In order | 366, 202, 49 | 26, 41, 15 | 179, 249, 120 | 24, 56, 18 | 226, 319, 183 |
+
+"Failed" means that 219,146 and 345,170 reads failed. Those whose error we saw were refused by the client, which had too many calls in flight. In the first case writes stalled for a second too, so the host or its disk may be to blame. No answer was wrong.
+This noise proves no gain from the removal, and the best single burst stepped aside. But two comparisons have now shown no gain from the change, and the order of arrival is simpler. It went on to [hold 600,000 for ten minutes](ten-minutes-and-the-peer.md).
+Stepping aside without hedges was not tried.
 
 ## The generator
 
@@ -91,7 +101,24 @@ Deoptimization is not cured. The first long queue still discards the code around
 
 ## Result
 
-[The manual](../docs/reference/performance.md#data-in-memory-on-one-machine) has three runs of `82007f46`, alternately with `703025db`. That build also has cheaper reads in the store, whose share of the gain was not separated.
+These are three runs of `82007f46`, alternately with `703025db`, on an idle machine.
+
+    k='--keys 20000000 --writes 20000 --seconds 30'
+    UP_OPTIONS='--log-retention 512MiB' testing/bench/pinned.sh D "$k --reads 600000 --warm-up 25" \
+      "$k --reads 800000 --warm-up 12" "$k --reads 1000000 --warm-up 12"
+
+| Times in ms | 600,000 reads/s | 800,000 | 1,000,000 | 0.3.0 at 400,000 |
+|---|---|---|---|---|
+| Read p50 | 2.7, 2.7, 2.7 | 2.7, 2.7, 2.8 | 2.7, 2.9, 2.9 | 3.2, 3.0, 3.9 |
+| Stat p99 | 8.6, 7.8, 8.4 | 9.2, **20, 18** | **22, 124, 88** | **180, 52, 101** |
+| Small list p99 | 8.6, 7.8, 8.4 | 9.2, **20, 18** | **22, 124, 88** | **180, 52, 100** |
+| Read p99.9 | 14, 17, 13 | 24, 61, 38 | 45, 181, 143 | 247, 151, 186 |
+| Slowest read | 32, 44, 28 | 50, 118, 72 | 75, 266, 201 | 352, 222, 283 |
+| Write p99 | 13, 15, 16 | 14, 14, 15 | 14, 18, 16 | 15, 11, **25.5** |
+| Ledgerview's lag p99 on SQLite, whose floor is 60 | **73, 73, 72** | **72, 73, 74** | **66, 83, 75** | **606, 84, 324** |
+| Cores that each listener used | 0.83 to 0.95 | 0.97 to 1.14 | 1.17 to 1.40 | 1.16 to 1.59 |
+
+The misses come from the doubled second. That build also has cheaper reads in the store, whose share of the gain was not separated.
 600,000 held in all three, and 800,000 in one. 0.3.0 ran with its own generator and the same larger heap. The virtual CPUs waited at most 2.2 s for the host, except in 0.3.0's third run, where they waited 23.
 
 **Worse runs.** Before the store's gains, and with a burst every 3 or 4 s, 600,000 had a p99 of 24 ms, and after the first gain 17. Three machines had crowded hosts, where the virtual CPUs waited 311, 934 and 1,148 s. On the first, 600,000 had a p99 of 65 ms.

@@ -4,7 +4,7 @@ The [batches](batched-reads.md), [grouped runs](grouped-runs.md), [tick](tick.md
 
 ## Beside 0.3.0
 
-`703025db` and `a8f2d706` ran alternately, three times each, and each with its own generator. [The manual](../docs/reference/performance.md#data-in-memory-on-one-machine) has the method. No request failed, and no answer was wrong.
+`703025db` and `a8f2d706` ran alternately, three times each, and each with its own generator. [The entry on bursts](bursts.md#result) has the method. No request failed, and no answer was wrong.
 
 | Reads/s | Stat p99, ms: 0.3.0 | Now | The doubled second's p99: 0.3.0 | Now | A listener's cores: 0.3.0 | Now |
 |---|---|---|---|---|---|---|
