@@ -20,6 +20,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The example store took an empty mount point for its folder](example-store-uses-its-mount-point.md) |
 | fixed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
 | assumed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
+| open | [The smallest listener runs out of heap](smallest-listener-runs-out-of-heap.md) |
 | fixed | [A bucket was made without its `countBlobs`](bucket-made-without-its-properties.md) |
 | fixed | [An emptied bucket kept a line of zero on its bills](emptied-account-stays-on-bills.md) |
 | fixed | [`import` replaced an object that a rename brought with an older time](import-replaces-a-renamed-object.md) |

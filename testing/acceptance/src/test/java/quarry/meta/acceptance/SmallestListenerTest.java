@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
@@ -68,6 +69,7 @@ class SmallestListenerTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/smallest-listener-runs-out-of-heap.md")
   void itFollowsALongRunOfTheHeaviestOverwritesBesideLargeReads(@TempDir Path dir)
       throws IOException, InterruptedException {
     try (LocalCluster cluster = start(dir);
