@@ -139,6 +139,7 @@ The reviews are model-labelled.
 | [fault-testing](fault-testing.md) | Why the checker takes the log as a claim, and every run on real processes | Yes |
 | [load-generator](load-generator.md) | Checking every answer without storing the keys | Yes |
 | [guards](guards.md) | Which test fails when each guard is removed | As of the commits that it names |
+| [known-faults](known-faults.md) | Which test would catch each of 35 faults that were reported in other systems | Yes |
 | [review-of-quorum](review-of-quorum.md) | A review of the roll call and of membership changes | Its fixes are |
 | [review-of-listeners](review-of-listeners.md) | A review of the format level, histories, reads, catch-up and the listener store | Its fixes are |
 | [review-of-writes](review-of-writes.md) | A review of writes, credentials, backups, import, Ledgerview and the budget | Its fixes are |

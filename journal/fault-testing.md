@@ -14,6 +14,52 @@ and one folder. No general search was built.
 The price is that the whole log must be recorded although nodes keep only 512 KiB. Readers follow every voter, and a
 writer waits if they are eight of its writes behind. A history whose log has a gap fails.
 
+## What the rig of 0.4.0 injects and requires
+
+The checkers test the change stream against these requirements.
+
+| Promise | Requirement |
+|---|---|
+| P1 | Each answer to a write, including a refusal, follows from the rules at its index. That index is above any index that was known when the write began. |
+| P2 | A default read's index is at least the highest index that any client had been told when the read began. |
+| P3 | A stale read's index is at least its session's index, and at least the highest index that was known one staleness bound earlier. |
+| P4 | Each view equals the log at its index, which never decreases. All readers of the stream get the same changes. Each export equals the log at the requested moment, and an archive can produce every moment that it claims to hold. |
+| P5 | No answer is older than the lag limit. A node that is cut off answers no default read, and answers no read at all once the limit has passed. |
+| P6 | Every stat, page, scan, summary and glob equals the log at its index, and includes locations if it asked for full records. A filtered stream has exactly the changes under its prefix. A read may be refused, but gets no other error. At the end, every node lists every object. |
+| P7 | Each change is the only effect of a write that succeeded or whose outcome was unknown, and it displaced the record that the caller was told of. The change names that write's author, and a rename's target. A write that got a 504 precedes every later write. |
+| Time | While one voter's clock is wrong, no entry is dated more than 2 s ahead. If nothing else is wrong, no entry is dated more than 2 s behind. |
+| P9 | A flooded node stays up, and serves a new client within 20 s. |
+| Progress | During a single fault that spares a majority, writes and default reads succeed within 20 s. After healing, every process serves within 90 s, and no process has exited by itself. |
+
+With `--operators`, each of these commands runs amid the faults, and once more after healing, when it may not be refused.
+
+| Work | Requirement |
+|---|---|
+| `backup` copies the cluster or the archive, and `restore` follows. Either command may be killed and run again. | The new cluster serves the log's objects and versions at the file's index, with no complete mark. That index is the requested index, or covers everything that was known when the backup began. |
+| `import` loads new, newer and older rows in a migration, while puts and deletes race with it. It may be killed, and is run until it finishes. | Each key has its newest row or put, no deleted key comes back, and no other key exists. |
+| `ledgerview bill` makes a bill. | The bill has every period that was closed when the command began. It equals the log's byte-milliseconds, or is lower and says that it is incomplete. |
+| `ledgerview verify --archive` checks the periods. | It rejects no complete period, and gives the log's sums for an incomplete period. |
+| The running archive is copied, usually with one file corrupted, truncated or deleted. | `--verify` passes an intact copy, and otherwise names the damaged file. An export equals the log, or is refused because of the damage and leaves no file. |
+| A second mirror runs on an old copy of the SQLite database. | Its complete periods equal the log's sums, and its other periods are no higher. |
+
+These are the faults.
+
+| Faults | What happens |
+|---|---|
+| `kill-`, `stop-` and `pause-` + `leader` or `some`; `kill-all`, `stop-all`; `kill-` and `pause-` + `listeners`, `ledgerview` or `archiver` | The processes receive SIGKILL, SIGTERM or SIGSTOP respectively. |
+| `reboot-some`, `power-cut`, `power-cut-bad-disks`, `majority-returns`, `trust-disk` | Nodes restart with and without their start marks, and with a bare majority. With `--volumes`, a reboot drops unsynced data. |
+| `isolate-leader`, `isolate-some`, `leader-with-listeners`, `one-way`, `partial`, `tangle`, `slow-links`, `lost-replies`, `held-writes` | Links are cut or slowed. Bytes that were held back arrive late, or their connections break. |
+| `empty-disk`, `old-disk`, `flipped-bits`, `flipped-bits-live`, `cut-file` | These affect the disks of listeners and of a minority of the voters. Old copies may be torn, and may include `node.json`. |
+| `full-disk`; `stall-` + `leader`, `some` or `listeners` | These need `--volumes`, which gives each node its own ext4 file system. A stalled disk blocks reads and writes. |
+| `amnesia` | The leader dies, and the only followers that have its last writes forget them. |
+| `left-behind`, `crash-loop` | Kills interrupt catch-ups and view rebuilds. |
+| `moved-folder`, `wrong-folders` | In the first, a voter returns to the folder and start mark that it left behind. In the second, a majority starts on empty folders. |
+| `abandoned-removal`, `regrow` | In the first, a removal reaches only a leader that then dies. In the second, the cluster shrinks to one voter and grows back, and that voter's disk is restored. |
+| `transfer`, `replace-voter`, `second-ledgerview`, `crowd` | An operator transfers leadership, replaces a voter or starts a second mirror, or 600 more clients arrive. |
+| `flood` | One node gets 2,520 connections on its three ports, with unread replies and 800 MiB of half-sent requests. |
+| `step-clocks` | The clocks of a voter and a listener move by 4 s to 10 minutes. |
+| `swap-release` | Nodes restart on the other release. |
+
 ## Does it bite?
 
 Forty-one unit tests give the checkers small histories, most with a planted violation. Then eight guards were removed from

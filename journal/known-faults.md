@@ -1,7 +1,7 @@
-# Known faults
+# Faults known from other systems
 
-This page lists thirty-five faults from public reports about other replicated logs, and the tests that would catch each fault here. "The simulator" means
-the random runs of `SeedsTest`, and P1 to P6 name [the promises that its checkers test](testing.md). Names in lower case,
+This entry lists thirty-five faults from public reports about other replicated logs, and the tests that would catch each fault here. "The simulator" means
+the random runs of `SeedsTest`, and P1 to P6 name [the promises that its checkers test](../docs/internals/testing.md). Names in lower case,
 such as `old-disk`, are faults that `quarry-meta faults` injects.
 
 ## Reads
