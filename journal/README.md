@@ -180,6 +180,33 @@ The reviews are model-labelled.
 | [thousand-nodes](thousand-nodes.md) | 500 machines with 50 million keys: the fill, the peak, faults, and why routed reads wait for each other | Yes |
 | [twenty-listeners](twenty-listeners.md) | Separate machines with 50 million keys: ten minutes at full load, a failed leader, restarts, 8,000 clients, and why reads fail when listeners return | Yes |
 
+## Terms in the code and the journal
+
+| Term | Meaning | Other names |
+|---|---|---|
+| Decide | The leader checks a write's conditions and fixes its outcome, before it logs the write. | |
+| Draft | The next entry, while the leader is still adding outcomes to it. Its finished content is the **payload**. | |
+| Effect | One row's change in an entry, with the old and new records | A change, in the change stream |
+| Epoch | The part of a Raft term in which the leader may decide writes | |
+| Tick | The empty entry that a leader logs in a second without writes. It also means [the interval of a busy listener's read checks](../docs/internals/listeners.md#read-checks). | |
+| Probe | A read check's message to a voter | |
+| Ticket | The id of the read check that a read waits for. The read is **parked** until the **gate** shows that check as confirmed. | `ReadGate`, `ParkedReads` |
+| Paced listener | A listener with a single core, which spaces out its read checks and receives entries in batches | |
+| Lane | One of three kinds of traffic between nodes (control, stream and bulk), which do not delay each other | `Transport.Lane` |
+| Rank | A number that is always lower in a child than in its parent, so that the relay tree has no loop | |
+| Fair share | The few milliseconds of reads that one connection may have queued, so that a greedy caller mostly delays itself | `FairShare` |
+| Harmed disk | A disk that is empty, damaged or an old copy. The code calls it **lost** if the voter knows that. | |
+| Witness | A voter that was up when another voter was added, and [so knows of the addition](../docs/concepts/voters.md#adding-voters) | |
+| Member | A voter, or a node that is being added to or removed from the voters | `Membership` is Raft's configuration |
+| Flushed | Durable in a node's store, so that the node may drop the entry from its log | |
+| Bulk write | A batch of 32 keys or more, which has a lower priority than other traffic | |
+| Conversion | Rewriting a RocksDB store, or runs of an older format, as current runs | |
+| Generation | One copy of a view's rows. A rebuild makes a new generation and swaps it in. | |
+| Cut | Several views at one index, as `ledgerview export` writes them | |
+| Meter | The part of a mirror that measures the open period, with an account for each bucket and storage class | |
+| The mix | [The benchmark's standard workload](../docs/operations/benchmarking.md#the-mix) | |
+| Floor, goal | The performance that Tessellate needs, and the higher performance that we aim for | Requirement, stretch goal |
+
 ## Older names
 
 | In the journal | Now |
