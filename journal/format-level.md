@@ -5,7 +5,7 @@
 Release 0.1.0 could not change any format node by node. Wire versions had to be equal, so raising one split the voters.
 Nothing held a new leader back, so old followers would acknowledge a payload that they could not apply. An entry of an
 unknown kind was skipped, and a put with an unknown field overwrote the key: a new condition would have been ignored by
-an old leader. Nearly every fix of this round needs a new field somewhere, so this came first.
+an old leader. Nearly every fix in 0.2.0 needs a new field somewhere, so this came first.
 
 ## Two levels, not one
 

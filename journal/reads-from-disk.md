@@ -204,7 +204,7 @@ on the idle one, two cores, 20,000 reads/s. The host was slower than before, and
 | With the classes, three runs of 60 s | 110, 24, 25 | 1,843, 1,049, 1,843 |
 | With them, 47 s | 4.3 | 852 |
 | Niceness alone, 47 s | 4.3 | 334 |
-| `af7a86a`, before all of this round's changes, 47 s | 3.2 | 436 |
+| `af7a86a`, before all of these changes, 47 s | 3.2 | 436 |
 
 The first doubled second left a backlog for six seconds with the classes and three without. We guess that once the cores are full, a starved
 `store-write` holds up the apply step, which every read waits for. The runs are few, but the classes were never shown to help as committed, so they are gone.

@@ -1,6 +1,6 @@
 # Review of changed tests
 
-A model-labelled review, by a reviewer who wrote none of the tests. It compares each with its form in 0.2.0 (971667d1), or with its first form if it is newer.
+A model-labelled review, independent of the tests' author. It compares each test with its form in 0.2.0 (971667d1), or with its first form if it is newer.
 
 ## Changed tests
 

@@ -1,6 +1,6 @@
 # Review of the last fixes for wrong answers
 
-This review is model-labelled, and its reviewer wrote none of the code. It covers `watch`'s counts, imports after removals below level 3, the count of revocations,
+This review is model-labelled, and independent of the code's author. It covers `watch`'s counts, imports after removals below level 3, the count of revocations,
 the resets of 0.2.0 and `Slot.align`. It found no lost data and no wrong answer in them. The machine was busy, with a load of 40 to 65.
 
 ## What failed

@@ -1,6 +1,6 @@
 # Review of totals, copies, uploads and bulk loads
 
-This review is model-labelled, and its reviewer wrote none of the code. It read the code behind each new promise, and then tried the likeliest break on real processes.
+This review is model-labelled, and independent of the code's author. It read the code behind each new promise, and then tried the likeliest break on real processes.
 All runs shared four cores of a machine whose load average was 70 to 120. The scripts were not kept.
 
 ## What failed
@@ -68,12 +68,12 @@ The second look of `upgrade` is right for what it claims. A first look of an aba
 
 ### A second look
 
-Another model-labelled reviewer judged the later changes, by their diffs.
+Another model-labelled review judged the later changes, by their diffs.
 
 | Test or checker | Verdict |
 |---|---|
 | The rig's `Replay` | Sound. The filters and the rules of a match are as before, and each unknown write is still spent at most once, so any order that succeeds is a legal explanation. A new test shows that two deletes that both got 504 still raise P7. Without the new order, the legal history in `WriteCheckersTest` raises it too |
-| Its alarm | The history had been deleted, so it was not examined again. The run's report fits the account above: one delete, with no answer in its entry. That the history passes the corrected checker rests on the first reviewer's run |
+| Its alarm | The history had been deleted, so it was not examined again. The run's report fits the account above: one delete, with no answer in its entry. That the history passes the corrected checker rests on the first review's run |
 | `Tour` | As strict. It drops `objectModel` only before the upgrade. It leaves out lists of parts, so only `BlobRaces` and the simulator make those |
 | `ObjectStoreExampleTest` | It had come to accept an object with neither a location nor parts, and rejects that again |
 | `RightsTest`'s table | Weaker. Its own uploads mark the buckets, after which the native `read_changes` rows are refused, and cannot show a leak. Two rows now ask with `object_model` |

@@ -1,6 +1,6 @@
 # Review of the last changes to the read path
 
-This review is model-labelled, and its reviewer wrote none of the code. It covers the handshake loops, clients' waits for connections, the pacing of a voter's reads, quiet readers, pinned lists that jump,
+This review is model-labelled, and independent of the code's author. It covers the handshake loops, clients' waits for connections, the pacing of a voter's reads, quiet readers, pinned lists that jump,
 the listener store's overlapped lookups and kept pages, the tick, reads that step aside, and kept ranges. It found no lost data, no wrong answer and no stale read. The machine's load was 90 to 140.
 
 ## What failed

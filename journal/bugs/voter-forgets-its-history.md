@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** fixed
-- **Found by:** independent model-run testing of the brief's safety promises
+- **Found by:** independent model-run testing of the safety promises
 - **Cases:** safety/voter-of-earlier-history-overwrites-new-one, safety/voter-of-earlier-history-wipes-running-voters-logs, safety/voter-left-out-of-second-restore-undoes-it
 
 ## How it showed
