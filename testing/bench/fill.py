@@ -17,7 +17,7 @@ import threading
 import time
 from pathlib import Path
 
-from large import QUARRY, say
+from study import QUARRY, say
 
 SOURCE_PORT, RECEIVER_PORT, PROXY_PORT = 7310, 7320, 7330
 COPY_THREADS = ("bulk", "checkpoint")

@@ -15,122 +15,13 @@ the right to make a memory cgroup under the current one, or under PARENT_GROUP.
 """
 
 import argparse
-import json
-import os
 import shutil
 import subprocess
 import time
-import urllib.request
-import uuid
-from collections.abc import Sequence
-from pathlib import Path
 
-QUARRY = os.environ.get("QUARRY", str(Path(__file__).resolve().parents[2] / "quarry-meta"))
-BYTES_PER_KEY = 8.6
+from study import QUARRY, Node, disk_bytes, files_in, run_on, say, study_parser, uncache
+
 GIB = 1 << 30
-
-
-def say(text: str) -> None:
-    print(time.strftime("%T"), text, flush=True)
-
-
-def files_in(folder: Path) -> list[Path]:
-    return [Path(parent, name) for parent, _, names in os.walk(folder) for name in names]
-
-
-def disk_bytes(folder: Path) -> int:
-    """Counts hard links once. Files may vanish meanwhile, so du's exit code says nothing."""
-    return int(subprocess.run(["du", "-sb", folder], capture_output=True, check=False).stdout.split()[0])
-
-
-def uncache(folder: Path) -> None:
-    """Pages that are already cached would stay on another group's account."""
-    for path in files_in(folder):
-        with open(path, "rb") as file:
-            os.fsync(file.fileno())
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
-def parent_group() -> Path:
-    lines = [line.split(":") for line in Path("/proc/self/cgroup").read_text().splitlines()]
-    own = next((path for _, kinds, path in lines if kinds == "memory"), "")
-    return Path(os.environ.get("PARENT_GROUP", "/sys/fs/cgroup/memory" + own))
-
-
-class Node:
-    """A node's process, pinned to some cores, in a memory cgroup of its own."""
-
-    def __init__(self, options: argparse.Namespace, name: str, place: int, cores: str):
-        self.folder: Path = options.folder / name
-        self.data = self.folder / "data"
-        self.port: int = options.base_port + 3 * place
-        self.address = f"127.0.0.1:{self.port}"
-        self.cores = cores
-        self.cap = max(int(BYTES_PER_KEY * options.keys), options.least_mib << 20)
-        self.group = parent_group() / f"quarry-meta-{os.getpid()}-{name}"
-        self.process: subprocess.Popen[bytes] | None = None
-        config = self.folder / "node.json"
-        if not config.exists():
-            self.folder.mkdir(parents=True, exist_ok=True)
-            config.write_text(json.dumps({
-                "version": 1, "id": name, "role": name.split("-")[0].upper(),
-                "clusterId": cluster_id(options.folder) if place else str(uuid.uuid4()),
-                "listen": self.address, "dataDir": "data",
-                "voters": [{"id": "voter-1", "address": f"127.0.0.1:{options.base_port}"}],
-            }))
-
-    def start(self, *arguments: str, capped: bool = True, env: dict[str, str] | None = None) -> None:
-        if self.process:
-            return
-        self.group.mkdir(exist_ok=True)
-        limit = self.group / "memory.max"
-        (limit if limit.exists() else self.group / "memory.limit_in_bytes").write_text(
-            str(self.cap if capped else 1 << 50))
-        uncache(self.data)
-        self.started = time.monotonic()
-        with open(self.folder / "output.log", "ab") as log:
-            self.process = subprocess.Popen(
-                ["taskset", "-c", self.cores, QUARRY, "node", "--config", self.folder / "node.json",
-                 *arguments],
-                stdout=log, stderr=log, env=os.environ | (env or {}),
-                preexec_fn=lambda: (self.group / "cgroup.procs").write_text(str(os.getpid())))
-
-    def stop(self, kill: bool = False) -> None:
-        if self.process:
-            self.process.kill() if kill else self.process.terminate()
-            self.process.wait()
-            self.process = None
-            self.group.rmdir()
-
-    def metric(self, name: str) -> float:
-        return self.metrics([name])[0]
-
-    def metrics(self, names: Sequence[str]) -> list[float]:
-        """Zeros while the node does not answer."""
-        if self.process and self.process.poll() is not None:
-            raise SystemExit(f"{self.folder.name} ended with {self.process.returncode}; see its log")
-        try:
-            with urllib.request.urlopen(f"http://127.0.0.1:{self.port + 1}/metrics", timeout=5) as page:
-                rows = [line.split() for line in page.read().decode().splitlines()]
-        except OSError:
-            rows = []
-        return [sum(float(row[1]) for row in rows if row[0] == "quarry_meta_" + name) for name in names]
-
-    def await_metric(self, name: str, least: float = 1) -> float:
-        """Returns the seconds since the process started."""
-        while self.metric(name) < least:
-            time.sleep(0.1)
-        return time.monotonic() - self.started
-
-    def disk_reads(self) -> int:
-        """In pages of 4 KiB."""
-        assert self.process
-        lines = Path(f"/proc/{self.process.pid}/io").read_text().splitlines()
-        return next(int(line.split()[1]) for line in lines if line.startswith("read_bytes")) // 4096
-
-
-def cluster_id(folder: Path) -> str:
-    return json.loads((folder / "voter-1" / "node.json").read_text())["clusterId"]
 
 
 class Study:
@@ -142,8 +33,7 @@ class Study:
         self.children: list[subprocess.Popen[bytes]] = []
 
     def run(self, *arguments: object) -> "subprocess.Popen[bytes]":
-        command = ["taskset", "-c", self.options.bench_cores, QUARRY, *map(str, arguments)]
-        self.children.append(subprocess.Popen(command))
+        self.children.append(run_on(self.options.bench_cores, *arguments))
         return self.children[-1]
 
     def bench(self, *arguments: object) -> "subprocess.Popen[bytes]":
@@ -275,15 +165,9 @@ class Study:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("folder", type=Path)
-    parser.add_argument("keys", type=int)
-    parser.add_argument("steps", nargs="+")
-    parser.add_argument("--seconds", type=int, default=60)
+    parser = study_parser(__doc__)
     parser.add_argument("--fill-seconds", type=int, default=400, help="of traffic beside a fill or a build")
     parser.add_argument("--least-mib", type=int, default=512, help="the least memory that a node gets")
-    parser.add_argument("--base-port", type=int, default=7100)
-    parser.add_argument("--voter-cores", default="0-3")
     parser.add_argument("--listener-cores", default="4-5")
     parser.add_argument("--second-cores", default="6-7")
     parser.add_argument("--bench-cores", default="8-13")

@@ -19,9 +19,8 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from large import QUARRY, Node, disk_bytes, say
+from study import QUARRY, Node, disk_bytes, run_on, say, study_parser
 
 FULL_KEYS = 2_000_000_000
 FLEET = 20
@@ -98,9 +97,8 @@ class Study:
                     copy_function=lambda a, b: (os.link if a.endswith(".run") else shutil.copy)(a, b))
 
     def bench(self, keys: int, *arguments: object) -> "subprocess.Popen[bytes]":
-        return subprocess.Popen(
-            ["taskset", "-c", self.options.bench_cores, QUARRY, "bench", "--seeds", self.voter.address,
-             "--keys", str(keys), "--ledgerview", "none", *map(str, arguments)])
+        return run_on(self.options.bench_cores, "bench", "--seeds", self.voter.address,
+                      "--keys", keys, "--ledgerview", "none", *arguments)
 
     def measure(self, listeners: list[Node], rate: int, *arguments: object, hot_rate: int = 0) -> None:
         options = self.options
@@ -166,18 +164,12 @@ class Study:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("folder", type=Path)
-    parser.add_argument("keys", type=int)
-    parser.add_argument("steps", nargs="+")
+    parser = study_parser(__doc__)
     parser.add_argument("--writes", type=int, default=20_000)
-    parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--warm-up", type=int, default=30)
     parser.add_argument("--setup-seconds", type=int, default=15, help="for the generator to get ready")
     parser.add_argument("--pool-times", type=float, default=1, help="20 makes the store fit")
     parser.add_argument("--bench", default="", help="further options for the generator")
-    parser.add_argument("--base-port", type=int, default=7100)
-    parser.add_argument("--voter-cores", default="0-3")
     parser.add_argument("--listener-cores", default="4-5")
     parser.add_argument("--bench-cores", default="6-13")
     parser.add_argument("--fleet-cores", default="14-31")

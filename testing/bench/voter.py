@@ -24,7 +24,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from large import QUARRY, Node, say
+from study import Node, run_on, say, study_parser
 
 NEVER_MS = 10**12
 STALL_ETAG = "Zq7Xw9Kj4Vy2Pf"
@@ -50,9 +50,8 @@ class Study:
         say(f"ready after {self.voter.await_metric('ready'):.1f} s")
 
     def run(self, command: str, *arguments: object) -> "subprocess.Popen[bytes]":
-        self.children.append(subprocess.Popen(
-            ["taskset", "-c", self.options.bench_cores, QUARRY, command, "--seeds", self.voter.address,
-             *map(str, arguments)]))
+        self.children.append(
+            run_on(self.options.bench_cores, command, "--seeds", self.voter.address, *arguments))
         return self.children[-1]
 
     def write(self, *arguments: object, reads: int = 0) -> "subprocess.Popen[bytes]":
@@ -165,18 +164,11 @@ class Study:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("folder", type=Path)
-    parser.add_argument("keys", type=int)
-    parser.add_argument("steps", nargs="+", metavar="step",
-                        choices=["mix", "cold", "slow", "stall", "stray", "audit", "backup", "unordered"])
-    parser.add_argument("--seconds", type=int, default=60, help="of each run of writes")
+    parser = study_parser(__doc__, ["mix", "cold", "slow", "stall", "stray", "audit", "backup", "unordered"])
     parser.add_argument("--writes", type=int, default=20_000)
     parser.add_argument("--reads", type=int, default=10_000)
     parser.add_argument("--more-keys", type=int, default=5_000_000)
     parser.add_argument("--least-mib", type=int, default=512, help="the least memory that the voter gets")
-    parser.add_argument("--base-port", type=int, default=7100)
-    parser.add_argument("--voter-cores", default="0-3")
     parser.add_argument("--bench-cores", default="8-13")
     options = parser.parse_args()
     study = Study(options)
