@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import quarry.meta.security.AdoptedKeys;
 import quarry.meta.security.Authority;
+import quarry.meta.security.KeyAdoption;
 
 @Command(
     name = "adopt",
@@ -26,7 +27,7 @@ final class AdoptCommand extends CredentialsCommand.Action {
   void run(Authority authority) throws IOException {
     AdoptedKeys.Listed keys;
     try {
-      keys = authority.adopt(Files.readString(file));
+      keys = new KeyAdoption(authority).adopt(Files.readString(file));
     } catch (CharacterCodingException e) {
       throw new IOException(file + " is not UTF-8", e);
     }

@@ -10,6 +10,7 @@ import picocli.CommandLine.Parameters;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.security.Authority;
+import quarry.meta.security.KeyAdoption;
 
 @Command(
     name = "revoke",
@@ -79,7 +80,7 @@ final class RevokeCommand extends CredentialsCommand.Action {
 
   private String afterRotation(Authority authority) throws IOException {
     String adopted =
-        !authority.hasEverAdoptedKeys()
+        !new KeyAdoption(authority).hasEverAdoptedKeys()
             ? ""
             : " The adopted keys have ended too: change them in Quarry, with any that you had"
                 + " dropped, and adopt the new ones.";

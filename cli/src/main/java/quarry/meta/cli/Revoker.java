@@ -13,7 +13,9 @@ import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
 import quarry.meta.security.Authority;
 import quarry.meta.security.Holder;
+import quarry.meta.security.KeyAdoption;
 import quarry.meta.security.Role;
+import quarry.meta.security.SecretRotation;
 
 /**
  * Revokes a credential, or replaces the root secret, at the authority and in the running cluster.
@@ -31,7 +33,7 @@ record Revoker(Authority authority, QuarryClient client) {
     }
     Revocations list = authority.revoke(name);
     if (leaked) {
-      list = authority.revokeAdoptedKeys();
+      list = new KeyAdoption(authority).revokeAdoptedKeys();
     }
     client.admin().revoke(list.text());
     if (isNode) {
@@ -41,8 +43,11 @@ record Revoker(Authority authority, QuarryClient client) {
 
   /** Returns false if it finished an earlier rotation, with that one's secret. */
   boolean rotate(Duration overlap) throws IOException {
-    return authority.rotate(
-        !overlap.isZero(), this::mayBeLogged, next -> client.admin().rotateSecret(next, overlap));
+    return new SecretRotation(authority)
+        .rotate(
+            !overlap.isZero(),
+            this::mayBeLogged,
+            next -> client.admin().rotateSecret(next, overlap));
   }
 
   private boolean mayBeLogged(String fingerprint) {

@@ -16,15 +16,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.Presence;
@@ -44,9 +39,6 @@ public final class Authority {
   private static final String FOLDER = "authority";
   private static final String CLUSTER_FILE = "cluster-id";
 
-  /** The secret of a rotation that the cluster has not confirmed. */
-  private static final String NEXT_SECRET_FILE = "next-" + AccessKeys.FILE;
-
   /**
    * The list as the cluster confirmed it when a node was last revoked. With one that it had not
    * confirmed, clients would refuse a node that may be the leader.
@@ -58,8 +50,6 @@ public final class Authority {
 
   private final Path root;
   private final CredentialFolder own;
-  private final LeakedSecrets leakedSecrets;
-
   private final String clusterId;
 
   /** Makes a new authority in a folder that is missing or empty. */
@@ -85,7 +75,6 @@ public final class Authority {
   public Authority(Path root) throws IOException {
     this.root = root;
     this.own = new CredentialFolder(root.resolve(FOLDER));
-    this.leakedSecrets = new LeakedSecrets(own.path());
     if (!Presence.isDirectory(own.path())) {
       throw new IOException(root + " was not made by 'quarry-meta init'");
     }
@@ -159,84 +148,13 @@ public final class Authority {
     }
   }
 
-  private void writeKeys(Holder holder) throws IOException {
+  void writeKeys(Holder holder) throws IOException {
     AccessKeys.Key key = AccessKeys.read(own, clusterId).of(holder);
     PrivateFiles.write(
         root.resolve(holder.name()),
         KEYS_FILE,
         "QUARRY_META_TOKEN=%s\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n"
             .formatted(key.token(), key.accessKey(), key.secret()));
-  }
-
-  /**
-   * Replaces the root secret, and writes each valid credential's folder anew: a node's secret, and
-   * a client's keys. The secret is new, since any that a failed try left may have leaked since. The
-   * exception is one that the cluster has logged, while the present one is to overlap it: a further
-   * secret would end that overlap.
-   *
-   * @param overlap whether nodes keep the present secret beside the new one
-   * @param isLogged whether the cluster's current secret may have this fingerprint
-   * @param announce tells the cluster the new fingerprint; nothing is handed out if it throws
-   * @return false if it finished an earlier rotation, with that one's secret
-   */
-  public boolean rotate(boolean overlap, Predicate<String> isLogged, Consumer<String> announce)
-      throws IOException {
-    Path nextFile = own.path().resolve(NEXT_SECRET_FILE);
-    boolean isNew =
-        !overlap
-            || Files.notExists(nextFile)
-            || !isLogged.test(
-                new RootSecret(own.readSecret(NEXT_SECRET_FILE).strip()).fingerprint());
-    if (isNew) {
-      PrivateFiles.write(own.path(), NEXT_SECRET_FILE, RootSecret.newHex(clusterId) + "\n");
-    }
-    String next = own.readSecret(NEXT_SECRET_FILE).strip();
-    announce.accept(new RootSecret(next).fingerprint());
-
-    String present = own.readSecret(AccessKeys.FILE).strip().lines().findFirst().orElse("");
-    if (!present.equals(next)) {
-      PrivateFiles.write(
-          own.path(), AccessKeys.FILE, next + "\n" + (overlap ? present + "\n" : ""));
-    }
-    for (Issued credential : issued()) {
-      Holder holder = credential.holder();
-      if (!credential.revoked()) {
-        PrivateFiles.createFolder(root.resolve(holder.name()));
-        if (holder.role().isNode()) {
-          copy(AccessKeys.FILE, root.resolve(holder.name()));
-        } else {
-          writeKeys(holder);
-        }
-      }
-    }
-    Files.delete(nextFile);
-    return isNew;
-  }
-
-  /** Replaces the adopted keys, here and in each valid node's folder. A bad line changes none. */
-  public AdoptedKeys.Listed adopt(String list) throws IOException {
-    Map<String, Holder> holders = new HashMap<>();
-    issued().stream()
-        .filter(credential -> !credential.revoked())
-        .forEach(credential -> holders.put(credential.holder().name(), credential.holder()));
-    Set<String> revoked = revocations().keyIds();
-    AdoptedKeys last = AdoptedKeys.read(own, clusterId);
-    Set<String> leaked = leakedSecrets.update(last, revoked);
-    AdoptedKeys.Listed keys =
-        AdoptedKeys.parse(AdoptedKeys.idAfter(revoked), list, holders, leaked);
-    leakedSecrets.noteReplaced(last);
-    PrivateFiles.write(
-        own.path(),
-        AdoptedKeys.LIMITED_FILE,
-        keys.limited().stream().map(key -> key + "\n").collect(Collectors.joining()));
-    PrivateFiles.write(own.path(), AdoptedKeys.FILE, keys.adopted().text(clusterId));
-    for (Holder holder : holders.values()) {
-      if (holder.role().isNode()) {
-        PrivateFiles.createFolder(root.resolve(holder.name()));
-        copy(AdoptedKeys.FILE, root.resolve(holder.name()));
-      }
-    }
-    return keys;
   }
 
   /** Writes a new certificate for the same key, with any further hosts, and returns its file. */
@@ -272,20 +190,7 @@ public final class Authority {
     return revokeIds(named(name).stream().map(credential -> credential.holder().keyId()).toList());
   }
 
-  /** As {@link #revoke}, for all the keys adopted so far. Later ones are not affected. */
-  public Revocations revokeAdoptedKeys() throws IOException {
-    AdoptedKeys last = AdoptedKeys.read(own, clusterId);
-    Revocations list = revokeIds(List.of(last.id()));
-    leakedSecrets.update(last, list.keyIds());
-    return list;
-  }
-
-  /** Dropped keys count, since a node's folder may still hold them, or have leaked with them. */
-  public boolean hasEverAdoptedKeys() throws IOException {
-    return !leakedSecrets.everAdopted(AdoptedKeys.read(own, clusterId)).isEmpty();
-  }
-
-  private Revocations revokeIds(List<String> more) throws IOException {
+  Revocations revokeIds(List<String> more) throws IOException {
     Set<String> keyIds = new HashSet<>(revocations().keyIds());
     keyIds.addAll(more);
     keyIds.add(Revocations.idOfCluster(clusterId));

@@ -22,17 +22,19 @@ class AdoptedKeysTest {
 
   @TempDir Path temp;
   private Authority authority;
+  private KeyAdoption adoption;
   private NodeSecurity node;
   private Path file;
 
   @BeforeEach
   void adoptOneKey() throws IOException {
     authority = Authority.create(temp.resolve("c1"), "c1");
+    adoption = new KeyAdoption(authority);
     Path folder = authority.add("listener", Role.LISTENER, List.of(), DAY);
     file = folder.resolve(AdoptedKeys.FILE);
     authority.add("acme", Role.READ, List.of(), List.of("acme-*", "shared"), DAY);
     authority.add("admin", Role.ADMIN, List.of(), DAY);
-    authority.adopt("acme AKIA1 hush/hush+1 whole\n");
+    adoption.adopt("acme AKIA1 hush/hush+1 whole\n");
     node = new NodeSecurity(folder);
   }
 
@@ -49,14 +51,14 @@ class AdoptedKeysTest {
             new Grant("acme", Role.READ, grant.keyId(), List.of("acme-*", "shared"), "adopted-0"));
     assertThat(authority.revoke("acme").keyIds())
         .containsExactlyInAnyOrder(grant.keyId(), "cluster:" + authority.clusterId());
-    assertThatThrownBy(() -> authority.adopt("acme AKIA1 hush/hush+1"))
+    assertThatThrownBy(() -> adoption.adopt("acme AKIA1 hush/hush+1"))
         .hasMessageContaining("no valid client credential");
   }
 
   @Test
   void aNewListReplacesTheOldOneAndMayComeFromASpreadsheet() throws IOException {
     assertThat(node.reloadAdoptedKeys()).isFalse();
-    authority.adopt(
+    adoption.adopt(
         """
         \uFEFF# name,key,secret\r
         \r
@@ -72,7 +74,7 @@ class AdoptedKeysTest {
 
   @Test
   void aKeyThatQuarryLimitsIsListedForTheProxyAndKeptFromNodes() throws IOException {
-    authority.adopt("acme AKIA1 hush-hush limited\nacme AKIA2 hush-hush whole");
+    adoption.adopt("acme AKIA1 hush-hush limited\nacme AKIA2 hush-hush whole");
 
     assertThat(node.reloadAdoptedKeys()).isTrue();
     assertThat(node.adoptedKeys().find("AKIA1")).isNull();
@@ -82,35 +84,35 @@ class AdoptedKeysTest {
 
   @Test
   void aSecretThatHasEndedIsNotAdoptedAgain() throws IOException {
-    authority.revokeAdoptedKeys();
+    adoption.revokeAdoptedKeys();
 
-    assertThatThrownBy(() -> authority.adopt("acme AKIA1 hush/hush+1 whole"))
+    assertThatThrownBy(() -> adoption.adopt("acme AKIA1 hush/hush+1 whole"))
         .hasMessageContaining("may have leaked");
-    assertThat(authority.adopt("acme AKIA1 hush/hush+2 whole").adopted().count()).isOne();
-    assertThatThrownBy(() -> authority.adopt("acme AKIA1 hush/hush+1 whole"))
+    assertThat(adoption.adopt("acme AKIA1 hush/hush+2 whole").adopted().count()).isOne();
+    assertThatThrownBy(() -> adoption.adopt("acme AKIA1 hush/hush+1 whole"))
         .hasMessageContaining("may have leaked");
   }
 
   @Test
   void aSecretThatWasDroppedBeforeTheLeakWasKnownIsNotAdoptedAgain() throws IOException {
-    authority.adopt("acme AKIA2 hush-two whole");
-    authority.adopt("# none");
-    authority.revokeAdoptedKeys();
+    adoption.adopt("acme AKIA2 hush-two whole");
+    adoption.adopt("# none");
+    adoption.revokeAdoptedKeys();
 
-    assertThat(authority.hasEverAdoptedKeys()).isTrue();
+    assertThat(adoption.hasEverAdoptedKeys()).isTrue();
     for (String secret : List.of("hush/hush+1", "hush-two")) {
-      assertThatThrownBy(() -> authority.adopt("acme AKIA1 " + secret + " whole"))
+      assertThatThrownBy(() -> adoption.adopt("acme AKIA1 " + secret + " whole"))
           .hasMessageContaining("may have leaked");
     }
   }
 
   @Test
   void aDroppedSecretComesBackIfNothingHasLeakedSinceItWasAdopted() throws IOException {
-    authority.revokeAdoptedKeys();
-    authority.adopt("acme AKIA2 hush-two whole");
-    authority.adopt("# none");
+    adoption.revokeAdoptedKeys();
+    adoption.adopt("acme AKIA2 hush-two whole");
+    adoption.adopt("# none");
 
-    assertThat(authority.adopt("acme AKIA2 hush-two whole").adopted().count()).isOne();
+    assertThat(adoption.adopt("acme AKIA2 hush-two whole").adopted().count()).isOne();
   }
 
   @Test
@@ -119,7 +121,7 @@ class AdoptedKeysTest {
     String leaked = "authority/leaked-secrets.sha256";
     Files.copy(temp.resolve("c1").resolve(leaked), temp.resolve("c2").resolve(leaked));
 
-    assertThatThrownBy(() -> restored.adopt("acme AKIA1 hush/hush+1 whole"))
+    assertThatThrownBy(() -> new KeyAdoption(restored).adopt("acme AKIA1 hush/hush+1 whole"))
         .hasMessageContaining("may have leaked");
   }
 
@@ -130,12 +132,12 @@ class AdoptedKeysTest {
   void aNewAuthorityRefusesTheLeakedSecretsByItself() throws IOException {
     Authority restored = newAuthorityAfterALeak();
 
-    assertThatThrownBy(() -> restored.adopt("acme AKIA1 hush/hush+1 whole"))
+    assertThatThrownBy(() -> new KeyAdoption(restored).adopt("acme AKIA1 hush/hush+1 whole"))
         .hasMessageContaining("may have leaked");
   }
 
   private Authority newAuthorityAfterALeak() throws IOException {
-    authority.revokeAdoptedKeys();
+    adoption.revokeAdoptedKeys();
     Authority restored = Authority.create(temp.resolve("c2"), "c2");
     restored.add("acme", Role.READ, List.of(), DAY);
     return restored;
@@ -143,9 +145,9 @@ class AdoptedKeysTest {
 
   @Test
   void anEmptyFileDropsNoKeyButACommentAloneDoes() throws IOException {
-    assertThatThrownBy(() -> authority.adopt("\n")).hasMessageContaining("the list is empty");
+    assertThatThrownBy(() -> adoption.adopt("\n")).hasMessageContaining("the list is empty");
     assertThat(node.reloadAdoptedKeys()).isFalse();
-    assertThat(authority.adopt("# none\n").adopted().count()).isZero();
+    assertThat(adoption.adopt("# none\n").adopted().count()).isZero();
   }
 
   @Test
@@ -202,7 +204,7 @@ class AdoptedKeysTest {
     "acme QMW0123456789ABCDEF hush-hush, own keys"
   })
   void aBadLineIsNamedButNotShownAndChangesNothing(String line, String reason) throws IOException {
-    assertThatThrownBy(() -> authority.adopt("acme AKIA9 long-enough whole\n" + line))
+    assertThatThrownBy(() -> adoption.adopt("acme AKIA9 long-enough whole\n" + line))
         .hasMessageStartingWith("line 2: ")
         .hasMessageContaining(reason)
         .hasMessageNotContaining("hush");

@@ -91,7 +91,7 @@ class AuthorityChangeTest {
       new AuthorityChange(each).trust(company.resolve("ca.pem"), company.resolve("key.pem"));
       new AuthorityChange(each).issue(DAY);
     }
-    String foreign = other.revokeAdoptedKeys().text();
+    String foreign = new KeyAdoption(other).revokeAdoptedKeys().text();
     NodeSecurity running = new NodeSecurity(node.path());
 
     assertThatThrownBy(() -> running.adopt(foreign)).hasMessageContaining("of cluster other");

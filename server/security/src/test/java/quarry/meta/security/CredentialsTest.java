@@ -93,7 +93,7 @@ class CredentialsTest {
     assertThat(grantOf(token(reader)).name()).isEqualTo("reports");
     assertThat(refusal).hasMessageContaining("another cluster");
 
-    other.rotate(false, _ -> false, _ -> {});
+    new SecretRotation(other).rotate(false, _ -> false, _ -> {});
     Files.writeString(folder.resolve(AccessKeys.FILE), Files.readString(theirs));
     assertThatThrownBy(() -> new NodeSecurity(folder)).hasMessageContaining("another cluster");
 
@@ -288,23 +288,25 @@ class CredentialsTest {
     List<String> announced = new ArrayList<>();
     assertThatThrownBy(
             () ->
-                authority.rotate(
-                    true,
-                    _ -> false,
-                    fingerprint -> {
-                      announced.add(fingerprint);
-                      throw new IllegalStateException("no leader");
-                    }))
+                new SecretRotation(authority)
+                    .rotate(
+                        true,
+                        _ -> false,
+                        fingerprint -> {
+                          announced.add(fingerprint);
+                          throw new IllegalStateException("no leader");
+                        }))
         .hasMessage("no leader");
     assertThat(token(reader)).isEqualTo(before);
     assertThat(node.reloadAccessKeys()).isFalse();
 
-    assertThat(authority.rotate(true, announced::contains, announced::add)).isFalse();
+    assertThat(new SecretRotation(authority).rotate(true, announced::contains, announced::add))
+        .isFalse();
     assertThat(node.reloadAccessKeys()).isTrue();
     assertThat(announced).hasSize(2).containsOnly(grantOf(token(reader)).secret());
     assertThat(grantOf(before).secret()).isEqualTo(grantOf(shortToken).secret()).isNotIn(announced);
 
-    authority.rotate(false, _ -> false, announced::add);
+    new SecretRotation(authority).rotate(false, _ -> false, announced::add);
     node.reloadAccessKeys();
     assertThat(Stream.of(before, shortToken))
         .allMatch(t -> node.accessKeys().checkToken(t) == null);
@@ -320,10 +322,11 @@ class CredentialsTest {
           announced.add(fingerprint);
           throw new IllegalStateException("not confirmed");
         };
-    assertThatThrownBy(() -> authority.rotate(overlap, _ -> false, failing))
+    assertThatThrownBy(() -> new SecretRotation(authority).rotate(overlap, _ -> false, failing))
         .hasMessage("not confirmed");
 
-    assertThat(authority.rotate(overlap, _ -> wasLogged, announced::add)).isTrue();
+    assertThat(new SecretRotation(authority).rotate(overlap, _ -> wasLogged, announced::add))
+        .isTrue();
 
     assertThat(announced).hasSize(2).doesNotHaveDuplicates();
     assertThat(AccessKeys.fingerprintIn(AccessKeys.accessKeyIn(token(reader))))

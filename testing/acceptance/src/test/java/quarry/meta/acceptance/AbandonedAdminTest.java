@@ -33,6 +33,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.RotateSecret;
 import quarry.meta.security.Authority;
+import quarry.meta.security.SecretRotation;
 
 /** What is left of an operator's request, once its caller has moved on, must not spoil the next. */
 @Tag("slow")
@@ -152,7 +153,7 @@ class AbandonedAdminTest {
         RotateSecret.newBuilder().setOverlapMs(Duration.ofHours(1).toMillis());
     assertThatThrownBy(
             () ->
-                new Authority(cluster.folder(""))
+                new SecretRotation(new Authority(cluster.folder("")))
                     .rotate(
                         true,
                         _ -> false,

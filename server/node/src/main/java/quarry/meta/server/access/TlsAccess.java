@@ -11,7 +11,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,10 +65,6 @@ public final class TlsAccess implements Access {
   private record Shown(
       Holder holder, long expiresMs, X509Certificate certificate, AtomicInteger changes) {}
 
-  private interface Reload {
-    void run() throws IOException;
-  }
-
   private final NodeSecurity security;
   private final InstantSource clock;
   private final Map<Channel, Shown> admitted = new ConcurrentHashMap<>();
@@ -78,7 +73,6 @@ public final class TlsAccess implements Access {
   private final RevocationList list;
   private volatile Runnable spread = () -> {};
   private volatile @Nullable Gatekeeper attached;
-  private List<String> lastProblems = List.of();
 
   public TlsAccess(NodeSecurity security, InstantSource clock) {
     this.security = security;
@@ -96,8 +90,10 @@ public final class TlsAccess implements Access {
   public RequestHandler attach(ClusterState cluster, RequestHandler requests) {
     Gatekeeper gatekeeper = new Gatekeeper(security, cluster, clock);
     attached = gatekeeper;
+    CredentialReloader reloader =
+        new CredentialReloader(security, gatekeeper, this::closeUntrusted);
     CredentialLogger logger = new CredentialLogger(security, cluster);
-    files.scheduleWithFixedDelay(() -> poll(logger), 0, POLL_MS, TimeUnit.MILLISECONDS);
+    files.scheduleWithFixedDelay(() -> poll(reloader, logger), 0, POLL_MS, TimeUnit.MILLISECONDS);
     return new CredentialRequests(security, list, gatekeeper, cluster, requests);
   }
 
@@ -270,26 +266,23 @@ public final class TlsAccess implements Access {
     spread.run();
   }
 
-  private void poll(CredentialLogger logger) {
+  private void poll(CredentialReloader reloader, CredentialLogger logger) {
     try {
       closeInvalid();
-      reloadFiles();
+      reloader.reload();
       logger.poll();
     } catch (RuntimeException e) {
       LOG.error("Cannot bring the credentials up to date, and will try again", e);
     }
   }
 
-  private void reloadAuthorities() throws IOException {
-    if (security.reloadAuthorities()) {
-      LOG.info("Now trusting the authorities in the new ca.pem");
-      admitted.forEach(
-          (channel, shown) -> {
-            if (!security.trusts(shown.certificate())) {
-              channel.close();
-            }
-          });
-    }
+  private void closeUntrusted() {
+    admitted.forEach(
+        (channel, shown) -> {
+          if (!security.trusts(shown.certificate())) {
+            channel.close();
+          }
+        });
   }
 
   private void closeInvalid() {
@@ -310,37 +303,6 @@ public final class TlsAccess implements Access {
 
   private boolean hasExpired(Shown shown) {
     return clock.millis() > shown.expiresMs();
-  }
-
-  /** One bad file must not keep the others from being taken up. */
-  private void reloadFiles() {
-    List<String> problems = new ArrayList<>();
-    for (Reload reload :
-        List.<Reload>of(this::reloadSecret, this::reloadAdoptedKeys, this::reloadAuthorities)) {
-      try {
-        reload.run();
-      } catch (IOException | IllegalArgumentException e) {
-        problems.add("Keeping the old credentials: " + e);
-      }
-    }
-    String newest = security.accessKeys().fingerprints().getFirst();
-    if (gatekeeper().isRetired(newest)) {
-      problems.add("The log does not accept the root secret " + newest + "; its keys are refused");
-    }
-    problems.stream().filter(problem -> !lastProblems.contains(problem)).forEach(LOG::warn);
-    lastProblems = problems;
-  }
-
-  private void reloadSecret() throws IOException {
-    if (security.reloadAccessKeys()) {
-      LOG.info("Now holding the root secrets {}", security.accessKeys().fingerprints());
-    }
-  }
-
-  private void reloadAdoptedKeys() throws IOException {
-    if (security.reloadAdoptedKeys()) {
-      LOG.info("Now holding {} adopted keys", security.adoptedKeys().count());
-    }
   }
 
   private void warnOfExpiry() {

@@ -53,8 +53,10 @@ import quarry.meta.security.AdoptedKeys;
 import quarry.meta.security.Authority;
 import quarry.meta.security.AuthorityChange;
 import quarry.meta.security.Holder;
+import quarry.meta.security.KeyAdoption;
 import quarry.meta.security.NodeSecurity;
 import quarry.meta.security.Role;
+import quarry.meta.security.SecretRotation;
 
 /** One node's access control, with a replica and a clock that the tests move. */
 class TlsAccessTest {
@@ -296,27 +298,27 @@ class TlsAccessTest {
 
   @Test
   void adoptedKeysEndTogetherAndLaterOnesWork() throws IOException {
-    authority.adopt("writer AKIA1 hush-hush whole");
+    new KeyAdoption(authority).adopt("writer AKIA1 hush-hush whole");
     await().until(() -> access.httpCredentials().s3Key("AKIA1") != null);
 
-    access.offerRevocations(authority.revokeAdoptedKeys().text());
+    access.offerRevocations(new KeyAdoption(authority).revokeAdoptedKeys().text());
     assertThat(access.httpCredentials().s3Key("AKIA1")).isNull();
 
-    authority.adopt("writer AKIA2 hush-again whole");
+    new KeyAdoption(authority).adopt("writer AKIA2 hush-again whole");
     await().until(() -> access.httpCredentials().s3Key("AKIA2") != null);
   }
 
   @Test
   void anAdoptedKeyIsJudgedAgainAfterItsRequestsHeadAndWhereItIsForwarded() throws IOException {
     for (String set : List.of("adopted-0", "adopted-1")) {
-      authority.adopt("writer %s %<s-secret whole".formatted(set));
+      new KeyAdoption(authority).adopt("writer %s %<s-secret whole".formatted(set));
       await().until(() -> access.httpCredentials().s3Key(set) != null);
       Credentials.Rights rights =
           Objects.requireNonNull(access.httpCredentials().s3Key(set)).rights();
       call(connect("voter-1"), rights.admit(WRITE));
       assertThat(served.getLast().getCallerSecret()).isEqualTo(set);
 
-      access.offerRevocations(authority.revokeAdoptedKeys().text());
+      access.offerRevocations(new KeyAdoption(authority).revokeAdoptedKeys().text());
 
       assertThatThrownBy(() -> rights.admit(WRITE)).hasMessageContaining("revoked");
       assertThat(rights.objectionToAnswer()).isNotNull();
@@ -397,8 +399,8 @@ class TlsAccessTest {
     String oldToken = token("writer");
     String oldSecret = held();
     Request forwarded = rights(oldToken).admit(WRITE);
-    authority.rotate(
-        true, _ -> false, next -> assertThat(rotate(next, 60_000)).isEqualTo(ErrorCode.OK));
+    new SecretRotation(authority)
+        .rotate(true, _ -> false, next -> assertThat(rotate(next, 60_000)).isEqualTo(ErrorCode.OK));
     await().until(() -> !held().equals(oldSecret));
     assertThat(List.of(status(oldToken, WRITE), http("writer", WRITE))).containsOnly(200);
 
