@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -24,16 +23,11 @@ import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.launcher.ClusterFile.S3Credentials;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpResponse;
-import software.amazon.awssdk.http.apache.ApacheHttpClient;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
@@ -54,16 +48,7 @@ class AwsSdkTest {
   AwsSdkTest(SharedCluster cluster) {
     client = cluster.client();
     bucket = cluster.newBucket();
-    S3Credentials keys = cluster.describe().s3Credentials();
-    builder =
-        S3Client.builder()
-            .httpClientBuilder(ApacheHttpClient.builder())
-            .endpointOverride(URI.create(cluster.describe().listeners().getFirst().s3()))
-            .forcePathStyle(true)
-            .region(Region.US_EAST_1)
-            .credentialsProvider(
-                StaticCredentialsProvider.create(
-                    AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())));
+    builder = S3Clients.toFirstListener(cluster.describe());
     s3 = builder.build();
   }
 

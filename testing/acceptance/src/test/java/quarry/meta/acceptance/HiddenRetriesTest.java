@@ -28,14 +28,11 @@ import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpResponse;
-import software.amazon.awssdk.http.apache.ApacheHttpClient;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -188,15 +185,8 @@ class HiddenRetriesTest {
             return context.httpResponse().toBuilder().statusCode(504).build();
           }
         };
-    ClusterFile.S3Credentials keys = cluster.describe().s3Credentials();
     try (S3Client s3 =
-        S3Client.builder()
-            .httpClientBuilder(ApacheHttpClient.builder())
-            .endpointOverride(URI.create(cluster.describe().listeners().getFirst().s3()))
-            .forcePathStyle(true)
-            .region(Region.US_EAST_1)
-            .credentialsProvider(
-                () -> AwsBasicCredentials.create(keys.accessKey(), keys.secretKey()))
+        S3Clients.toFirstListener(cluster.describe())
             .overrideConfiguration(c -> c.addExecutionInterceptor(losing))
             .build()) {
       call.accept(s3);

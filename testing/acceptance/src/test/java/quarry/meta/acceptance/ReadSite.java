@@ -33,13 +33,9 @@ import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsResponse;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.http.SdkHttpResponse;
-import software.amazon.awssdk.http.apache.ApacheHttpClient;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -81,17 +77,9 @@ final class ReadSite implements AutoCloseable {
     Reply pinned = at.async().send(Request.newBuilder().setOpenPin(open).build()).join();
     pinId = Pin.parseFrom(pinned.getBody()).getPinId();
     pinIndex = pinned.getIndex();
-    ClusterFile.S3Credentials keys = cluster.s3Credentials();
     s3 =
-        S3Client.builder()
-            .httpClientBuilder(ApacheHttpClient.builder())
-            .endpointOverride(URI.create(node.s3()))
-            .forcePathStyle(true)
-            .region(Region.US_EAST_1)
+        S3Clients.to(cluster, node)
             .overrideConfiguration(each -> each.retryStrategy(AwsRetryStrategy.doNotRetry()))
-            .credentialsProvider(
-                StaticCredentialsProvider.create(
-                    AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())))
             .build();
   }
 

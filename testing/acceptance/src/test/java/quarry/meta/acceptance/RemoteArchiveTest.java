@@ -8,7 +8,6 @@ import static quarry.meta.acceptance.BreakingRelay.Side.REQUEST;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,9 +29,6 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.Commands;
 import quarry.meta.remote.Location;
 import quarry.meta.remote.S3Bucket;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Archives and backups in SeaweedFS. Each command is a process with an empty scratch folder. */
@@ -70,14 +66,7 @@ class RemoteArchiveTest {
   void startStore() throws IOException {
     int port = SeaweedFs.claimPorts(SeaweedFs.PORTS);
     relay = new BreakingRelay(port);
-    s3 =
-        S3Client.builder()
-            .endpointOverride(URI.create("http://127.0.0.1:" + port))
-            .forcePathStyle(true)
-            .region(Region.US_EAST_1)
-            .credentialsProvider(
-                StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET)))
-            .build();
+    s3 = S3Clients.to("http://127.0.0.1:" + port, ACCESS_KEY, SECRET).build();
     vault = new S3Bucket("vault", () -> s3);
     Files.writeString(
         temp.resolve("identities.json"),

@@ -46,10 +46,7 @@ import quarry.meta.security.Holder;
 import quarry.meta.server.NodeConfig;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.http.apache.ApacheHttpClient;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Three voters and a listener with credentials, made by {@code init}. */
@@ -259,14 +256,9 @@ final class SecureCluster implements AutoCloseable {
     trusted.setCertificateEntry("authority", new CredentialFolder(folder("admin")).authority());
     var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(trusted);
-    return S3Client.builder()
+    return S3Clients.to("https://127.0.0.1:" + (listenerPort() + 2), accessKey, secret)
         .httpClientBuilder(
             ApacheHttpClient.builder().tlsTrustManagersProvider(trust::getTrustManagers))
-        .endpointOverride(URI.create("https://127.0.0.1:" + (listenerPort() + 2)))
-        .forcePathStyle(true)
-        .region(Region.US_EAST_1)
-        .credentialsProvider(
-            StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secret)))
         .build();
   }
 

@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -33,14 +32,10 @@ import quarry.meta.client.CompleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Upload;
-import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.http.apache.ApacheHttpClient;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -64,16 +59,7 @@ class UploadInterfacesTest {
     cluster = LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(1).small());
     client = QuarryClient.builder(cluster.describe().addresses()).build();
     cli = new Cli(dir);
-    ClusterFile.S3Credentials keys = cluster.describe().s3Credentials();
-    s3 =
-        S3Client.builder()
-            .httpClientBuilder(ApacheHttpClient.builder())
-            .endpointOverride(URI.create(cluster.describe().listeners().getFirst().s3()))
-            .forcePathStyle(true)
-            .region(Region.US_EAST_1)
-            .credentialsProvider(
-                () -> AwsBasicCredentials.create(keys.accessKey(), keys.secretKey()))
-            .build();
+    s3 = S3Clients.toFirstListener(cluster.describe()).build();
   }
 
   @BeforeEach
