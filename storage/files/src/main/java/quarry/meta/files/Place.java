@@ -34,10 +34,6 @@ public final class Place {
     }
   }
 
-  public Path path() {
-    return path;
-  }
-
   private static Object keyOf(Path path) throws IOException {
     return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }

@@ -23,7 +23,6 @@ public final class ClusterSpec {
   @Nullable Long logRetentionBytes;
   @Nullable Integer defaultBasePort;
   boolean ledgerview = true;
-  boolean inventory;
   @Nullable PeriodLength billingPeriod;
   boolean small;
   List<String> hosts = List.of();
@@ -94,12 +93,6 @@ public final class ClusterSpec {
 
   public ClusterSpec withoutLedgerview() {
     ledgerview = false;
-    return this;
-  }
-
-  /** Whether Ledgerview also keeps a row for each object. */
-  public ClusterSpec inventory(boolean kept) {
-    inventory = kept;
     return this;
   }
 

@@ -212,7 +212,6 @@ public final class LocalCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of("ledgerview", "run"));
     arguments.addAll(List.of("--seeds", String.join(",", addresses(shape.voters()))));
     arguments.addAll(List.of("--database", folder.ledgerviewDatabase().toString()));
-    arguments.add("--inventory=" + spec.inventory);
     if (spec.billingPeriod != null) {
       arguments.addAll(List.of("--billing-period", spec.billingPeriod.millis() / 1000 + "s"));
     }

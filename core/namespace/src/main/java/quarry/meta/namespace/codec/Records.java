@@ -139,16 +139,6 @@ public final class Records {
     out.add(key, from, to, in.varint(), classAfterSize(flags, in));
   }
 
-  /** Whether the first bytes of an object's record reach past its storage class. */
-  public static boolean holdsHead(byte[] stored, int length) {
-    try {
-      storageClass(stored, length);
-      return true;
-    } catch (MalformedException cutShort) {
-      return false;
-    }
-  }
-
   public static String storageClass(byte[] stored, int length) {
     ByteReader in = new ByteReader(stored, length);
     int flags = in.u8();

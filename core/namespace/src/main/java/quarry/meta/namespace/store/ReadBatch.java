@@ -47,10 +47,6 @@ public final class ReadBatch {
     return size;
   }
 
-  public boolean isFull() {
-    return size == keyAt.length;
-  }
-
   public void clear() {
     size = 0;
     terms.clear();

@@ -26,7 +26,7 @@ public interface StoreCursor extends AutoCloseable {
 
   /**
    * For a range of objects, before the first move: lets each later value end anywhere after its
-   * head, which is all that a record that is not full needs. See {@code Records.holdsHead}.
+   * head, which ends with the storage class and is all that a record that is not full needs.
    */
   default void wantOnlyHeads() {}
 

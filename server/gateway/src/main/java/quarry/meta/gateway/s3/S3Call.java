@@ -63,11 +63,6 @@ final class S3Call {
         onError);
   }
 
-  /** The log index of the node's last reply, or 0 if there was none. */
-  long index() {
-    return exchange.index();
-  }
-
   void respond(Response response) {
     if (request.has(RequestField.VERSION_ID)) {
       response.add("x-amz-version-id", S3Request.NULL_VERSION);

@@ -164,10 +164,6 @@ public final class Node {
     return state.namespace();
   }
 
-  public List<Peer> configuredVoters() {
-    return configuration.voters();
-  }
-
   /** Only for a node that runs as a voter. */
   public VoterReplica voter() {
     return (VoterReplica) replica;
