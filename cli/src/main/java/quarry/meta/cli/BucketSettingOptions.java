@@ -38,6 +38,7 @@ final class BucketSettingOptions {
               + " Repeatable.")
   private Map<String, Path> settings = new LinkedHashMap<>();
 
+  /** {@link BucketUpdate#countBlobs} says why it is off by default. */
   @Option(
       names = "--count-blobs",
       arity = "0..1",

@@ -42,6 +42,11 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
 
   @Mixin private ViewOptions.Defining viewOptions;
 
+  /**
+   * Lets SQL select single objects. It is off because at 20,000 writes a second it keeps a SQLite
+   * writer busy for most of each second, and totals and bills do not need it. Turn it on for
+   * reports that need keys. See journal/ledgerview-speed.md.
+   */
   @Option(names = "--inventory", description = "Also keep `objects`, with one row per object.")
   private boolean inventory;
 

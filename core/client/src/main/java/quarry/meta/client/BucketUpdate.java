@@ -67,6 +67,10 @@ public final class BucketUpdate {
    * Has the leader count the records that hold each location, and name a location in a change's
    * {@code frees} when its last holder goes. Changing this fails with BUCKET_NOT_EMPTY unless the
    * bucket is empty.
+   *
+   * <p>It is off by default because each put and delete then takes a second round of reads and one
+   * more row. Turn it on where records share blobs that a collector must free. See
+   * journal/shared-blobs.md.
    */
   public BucketUpdate countBlobs(boolean counts) {
     return new BucketUpdate(wire.toBuilder().setCountBlobs(counts).build());

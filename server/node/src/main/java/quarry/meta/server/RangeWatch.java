@@ -33,7 +33,8 @@ final class RangeWatch implements AutoCloseable {
 
   /**
    * Owners that do not exist, with which testing/bench/ranges.py measures one listener of a fleet.
-   * They have no address, so clients do not route.
+   * They have no address, so clients do not route. Set it only for that: the listener caches only
+   * its own share, though it gets all reads. See journal/routing-by-key-range.md.
    */
   private static final List<NodeInfo> ABSENT =
       IntStream.range(0, Integer.getInteger("quarry.absentListeners", 0))
