@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -16,4 +17,10 @@ final class ConditionOptions {
 
   @Option(names = "--if-exists", description = "Only if the key exists.")
   boolean ifExists;
+
+  /** Adds the etag and the version, where given, through the operation's own methods. */
+  <T> T addTo(T op, BiFunction<T, String, T> matching, BiFunction<T, Long, T> atVersion) {
+    T matched = ifMatch == null ? op : matching.apply(op, ifMatch);
+    return ifVersion == null ? matched : atVersion.apply(matched, ifVersion);
+  }
 }

@@ -65,16 +65,11 @@ final class CopyCommand extends ClientCommand {
     ObjectPath to = ObjectPath.object(target);
     to.requireWholeKeyFor(from);
     CopyOp copy = copy(from.bucket(), from.key(), to.key());
-    copy = only.ifMatch == null ? copy : copy.ifMatch(only.ifMatch);
-    copy = only.ifVersion == null ? copy : copy.ifVersion(only.ifVersion);
+    copy = only.addTo(copy, CopyOp::ifMatch, CopyOp::ifVersion);
     copy = onto.ifMatch == null ? copy : copy.ifTargetMatch(onto.ifMatch);
     copy = onto.ifVersion == null ? copy : copy.ifTargetVersion(onto.ifVersion);
     String done = "Copied " + from + " to " + to;
-    if (previous.wanted) {
-      previous.write(client, to.bucket(), copy, output, done);
-    } else {
-      output.printReceipt(done, client.copy(to.bucket(), copy));
-    }
+    previous.write(client, to.bucket(), copy, output, done, client::copy);
     return ExitCode.OK;
   }
 

@@ -47,16 +47,11 @@ final class MoveCommand extends ClientCommand {
     }
     to.requireWholeKeyFor(from);
     RenameOp rename = rename(from.key(), to.key());
-    rename = only.ifMatch == null ? rename : rename.ifMatch(only.ifMatch);
-    rename = only.ifVersion == null ? rename : rename.ifVersion(only.ifVersion);
+    rename = only.addTo(rename, RenameOp::ifMatch, RenameOp::ifVersion);
     rename = onto.ifMatch == null ? rename : rename.ifTargetMatch(onto.ifMatch);
     rename = onto.ifVersion == null ? rename : rename.ifTargetVersion(onto.ifVersion);
     String done = "Moved " + from + " to " + to;
-    if (previous.wanted) {
-      previous.write(client, from.bucket(), rename, output, done);
-    } else {
-      output.printReceipt(done, client.rename(from.bucket(), rename));
-    }
+    previous.write(client, from.bucket(), rename, output, done, client::rename);
     return ExitCode.OK;
   }
 

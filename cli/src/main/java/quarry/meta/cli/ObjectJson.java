@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.protocol.BucketConfigFields;
 import quarry.meta.protocol.wire.BucketConfig;
 
 /** An object or a bucket under the JSON API's field names. */
@@ -41,18 +42,7 @@ final class ObjectJson {
   }
 
   private static ObjectNode add(ObjectNode json, BucketConfig config) {
-    if (!config.getOwner().isEmpty()) {
-      json.put("owner", config.getOwner());
-    }
-    if (config.hasQuotaBytes()) {
-      json.put("quotaBytes", config.getQuotaBytes());
-    }
-    if (config.hasQuotaObjects()) {
-      json.put("quotaObjects", config.getQuotaObjects());
-    }
-    if (config.getCountBlobs()) {
-      json.put("countBlobs", true);
-    }
+    BucketConfigFields.of(config).forEach(json::putPOJO);
     return json;
   }
 

@@ -27,8 +27,7 @@ final class PatchCommand extends ClientCommand {
   int run(QuarryClient client) throws IOException {
     ObjectPath path = ObjectPath.object(target);
     PatchOp patch = PatchOp.of(path.key(), SmallFiles.attributes(attributesFile));
-    patch = only.ifMatch == null ? patch : patch.ifMatch(only.ifMatch);
-    patch = only.ifVersion == null ? patch : patch.ifVersion(only.ifVersion);
+    patch = only.addTo(patch, PatchOp::ifMatch, PatchOp::ifVersion);
     output.printReceipt("Patched " + path, client.patch(path.bucket(), patch));
     return ExitCode.OK;
   }

@@ -1,11 +1,13 @@
 package quarry.meta.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.function.BiFunction;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.client.Displaced;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.Op;
+import quarry.meta.client.Receipt;
 import quarry.meta.client.Session;
 
 /** The {@code --return-previous} option of the commands that write one object. */
@@ -13,7 +15,7 @@ final class PreviousOption {
   @Option(
       names = "--return-previous",
       description = "Show the record that was replaced or removed.")
-  boolean wanted;
+  private boolean wanted;
 
   @Mixin private ObjectModelOption objectModel;
 
@@ -24,8 +26,22 @@ final class PreviousOption {
     }
   }
 
-  /** Writes, and prints what it did, such as "Put logs/a", and what it displaced. */
-  void write(Session session, String bucket, Op op, Output output, String done) {
+  /**
+   * Writes, and prints what it did, such as "Put logs/a", and if wanted what it displaced.
+   *
+   * @param plain the session's call for this operation that returns no record
+   */
+  <T extends Op> void write(
+      Session session,
+      String bucket,
+      T op,
+      Output output,
+      String done,
+      BiFunction<String, T, Receipt> plain) {
+    if (!wanted) {
+      output.printReceipt(done, plain.apply(bucket, op));
+      return;
+    }
     Displaced result = objectModel.apply(session).writeReturningPrevious(bucket, op);
     long index = result.receipt().index();
     ObjectNode json = Output.object().put("index", index);

@@ -50,13 +50,8 @@ final class PutCommand extends ClientCommand {
     PutOp put = description.addTo(content(path.key())).location(ByteString.copyFromUtf8(location));
     put = only.ifExists ? put.ifExists() : put;
     put = ifAbsent ? put.ifAbsent() : put;
-    put = only.ifMatch == null ? put : put.ifMatch(only.ifMatch);
-    put = only.ifVersion == null ? put : put.ifVersion(only.ifVersion);
-    if (previous.wanted) {
-      previous.write(client, path.bucket(), put, output, "Put " + path);
-    } else {
-      output.printReceipt("Put " + path, client.put(path.bucket(), put));
-    }
+    put = only.addTo(put, PutOp::ifMatch, PutOp::ifVersion);
+    previous.write(client, path.bucket(), put, output, "Put " + path, client::put);
     return ExitCode.OK;
   }
 

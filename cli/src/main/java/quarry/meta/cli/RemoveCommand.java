@@ -43,13 +43,8 @@ final class RemoveCommand extends ClientCommand {
     }
     DeleteOp delete = DeleteOp.of(path.key());
     delete = only.ifExists ? delete.ifExists() : delete;
-    delete = only.ifMatch == null ? delete : delete.ifMatch(only.ifMatch);
-    delete = only.ifVersion == null ? delete : delete.ifVersion(only.ifVersion);
-    if (previous.wanted) {
-      previous.write(client, path.bucket(), delete, output, "Removed " + path);
-    } else {
-      output.printReceipt("Removed " + path, client.delete(path.bucket(), delete));
-    }
+    delete = only.addTo(delete, DeleteOp::ifMatch, DeleteOp::ifVersion);
+    previous.write(client, path.bucket(), delete, output, "Removed " + path, client::delete);
     return ExitCode.OK;
   }
 

@@ -144,8 +144,7 @@ final class UploadCommand {
       CompleteOp complete = CompleteOp.of(etag, parts);
       complete = ifAbsent ? complete.ifAbsent() : complete;
       complete = only.ifExists ? complete.ifExists() : complete;
-      complete = only.ifMatch == null ? complete : complete.ifMatch(only.ifMatch);
-      complete = only.ifVersion == null ? complete : complete.ifVersion(only.ifVersion);
+      complete = only.addTo(complete, CompleteOp::ifMatch, CompleteOp::ifVersion);
       output.printReceipt(
           "Completed " + named.path(), client.uploads().complete(named.upload(), complete));
       return ExitCode.OK;

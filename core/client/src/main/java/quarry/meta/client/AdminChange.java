@@ -33,7 +33,7 @@ final class AdminChange {
   }
 
   void run() {
-    long deadline = System.nanoTime() + scope.timeoutNanos();
+    long deadline = System.nanoTime() + scope.options().timeoutNanos();
     Admin repeat =
         action.hasAddVoter() || action.hasRemoveVoter()
             ? action.toBuilder().setRepeatSince(committedIndex()).build()

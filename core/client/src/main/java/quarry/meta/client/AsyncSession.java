@@ -108,14 +108,14 @@ public final class AsyncSession {
       Cursor after, ReadChanges.Builder changes, Duration wait) {
     int waitMs = (int) Math.min(TimeUnit.MILLISECONDS.convert(wait), Integer.MAX_VALUE);
     changes.setAfterIndex(after.index()).setAfterHash(after.hash()).setWaitMs(waitMs);
-    changes.setObjectModel(changes.getObjectModel() || scope.objectModel());
+    changes.setObjectModel(changes.getObjectModel() || scope.options().objectModel());
     Request.Builder request = scope.newRead().setReadChanges(changes);
     if (after.hash() == 0 && after.era() != 0) {
       // A request names one era. The cursor's comes first, until a page has given it a hash.
       request.setSeenIndex(after.eraIndex()).setSeenEra(after.era());
     }
     return scope
-        .withTimeout(Duration.ofMillis(waitMs).plusNanos(scope.timeoutNanos()))
+        .withTimeout(Duration.ofMillis(waitMs).plusNanos(scope.options().timeoutNanos()))
         .read(
             request,
             (reply, from) ->
@@ -241,7 +241,8 @@ public final class AsyncSession {
   }
 
   private CompletableFuture<Displaced> returningPrevious(Write.Builder builder) {
-    Write write = builder.setReturnPrevious(true).setObjectModel(scope.objectModel()).build();
+    Write write =
+        builder.setReturnPrevious(true).setObjectModel(scope.options().objectModel()).build();
     return scope.call(
         scope.request().setWrite(write), (reply, from) -> WriteCalls.displaced(write, reply));
   }

@@ -142,7 +142,7 @@ public final class ClusterAdmin {
    */
   public void revoke(String signedList) {
     Admin action = Admin.newBuilder().setRevocations(signedList).build();
-    long deadline = System.nanoTime() + scope.timeoutNanos();
+    long deadline = System.nanoTime() + scope.options().timeoutNanos();
     try {
       send(action);
     } catch (OutcomeUnknownException doubt) {

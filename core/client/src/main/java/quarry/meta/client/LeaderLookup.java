@@ -37,7 +37,7 @@ final class LeaderLookup {
 
   /** Waits for a leader that {@link #isCurrent}. */
   NodeStatus awaitCurrent() {
-    long deadline = System.nanoTime() + scope.timeoutNanos();
+    long deadline = System.nanoTime() + scope.options().timeoutNanos();
     do {
       NodeStatus leader = look();
       if (leader != null && isCurrent(leader)) {

@@ -190,7 +190,7 @@ public final class QuarryClient extends Session implements AutoCloseable {
       int perThread = (connectionsPerNode + ioThreads - 1) / ioThreads;
       RoutingOptions options =
           new RoutingOptions(seeds, readNodes, maxListeners, perThread, hedging, zone);
-      Scope.positiveNanos(timeout);
+      CallOptions.positiveNanos(timeout);
       return new QuarryClient(
           new Scope(
               new IoThreads(

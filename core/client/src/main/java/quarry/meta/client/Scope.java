@@ -7,7 +7,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.client.transport.IoThreads;
 import quarry.meta.client.transport.PendingCall;
 import quarry.meta.client.transport.PendingResult;
@@ -22,22 +21,8 @@ import quarry.meta.protocol.wire.Request;
  * @param index the highest index that the session has seen; shared by all views of it
  * @param era shared likewise
  * @param origin names the only cluster and history that may answer, as far as it knows them
- * @param maxStalenessMs negative for linearizable reads
- * @param node if not null, the only node that reads go to
- * @param requireComplete whether reads of objects need their bucket to be marked complete
- * @param objectModel see {@link Session#withObjectModel}
  */
-record Scope(
-    IoThreads lanes,
-    AtomicLong index,
-    SeenEra era,
-    Cursor origin,
-    long timeoutNanos,
-    int maxStalenessMs,
-    @Nullable String node,
-    boolean retry,
-    boolean requireComplete,
-    boolean objectModel) {
+record Scope(IoThreads lanes, AtomicLong index, SeenEra era, Cursor origin, CallOptions options) {
   /** Makes a result from a reply. */
   interface Decoder<T> {
     T decode(Reply reply, String address) throws InvalidProtocolBufferException;
@@ -49,108 +34,45 @@ record Scope(
         new AtomicLong(),
         new SeenEra(Cursor.ANYWHERE),
         Cursor.ANYWHERE,
-        positiveNanos(timeout),
-        -1,
-        null,
-        true,
-        false,
-        false);
+        new CallOptions(timeout));
   }
 
   /** A session of its own, which has seen everything up to a cursor. */
   Scope startingAt(Cursor start) {
-    return new Scope(
-        lanes,
-        new AtomicLong(start.index()),
-        new SeenEra(start),
-        start,
-        timeoutNanos,
-        maxStalenessMs,
-        node,
-        retry,
-        requireComplete,
-        objectModel);
+    return new Scope(lanes, new AtomicLong(start.index()), new SeenEra(start), start, options);
   }
 
   /** The same session, for calls that only a cursor's cluster and history may answer. */
   Scope within(Cursor cursor) {
-    return new Scope(
-        lanes,
-        index,
-        era,
-        cursor,
-        timeoutNanos,
-        maxStalenessMs,
-        node,
-        retry,
-        requireComplete,
-        objectModel);
+    return new Scope(lanes, index, era, cursor, options);
   }
 
   Scope withTimeout(Duration timeout) {
-    return new Scope(
-        lanes,
-        index,
-        era,
-        origin,
-        positiveNanos(timeout),
-        maxStalenessMs,
-        node,
-        retry,
-        requireComplete,
-        objectModel);
+    return with(options.withTimeout(timeout));
   }
 
   Scope withMaxStalenessMs(int millis) {
-    return new Scope(
-        lanes, index, era, origin, timeoutNanos, millis, node, retry, requireComplete, objectModel);
+    return with(options.withMaxStalenessMs(millis));
   }
 
   Scope at(String address) {
-    return new Scope(
-        lanes,
-        index,
-        era,
-        origin,
-        timeoutNanos,
-        maxStalenessMs,
-        address,
-        retry,
-        requireComplete,
-        objectModel);
+    return with(options.at(address));
   }
 
   Scope withoutRetries() {
-    return new Scope(
-        lanes,
-        index,
-        era,
-        origin,
-        timeoutNanos,
-        maxStalenessMs,
-        node,
-        false,
-        requireComplete,
-        objectModel);
+    return with(options.withoutRetries());
   }
 
   Scope requiringCompleteBuckets() {
-    return new Scope(
-        lanes, index, era, origin, timeoutNanos, maxStalenessMs, node, retry, true, objectModel);
+    return with(options.requiringCompleteBuckets());
   }
 
   Scope withObjectModel() {
-    return new Scope(
-        lanes,
-        index,
-        era,
-        origin,
-        timeoutNanos,
-        maxStalenessMs,
-        node,
-        retry,
-        requireComplete,
-        true);
+    return with(options.withObjectModel());
+  }
+
+  private Scope with(CallOptions others) {
+    return new Scope(lanes, index, era, origin, others);
   }
 
   /** How far this session has seen. */
@@ -170,8 +92,8 @@ record Scope(
    */
   Request.Builder newRead() {
     Request.Builder request = era.addTo(request());
-    if (maxStalenessMs >= 0) {
-      request.setMaxStalenessMs(maxStalenessMs).setMinIndex(index.get());
+    if (options.maxStalenessMs() >= 0) {
+      request.setMaxStalenessMs(options.maxStalenessMs()).setMinIndex(index.get());
     }
     return request;
   }
@@ -193,7 +115,7 @@ record Scope(
    * since a bounded-stale read was made, and it is held only to what it asks for.
    */
   <T> CompletableFuture<T> read(Request.Builder request, Decoder<T> decoder, boolean decodeErrors) {
-    if (requireComplete) {
+    if (options.requireComplete()) {
       request.setRequireComplete(
           request.hasStat()
               || request.hasStatMany()
@@ -230,7 +152,7 @@ record Scope(
       boolean decodeErrors,
       BooleanSupplier hasGone) {
     return lanes.start(
-        new PendingCall<T>(request, timeoutNanos, node, retry) {
+        new PendingCall<T>(request, options.timeoutNanos(), options.node(), options.retry()) {
           @Override
           protected boolean isAbandoned() {
             return hasGone.getAsBoolean();
@@ -300,12 +222,5 @@ record Scope(
     if (reply.getIndex() > index.get()) {
       index.accumulateAndGet(reply.getIndex(), Math::max);
     }
-  }
-
-  static long positiveNanos(Duration timeout) {
-    if (timeout.isNegative() || timeout.isZero() || timeout.toDays() > 365) {
-      throw new IllegalArgumentException("A timeout must be above zero, up to a year: " + timeout);
-    }
-    return timeout.toNanos();
   }
 }

@@ -60,7 +60,10 @@ public final class Snapshot implements AutoCloseable {
         scope
             .newRead()
             .setOpenPin(
-                request.setRanges(ranges).setLeaseMs(leaseMs).setObjectModel(scope.objectModel())),
+                request
+                    .setRanges(ranges)
+                    .setLeaseMs(leaseMs)
+                    .setObjectModel(scope.options().objectModel())),
         (reply, from) -> {
           Pin pin = Pin.parseFrom(reply.getBody());
           Cursor cursor = scope.cursorAt(pin.getCursor().toBuilder().setIndex(reply.getIndex()));
@@ -85,7 +88,7 @@ public final class Snapshot implements AutoCloseable {
   /** For {@link Session#resumeSnapshot}, in this process or another. */
   public String token() {
     String encoded = Base64.getEncoder().encodeToString(pin.toByteArray());
-    return String.join(" ", TOKEN_VERSION, scope.node(), encoded, cursor().token());
+    return String.join(" ", TOKEN_VERSION, scope.options().node(), encoded, cursor().token());
   }
 
   public long index() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.protocol.BucketConfigFields;
 import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.UpdateBucket;
@@ -73,24 +74,13 @@ final class BucketConfigs {
     return update;
   }
 
-  static ObjectNode toJson(UpdateBucket config) {
+  static ObjectNode toJson(BucketRecord bucket) {
     ObjectNode json = JsonRows.JSON.createObjectNode();
-    if (config.hasOwner()) {
-      json.put("owner", config.getOwner());
-    }
-    if (config.hasQuotaBytes()) {
-      json.put("quotaBytes", config.getQuotaBytes());
-    }
-    if (config.hasQuotaObjects()) {
-      json.put("quotaObjects", config.getQuotaObjects());
-    }
-    if (config.getCountBlobs()) {
-      json.put("countBlobs", true);
-    }
-    if (config.getObjectModel()) {
+    BucketConfigFields.of(bucket.getConfig()).forEach(json::putPOJO);
+    if (bucket.getObjectModel()) {
       json.put("objectModel", true);
     }
-    new TreeMap<>(config.getSettingsMap())
+    new TreeMap<>(bucket.getSettingsMap())
         .forEach(
             (name, value) -> json.withObjectProperty("settings").put(name, value.toByteArray()));
     return json;

@@ -8,7 +8,6 @@ import java.util.OptionalLong;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.UpdateBucket;
 
 /**
  * An export, version 1: JSON Lines with a first line that names the format, a line for each bucket,
@@ -97,9 +96,8 @@ final class ExportFormat {
     out.writeStartObject();
     out.writeStringField("bucket", bucket.getName());
     out.writeNumberField("createdMs", bucket.getCreatedMs());
-    UpdateBucket config = BucketConfigs.of(bucket);
-    if (!BucketConfigs.isEmpty(config)) {
-      out.writeObjectField("bucketConfig", BucketConfigs.toJson(config));
+    if (!BucketConfigs.isEmpty(BucketConfigs.of(bucket))) {
+      out.writeObjectField("bucketConfig", BucketConfigs.toJson(bucket));
     }
     endLine(out);
   }

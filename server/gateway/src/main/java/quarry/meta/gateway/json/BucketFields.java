@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Map;
 import java.util.TreeMap;
+import quarry.meta.protocol.BucketConfigFields;
 import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.BucketRecord;
 
@@ -47,17 +48,8 @@ final class BucketFields {
   }
 
   private static void write(JsonGenerator out, BucketConfig config) throws IOException {
-    if (!config.getOwner().isEmpty()) {
-      out.writeStringField("owner", config.getOwner());
-    }
-    if (config.hasQuotaBytes()) {
-      out.writeNumberField("quotaBytes", config.getQuotaBytes());
-    }
-    if (config.hasQuotaObjects()) {
-      out.writeNumberField("quotaObjects", config.getQuotaObjects());
-    }
-    if (config.getCountBlobs()) {
-      out.writeBooleanField("countBlobs", true);
+    for (Map.Entry<String, Object> field : BucketConfigFields.of(config).entrySet()) {
+      out.writePOJOField(field.getKey(), field.getValue());
     }
   }
 }

@@ -1,0 +1,57 @@
+package quarry.meta.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a view of a session asks of each of its calls.
+ *
+ * @param maxStalenessMs negative for linearizable reads
+ * @param node if not null, the only node that reads go to
+ * @param requireComplete whether reads of objects need their bucket to be marked complete
+ * @param objectModel see {@link Session#withObjectModel}
+ */
+record CallOptions(
+    long timeoutNanos,
+    int maxStalenessMs,
+    @Nullable String node,
+    boolean retry,
+    boolean requireComplete,
+    boolean objectModel) {
+  CallOptions(Duration timeout) {
+    this(positiveNanos(timeout), -1, null, true, false, false);
+  }
+
+  CallOptions withTimeout(Duration timeout) {
+    return new CallOptions(
+        positiveNanos(timeout), maxStalenessMs, node, retry, requireComplete, objectModel);
+  }
+
+  CallOptions withMaxStalenessMs(int millis) {
+    return new CallOptions(timeoutNanos, millis, node, retry, requireComplete, objectModel);
+  }
+
+  CallOptions at(String address) {
+    return new CallOptions(
+        timeoutNanos, maxStalenessMs, address, retry, requireComplete, objectModel);
+  }
+
+  CallOptions withoutRetries() {
+    return new CallOptions(timeoutNanos, maxStalenessMs, node, false, requireComplete, objectModel);
+  }
+
+  CallOptions requiringCompleteBuckets() {
+    return new CallOptions(timeoutNanos, maxStalenessMs, node, retry, true, objectModel);
+  }
+
+  CallOptions withObjectModel() {
+    return new CallOptions(timeoutNanos, maxStalenessMs, node, retry, requireComplete, true);
+  }
+
+  static long positiveNanos(Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero() || timeout.toDays() > 365) {
+      throw new IllegalArgumentException("A timeout must be above zero, up to a year: " + timeout);
+    }
+    return timeout.toNanos();
+  }
+}
