@@ -62,6 +62,21 @@ It costs one more read for each 1,000 free keys. An import that is stopped leave
 - Have the operator begin the migration. That adds two steps to the runbook, and breaks 0.3.0's.
 - Have the leader remember recent deletes, for a condition on an index. That leaves no state behind, but costs every delete something, and each election fails all puts in flight.
 
+## Free keys below level 3
+
+Without tombstones, a key that was written and deleted between the reading of the stream and the put came back, and the import only reported it afterwards. We had kept that because a refusal seemed to leave
+two bad ways to undo a mass delete: the upgrade, which ends the way back to 0.3.0, and `--revive`, which checks nothing. We had overlooked a third.
+
+| Option | Verdict |
+|---|---|
+| A batch conditional on something that any write changes | Level 2 has only `if_absent`, `if_match` and `if_version`, each of one key. A put and a delete leave all three as they were |
+| Put a placeholder, read the stream, and replace the placeholder by its version | Readers see an object that nobody wrote, and a stopped import leaves it there |
+| Put, read the stream, and delete what came back | The key is back meanwhile, and for good if the import is stopped |
+| **Refuse, unless the operator says `--writers-stopped`** | Chosen. Unlike `--revive`, it keeps every check against the stream |
+
+A missing bucket is refused too. Otherwise the refused run would leave an empty bucket, which the next run did not create and so may not fill.
+The report after the fact is gone, with its reading of the stream after each chunk. So a false `--writers-stopped` goes unnoticed, like a false `--blobs-kept`.
+
 ## Passed over
 
 | Option | Why not |

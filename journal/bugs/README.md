@@ -24,7 +24,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A bucket was made without its `countBlobs`](bucket-made-without-its-properties.md) |
 | fixed | [An emptied bucket kept a line of zero on its bills](emptied-account-stays-on-bills.md) |
 | fixed | [`import` replaced an object that a rename brought with an older time](import-replaces-a-renamed-object.md) |
-| narrowed | [`import` lets older data win](import-lets-older-data-win.md) |
+| assumed | [`import` lets older data win](import-lets-older-data-win.md) |
 | fixed | [The proxy let listeners answer for a bucket that was not fully recorded](proxy-answers-for-incomplete-bucket.md) |
 | fixed | [A PostgreSQL setting garbled the meter's pages](postgres-strings-garbled-the-meter.md) |
 | fixed | [Ledgerview inherited PostgreSQL's `synchronous_commit` and time-outs](postgres-defaults-weaken-commits.md) |

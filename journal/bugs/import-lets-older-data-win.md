@@ -1,7 +1,7 @@
 # `import` lets older data win
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** assumed
 - **Found by:** independent model-run testing of import and export
 - **Cases:** operator/import-lets-superseded-row-overwrite-newer-record, operator/import-lets-older-row-win-in-long-file, leads/import-keeps-deleted-objects-location, operator/import-guesses-at-ambiguous-times, operator/import-drops-rest-of-damaged-gzip, known/import-revives-deleted-key
 
@@ -21,6 +21,7 @@ for an exact one. `GZIPInputStream` takes a bad later header for the end.
 - A cluster's own export is older than all that the cluster holds, so `OwnExports` lets it change no stored object, and reads the deletes since its index from the change stream. For each chunk it stats the keys first and reads the
   stream second, so a key that is deleted meanwhile is seen one way or the other. Where the log is too short it refuses, and `--revive` vouches.
 - At level 3, `DeleteWatch` [covers the time between that reading and the put](../import-tombstones.md#own-exports). Before, a key that another writer both wrote and deleted in that time came back.
+- Below level 3 nothing can cover that time, so the import [refuses every free key and missing bucket](../import-tombstones.md#free-keys-below-level-3), unless `--writers-stopped` vouches that there is no other writer.
 - A row from elsewhere takes a free key only if the leader can tell that the key was not deleted after the file: no client has deleted from the bucket, or
   a migration has kept tombstones since before the file was begun. A change of class that no time proves is unsettled. See [the design](../import-tombstones.md).
 - A bucket that was removed below format level 3 left no trace, so a cluster with such a past [vouches only for later files](../import-tombstones.md#buckets-that-were-removed-below-level-3).
@@ -31,7 +32,7 @@ for an exact one. `GZIPInputStream` takes a bad later header for the end.
 ## Tests
 
 `ImportOrderTest.aFileFromElsewhereDoesNotBringBackADeletedKey` was expected to fail until deletes were tracked. `MigrationTest`, `DeleteTrackingTest` and the fault rig's
-`imports` checker cover that too. `ImportRaceTest.theKeyStaysDeleted` fails without `DeleteWatch`. For the rest, `ImportOrderTest`, and `ReadingTest.aTimeThatComesTwiceOrNeverIsRefused` and `aGzipFileMustEndWithAWholeMember`.
+`imports` checker cover that too. `ImportRaceTest.theKeyStaysDeleted` fails without `DeleteWatch`, and `theKeyStaysDeletedBeforeTheUpgrade` was expected to fail until the refusal. For the rest, `ImportOrderTest`, and `ReadingTest.aTimeThatComesTwiceOrNeverIsRefused` and `aGzipFileMustEndWithAWholeMember`.
 
 ## Cost
 
@@ -39,10 +40,6 @@ An import needs scratch space, stores nothing until it has read everything, and 
 Importing a cluster's own export reads the log from the export's index on, and stats every key once more. To bring back keys that were deleted after it now takes `--revive`.
 
 ## What remains
-
-Below format level 3, a free key that another writer both writes and deletes, in the second between the check and the put, comes back. The import reports it afterwards, unless it is stopped first.
-No put can be conditional on a delete there. `ImportRaceTest.theKeyStaysDeletedBeforeTheUpgrade` is expected to fail. It is a bug and no assumption, since the import could refuse every free key
-until the upgrade. We did not do that: a mass delete could then be undone only by giving up the way back to 0.3.0, or with `--revive`, which checks nothing.
 
 These two are [assumptions](../assumptions.md):
 

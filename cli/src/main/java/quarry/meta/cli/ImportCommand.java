@@ -63,6 +63,13 @@ final class ImportCommand extends ClientCommand {
   private boolean blobsKept;
 
   @Option(
+      names = "--writers-stopped",
+      description =
+          "Let rows add keys and buckets below format level 3. You vouch that nothing else writes"
+              + " to their buckets while the import runs.")
+  private boolean writersStopped;
+
+  @Option(
       names = "--max-bad-rows",
       paramLabel = "N",
       description = "Stop past this many. Default: ${DEFAULT-VALUE}.")
@@ -87,7 +94,10 @@ final class ImportCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) throws IOException {
     ImportOptions options =
-        input.toOptions(overwrite, revive, maxBadRows).withAge(asOf, reclassify);
+        input
+            .toOptions(overwrite, revive, maxBadRows)
+            .withAge(asOf, reclassify)
+            .withWritersStopped(writersStopped);
     ImportReport report;
     try (ProgressBar progress = new ProgressBar(output.err())) {
       Importer importer = new Importer(input.files, options, progress);

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.wire.DeleteTracking.State;
@@ -33,6 +32,8 @@ class ImportRaceTest {
 
   @TempDir Path dir;
 
+  private final AtomicBoolean hasRaced = new AtomicBoolean();
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theKeyStaysDeleted(boolean isMigrating, SharedCluster cluster) throws IOException {
@@ -44,6 +45,7 @@ class ImportRaceTest {
 
     ImportReport report = undoDeletesInARace(client, bucket);
 
+    assertThat(hasRaced).isTrue();
     assertThat(client.stat(bucket, "raced").object()).isEmpty();
     assertThat(client.stat(bucket, "quiet").object()).isPresent();
     assertThat(report.written()).isOne();
@@ -53,39 +55,60 @@ class ImportRaceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-lets-older-data-win.md",
-      withExceptions = AssertionError.class)
   void theKeyStaysDeletedBeforeTheUpgrade() throws Exception {
     try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
       old.client.createBucket("photos");
 
-      undoDeletesInARace(old.client, "photos");
+      ImportReport report = undoDeletesInARace(old.client, "photos");
 
+      assertThat(old.client.stat("photos", "raced").object()).isEmpty();
+      assertThat(report.written()).isZero();
+      assertThat(report.unsettled()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void withWritersStoppedDeletesAreUndoneBeforeTheUpgrade() throws Exception {
+    try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
+      old.client.createBucket("photos");
+      Path export = exportDeletes(old.client, "photos");
+      putAndDelete(old.client, "photos", "raced");
+      Cli cli = new Cli(dir.resolve("c"));
+
+      Cli.Run refused = cli.run("import", export, "--state-dir", dir);
+      assertThat(refused.code()).isEqualTo(4);
+      assertThat(refused.err()).contains("quarry-meta upgrade", "--writers-stopped");
+      assertThat(old.client.stat("photos", "quiet").object()).isEmpty();
+
+      Cli.Run vouched = cli.run("import", export, "--state-dir", dir, "--writers-stopped");
+      assertThat(vouched.err()).contains("the key was deleted at index");
+      assertThat(old.client.stat("photos", "quiet").object()).isPresent();
       assertThat(old.client.stat("photos", "raced").object()).isEmpty();
     }
   }
 
-  private ImportReport undoDeletesInARace(QuarryClient client, String bucket) throws IOException {
+  private Path exportDeletes(QuarryClient client, String bucket) throws IOException {
     putAndDelete(client, bucket, "raced");
     putAndDelete(client, bucket, "quiet");
     String row =
         """
         {"bucket":"%s","key":"%s","size":1,"etag":"e","storageClass":"%s"}
         """;
-    Path export =
-        Files.writeString(
-            dir.resolve("deleted.jsonl"),
-            """
-            {"format":"quarry-meta-export","version":1,"clusterId":"%s","index":%d}
-            %s%s{"end":"quarry-meta-export","rows":2,"objects":2}
-            """
-                .formatted(
-                    client.clusterId(),
-                    client.readIndex(),
-                    row.formatted(bucket, "quiet", NEW_CLASS),
-                    row.formatted(bucket, "raced", NEW_CLASS)));
-    AtomicBoolean hasRaced = new AtomicBoolean();
+    return Files.writeString(
+        dir.resolve("deleted.jsonl"),
+        """
+        {"format":"quarry-meta-export","version":1,"clusterId":"%s","index":%d}
+        %s%s{"end":"quarry-meta-export","rows":2,"objects":2}
+        """
+            .formatted(
+                client.clusterId(),
+                client.readIndex(),
+                row.formatted(bucket, "quiet", NEW_CLASS),
+                row.formatted(bucket, "raced", NEW_CLASS)));
+  }
+
+  private ImportReport undoDeletesInARace(QuarryClient client, String bucket) throws IOException {
+    Path export = exportDeletes(client, bucket);
     Observer racer =
         new Observer() {
           @Override
@@ -100,10 +123,9 @@ class ImportRaceTest {
         };
     ImportReport report =
         new Importer(List.of(export), ImportOptions.DEFAULTS, racer).load(client, dir, false);
-    if (!hasRaced.get()) {
-      throw new IllegalStateException("the import added no class, so there was no race");
+    if (hasRaced.get()) {
+      client.admin().removeStorageClass(NEW_CLASS);
     }
-    client.admin().removeStorageClass(NEW_CLASS);
     return report;
   }
 

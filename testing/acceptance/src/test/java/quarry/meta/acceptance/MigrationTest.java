@@ -239,17 +239,20 @@ class MigrationTest {
       cli = new Cli(dir.resolve("c"));
       // The bad row stops the first run after it has stored the others.
       Path file = csv("a,5,e,,,", "b,5,e,,TAPE,", "c,5,e,,,");
-      assertThat(load(file, "--max-bad-rows", 0).err()).contains("--max-bad-rows");
+      assertRefused(load(file), "quarry-meta upgrade", "--writers-stopped");
+      assertThat(client.statBucket(bucket)).isEmpty();
+      assertThat(load(file, "--writers-stopped", "--max-bad-rows", 0).err())
+          .contains("--max-bad-rows");
       assertThat(keys()).containsExactly("a", "c");
       client.delete(bucket, "a");
       client.admin().addStorageClass("TAPE");
 
-      assertRefused(load(file), "Resuming", "after the import began");
-      assertRefused(load(file), "quarry-meta upgrade");
+      assertRefused(load(file, "--writers-stopped"), "Resuming", "after the import began");
+      assertRefused(load(file, "--writers-stopped"), "quarry-meta upgrade");
       old.stop("voter-1");
       old.start("voter-1", MixedCluster.Build.NEW);
       old.awaitReady("voter-1");
-      assertRefused(load(file), "quarry-meta upgrade");
+      assertRefused(load(file, "--writers-stopped"), "quarry-meta upgrade");
       assertThat(cli.run("migration", "begin", bucket).err()).contains("format level 3");
       client.admin().upgrade();
       assertRefused(load(file), "made; run 'quarry-meta migration begin");
@@ -262,7 +265,7 @@ class MigrationTest {
     try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
       cli = new Cli(dir.resolve("c"));
       Path file = listing("a");
-      load(file);
+      assertThat(load(file, "--writers-stopped").code()).isZero();
       old.client.delete(bucket, "a");
       old.client.deleteBucket(bucket);
 

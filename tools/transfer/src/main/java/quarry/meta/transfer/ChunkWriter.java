@@ -147,7 +147,7 @@ final class ChunkWriter {
           () -> deletes.readBucket(name).thenApply(exists -> exists && knownBuckets.add(name)));
     }
     awaitAll();
-    count(deletes.catchUp());
+    deletes.catchUp();
     buckets.forEach(
         (name, bucket) -> {
           String objection =
@@ -171,11 +171,10 @@ final class ChunkWriter {
       // In this order, a key that is deleted meanwhile is either found or known to be deleted.
       inBatches(chunk, this::markFound);
       watchFreeKeys(chunk);
-      count(deletes.catchUp());
+      deletes.catchUp();
     }
     inBatches(chunk, batches::store);
     retryRefused();
-    count(deletes.catchUp());
     return takeTally();
   }
 

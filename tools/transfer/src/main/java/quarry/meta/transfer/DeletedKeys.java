@@ -19,12 +19,23 @@ import quarry.meta.protocol.wire.Tombstones;
  * stream. Thread-safe, except that nothing may overlap {@link #catchUp}.
  */
 final class DeletedKeys {
+  private static final String UNGUARDED =
+      "below format level 3, the import could bring back a key that a client deletes while it runs;"
+          + " run 'quarry-meta upgrade' first, or stop all other writers of these buckets and add"
+          + " --writers-stopped";
+
   final OwnExports exports;
   final ForeignRows foreign;
   final DeleteWatch watch;
 
   /** Whether the cluster's format level has tombstones. */
   final boolean areTracked;
+
+  /**
+   * Why no row may take a free key, or null. Without tombstones, no condition of a put fails for a
+   * key that was written and deleted after the stream was read.
+   */
+  final @Nullable String vetoOfFreeKeys;
 
   private final QuarryClient client;
   private final List<LoggedDeletes> streams;
@@ -46,6 +57,8 @@ final class DeletedKeys {
     this.exports = own;
     this.areTracked =
         buckets.isEmpty() || hasTombstones(client, buckets.keySet().iterator().next());
+    this.vetoOfFreeKeys =
+        areTracked || options.revives() || options.writersStopped() ? null : UNGUARDED;
     LoggedDeletes sinceFirstRun =
         areTracked || options.revives() || buckets.values().stream().allMatch(own::aloneName)
             ? null
@@ -98,9 +111,12 @@ final class DeletedKeys {
 
   /** Returns why a missing bucket may not be made, or null. */
   @Nullable String vetoOfBucket(String name, InputBucket bucket) {
-    return exports.aloneName(bucket)
-        ? exports.vetoOfBucket(name, bucket)
-        : foreign.vetoOfBucket(name, trackingOf(name));
+    String objection =
+        exports.aloneName(bucket)
+            ? exports.vetoOfBucket(name, bucket)
+            : foreign.vetoOfBucket(name, trackingOf(name));
+    // A bucket that this import made and left empty could not be filled by the next one.
+    return objection == null ? vetoOfFreeKeys : objection;
   }
 
   /** Whether the row takes a free key only under the {@link #watch}. */
@@ -113,9 +129,7 @@ final class DeletedKeys {
   }
 
   /** See {@link LoggedDeletes#catchUp}. */
-  ImportCounts catchUp() {
-    ImportCounts raced = new ImportCounts();
-    streams.forEach(stream -> raced.add(stream.catchUp()));
-    return raced;
+  void catchUp() {
+    streams.forEach(LoggedDeletes::catchUp);
   }
 }

@@ -191,7 +191,6 @@ final class ForeignRows {
       return new RowOutcome.Unsettled(
           "the key was deleted at index " + index + ", after the import began");
     }
-    logged.admit(bucket, row, 0);
     return new RowOutcome.Store(row.state());
   }
 }

@@ -62,12 +62,6 @@ final class ImportCounts {
     alike.merge(reason, new Alike(place, 1), Alike::plus);
   }
 
-  /** Counts as unsettled too a row that was counted as written. */
-  void storedInDoubt(Place place, String reason) {
-    unsettled++;
-    notices.add(new Notice(place, "imported, but " + reason + "; check it"));
-  }
-
   void bad(Place place, String cause) {
     bad++;
     notices.add(new Notice(place, cause));

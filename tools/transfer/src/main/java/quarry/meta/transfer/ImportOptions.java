@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxBadRows the import stops once it has met more than this many
  * @param asOf when the files were begun, for those that do not say
  * @param reclassify whether a row changes an object's class, though it is not provably newer
+ * @param writersStopped whether the user vouches that nothing else writes to the buckets meanwhile
  */
 public record ImportOptions(
     @Nullable Format format,
@@ -29,7 +30,8 @@ public record ImportOptions(
     boolean revive,
     long maxBadRows,
     @Nullable Instant asOf,
-    boolean reclassify) {
+    boolean reclassify,
+    boolean writersStopped) {
   /** Past this many, the file is more likely misread than flawed. */
   public static final long DEFAULT_MAX_BAD_ROWS = 1000;
 
@@ -45,13 +47,37 @@ public record ImportOptions(
       boolean overwrite,
       boolean revive,
       long maxBadRows) {
-    this(format, bucket, encoding, timeZone, overwrite, revive, maxBadRows, null, false);
+    this(format, bucket, encoding, timeZone, overwrite, revive, maxBadRows, null, false, false);
   }
 
   /** Adds what the user says of the files' age. */
   public ImportOptions withAge(@Nullable Instant asOf, boolean reclassify) {
     return new ImportOptions(
-        format, bucket, encoding, timeZone, overwrite, revive, maxBadRows, asOf, reclassify);
+        format,
+        bucket,
+        encoding,
+        timeZone,
+        overwrite,
+        revive,
+        maxBadRows,
+        asOf,
+        reclassify,
+        writersStopped);
+  }
+
+  /** Adds what the user says of other writers. */
+  public ImportOptions withWritersStopped(boolean writersStopped) {
+    return new ImportOptions(
+        format,
+        bucket,
+        encoding,
+        timeZone,
+        overwrite,
+        revive,
+        maxBadRows,
+        asOf,
+        reclassify,
+        writersStopped);
   }
 
   boolean revives() {
@@ -74,7 +100,16 @@ public record ImportOptions(
   /** The options that decide what is stored, as text. */
   String reading() {
     return new ImportOptions(
-            format, bucket, encoding, timeZone, overwrite, revive, 0, asOf, reclassify)
+            format,
+            bucket,
+            encoding,
+            timeZone,
+            overwrite,
+            revive,
+            0,
+            asOf,
+            reclassify,
+            writersStopped)
         .toString();
   }
 

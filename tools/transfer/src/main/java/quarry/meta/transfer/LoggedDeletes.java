@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ChangeStream;
@@ -29,9 +28,6 @@ final class LoggedDeletes {
 
   private record Name(String bucket, ByteString key) {}
 
-  /** A row, and the index after which a delete should have kept it out. */
-  private record Admitted(Row row, long index) {}
-
   private final QuarryClient client;
   private final Map<String, InputBucket> buckets;
   private final Predicate<InputBucket> followsKeys;
@@ -42,9 +38,6 @@ final class LoggedDeletes {
 
   /** The index of each key's latest delete. */
   private final Map<Name, Long> deleted = new HashMap<>();
-
-  /** The rows that were let through to free keys since the stream was last read. */
-  private final Map<Name, Admitted> admitted = new ConcurrentHashMap<>();
 
   private final ChangeStream changes;
   private @Nullable String whyUnknown;
@@ -90,22 +83,13 @@ final class LoggedDeletes {
     return deleted.getOrDefault(new Name(bucket, row.state().record().getKey()), 0L);
   }
 
-  /** Notes that a row will take its free key, because that has not been deleted after an index. */
-  void admit(String bucket, Row row, long index) {
-    admitted.put(new Name(bucket, row.state().record().getKey()), new Admitted(row, index));
-  }
-
-  /**
-   * Reads the deletes up to now. Below format level 3 there is no {@link DeleteWatch}, so this also
-   * reports the rows that may have been stored just after one.
-   */
-  ImportCounts catchUp() {
-    ImportCounts raced = new ImportCounts();
+  /** Reads the deletes up to now. */
+  void catchUp() {
     long end = whyUnknown == null ? client.readIndex() : 0;
     try {
       while (whyUnknown == null && changes.cursor().index() < end) {
         for (ChangeEntry entry : changes.next(WAIT)) {
-          entry.getChangesList().forEach(change -> note(entry.getIndex(), change, raced));
+          entry.getChangesList().forEach(change -> note(entry.getIndex(), change));
         }
         if (bytes > MAX_BYTES) {
           giveUp("too many have been to keep track of");
@@ -117,11 +101,9 @@ final class LoggedDeletes {
       }
       giveUp("the cluster's log no longer goes back that far");
     }
-    admitted.clear();
-    return raced;
   }
 
-  private void note(long index, Change change, ImportCounts raced) {
+  private void note(long index, Change change) {
     InputBucket bucket = buckets.get(change.getBucket());
     if (bucket == null) {
       return;
@@ -130,32 +112,12 @@ final class LoggedDeletes {
       createdBuckets.add(change.getBucket());
     } else if (change.getKind() == Change.Kind.BUCKET_DELETED) {
       deletedBuckets.put(change.getBucket(), index);
-    } else if (change.getKind() == Change.Kind.OBJECT && followsKeys.test(bucket)) {
-      noteKey(index, change, raced);
-    }
-  }
-
-  private void noteKey(long index, Change change, ImportCounts raced) {
-    Name name = new Name(change.getBucket(), change.getKey());
-    if (!change.hasAfter()) {
+    } else if (change.getKind() == Change.Kind.OBJECT
+        && !change.hasAfter()
+        && followsKeys.test(bucket)) {
+      Name name = new Name(change.getBucket(), change.getKey());
       bytes += deleted.put(name, index) == null ? name.key.size() + KEY_OVERHEAD_BYTES : 0;
-      return;
     }
-    Admitted put = admitted.get(name);
-    if (put != null
-        && !change.hasBefore()
-        && mayHaveMade(put.row.state(), change)
-        && deleted.getOrDefault(name, 0L) > put.index) {
-      admitted.remove(name);
-      raced.storedInDoubt(put.row.place(), "another writer had just deleted the key");
-    }
-  }
-
-  /** A row without a time is stored with the log's. */
-  private static boolean mayHaveMade(KeyState row, Change change) {
-    return row.dated()
-        ? change.getAfter().getModifiedMs() == row.record().getModifiedMs()
-        : change.getAfter().getEtag().equals(row.record().getEtag());
   }
 
   private void giveUp(String why) {

@@ -76,11 +76,7 @@ final class OwnExports {
     } else if (deletes == null) {
       return null;
     }
-    String objection = ifDeleted("key", deletes.ofKey(bucket, row), export);
-    if (objection == null) {
-      deletes.admit(bucket, row, export.index());
-    }
-    return objection;
+    return ifDeleted("key", deletes.ofKey(bucket, row), export);
   }
 
   private @Nullable String ifDeleted(String what, long deletedAt, ExportFormat.Origin export) {

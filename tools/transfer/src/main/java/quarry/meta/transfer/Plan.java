@@ -126,6 +126,8 @@ final class Plan {
     } else if (deletes.needsWatch(winner.row())
         && !deletes.watch.isAsNoted(bucket, key, tracking, tombstone)) {
       leave(settlement).unsettled(winner.row().place(), DELETED_MEANWHILE);
+    } else if (!winner.state().deleted() && deletes.vetoOfFreeKeys != null) {
+      leave(settlement).unsettledAlike(winner.row().place(), deletes.vetoOfFreeKeys);
     } else if (!winner.state().deleted()) {
       PutOp put = put(winner.state()).ifAbsent();
       boolean isGuarded =
