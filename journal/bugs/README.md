@@ -81,7 +81,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A repeated answer took a JSON session's token back](json-session-token-goes-back.md) |
 | fixed | [A reader with a bare index goes on in another log](bare-index-goes-on-in-another-log.md) |
 | narrowed | [An operator's request that the network delayed undoes a later one](delayed-admin-request-undoes-a-later-one.md) |
-| narrowed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
+| fixed; an assumption remains | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
 | fixed; an assumption remains | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
 | fixed | [Periods that a reset under 0.2.0 left unmarked stayed exact](periods-left-unmarked-by-0.2.0.md) |
 | assumed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |

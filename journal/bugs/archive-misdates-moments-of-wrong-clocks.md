@@ -20,7 +20,7 @@ The log does not tell a jump of the clocks from an outage. A reset proves only t
 
 ## Fix
 
-From format level 3 the cluster [records the spans in which its clocks may have been wrong](../clock-steps.md). The manifest keeps the latest record, and each base has it too, so a gap hides nothing.
+The cluster [records the spans in which its clocks may have been wrong](../clock-steps.md). The manifest keeps the latest record, and each base has it too, so a gap hides nothing.
 `--time` and `--until` refuse a moment in such a span, and name the index that the log's time gives.
 
 A reset from below level 3 has no such record. For it the archive uses billing's rule, `TimeStep.firstInDoubt`, on the jumps among its entries.
@@ -52,3 +52,4 @@ A reset from below level 3 can cost up to 31 days of rightly dated moments, if a
 ## What remains
 
 Clocks that drift, or come up wrong after a restart of all voters, as [for bills](exact-bills-after-wrong-clocks.md#what-remains).
+A node of 0.3.0 passes on no step, so an archiver that reads from one learns of it only with its next base from an upgraded node.

@@ -1,7 +1,7 @@
 # Bills were wrong after wrong clocks, and said that they were exact
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed; an assumption remains
 - **Found by:** a model-run review of bills, and independent model-run testing of known limits and of leads
 - **Cases:** known/bill-exact-after-unseen-reset-time, leads/month-stays-exact-after-clock-jump, known/usage-periods-wrong-after-reset-time
 
@@ -52,16 +52,33 @@ before it, and after a drift back to the previous reset. Their amounts stay, and
 ## The fix in 0.4.0
 
 All of the above left a bill exact if nobody ran `reset-time`, or ran it late. Such a log is the very log of an outage, so no rule on the log alone could do better.
-From format level 3 the leader [logs each step of the clocks](../clock-steps.md). Periods from there are provisional until the step is confirmed, and marked for good if it is undone.
+The leader [logs each step of the clocks](../clock-steps.md). Periods from there are provisional until the step is confirmed, and marked for good if it is undone.
 A reset then marks only that span, and no longer the outages before it. `bill` also refuses a period that has not ended by its own machine's clock.
 The migration marks [what 0.2.0 left unmarked](periods-left-unmarked-by-0.2.0.md).
 
 `WrongClocksTest.aJumpThatIsWaitedOutLeavesNoPeriodExact` had been expected to fail. It passes now that its model of the cluster logs the step, as `ClockStepsTest` shows that a leader does.
 
+## The fix at format level 2
+
+At first steps were logged only from level 3, in the belief that 0.3.0 could not read the record. So at level 2 a jump that nobody reset left its periods exact.
+
+| Option | Judgement |
+|---|---|
+| The mirror doubts every jump below level 3 until it is confirmed | Each election of over 5 s in a rolling upgrade would stop billing, and so would every old outage in a log that is read again. Not built |
+| The leader logs the step at level 2 | 0.3.0 stores a setting of any name. But it leaves this one out of its change stream and its pins, so a mirror that reads from it misses the step |
+| That, and the mirror reads the settings once a minute | Built, and wrong on real processes: the mirror read from the voter of 0.3.0, and all 367 periods were complete until its next check |
+| **That, and the mirror asks at each jump** | Until a node of 0.4.0 answers, periods from the jump are provisional. Periods that are already stored stay as they are, and an outage needs no confirmation |
+
+A leader of 0.3.0 may have let a jump pass. So outages are not put into `time-restarts` below level 3, where one could be taken for the cause of that jump.
+And if the cluster can only guess 31 days, the mirror still marks from an older jump that it has recorded. The cost is one pin a minute for each active mirror, and one for each page that has a jump.
+
+`WrongClocksTest.norDoesOneBeforeTheUpgrade` keeps its log and its assertion, and now says that its node is of 0.3.0. `ClockStepRecordTest` covers the leader at level 2.
+The simulator's `EntryLevels` now allows the two settings at level 2. That rests on a run of real builds under libfaketime, in which a voter of 0.3.0 applied the record,
+another went back to 0.3.0 with it, and 0.3.0 found a backup that held it whole.
+
 ## What remains
 
-Below format level 3 no step is logged, so a jump that nobody resets leaves its periods exact. The voters do see that step, so it is a bug, but they may log only what 0.3.0 can read.
-`WrongClocksTest.norDoesOneBeforeTheUpgrade` is expected to fail.
+Release 0.3.0 keeps its own bug while it runs: a jump under its leader is in no record, and counts as an outage unless `reset-time` undoes it.
 
 These two are [assumptions](../../docs/concepts/guarantees.md#assumptions), since no clock in the cluster witnesses them:
 

@@ -104,6 +104,9 @@ final class FakeCluster implements Source {
   /** What the leader knows of the clocks. The next entry logs any change. */
   ClockHistory clocks = ClockHistory.in(_ -> null);
 
+  /** Whether pins are silent about doubts, as those of release 0.3.0 are. */
+  boolean pinsHideDoubts;
+
   /** The longest billing period that a test uses, if it uses several. */
   volatile long otherLengthMs;
 
@@ -319,7 +322,7 @@ final class FakeCluster implements Source {
           applied,
           Pin.newBuilder()
               .addAllSplits(SPLITS)
-              .putAllSettings(settings)
+              .putAllSettings(pinnedSettings())
               .setEstimatedObjects(states.get((int) applied).size())
               .setCursor(cursor(applied))
               .build());
@@ -333,6 +336,16 @@ final class FakeCluster implements Source {
     }
     Supplier<Reply> replica = () -> changes(applied, request.getReadChanges());
     return client == null ? replica.get() : client.read(request, replica);
+  }
+
+  private Map<String, ByteString> pinnedSettings() {
+    Map<String, ByteString> told = new TreeMap<>(settings);
+    if (pinsHideDoubts) {
+      told.remove(ClockDoubt.SETTING);
+    } else {
+      told.putIfAbsent(ClockDoubt.SETTING, ByteString.EMPTY);
+    }
+    return told;
   }
 
   private LogCursor cursor(long index) {

@@ -262,6 +262,7 @@ class PeriodsTest extends OnEachEngine {
     at(11);
     at(12);
     MirrorProcess old = rig.start().withMeter(TEN, null);
+    rig.settlePeriods(old);
     rig.settle(old);
     rig.stopConcurrentReader();
     FakeCluster restored = new FakeCluster(id, rig.random);

@@ -275,7 +275,8 @@ class PostgresTest {
       Generation progress = someProgress();
       proxy.slowTo(SLOW_BYTES_PER_SECOND);
 
-      store.commit(at, new PeriodStore.Commit(progress, state, 0, Map.of(), List.of(), null, gap));
+      store.commit(
+          at, new PeriodStore.Commit(progress, state, 0, Map.of(), List.of(), null, null, gap));
       assertThat(store.gaps().lastIndexes()).containsExactly(9L);
       assertThat(store.gaps().load(9)).isEqualTo(gap);
     }

@@ -34,6 +34,8 @@ class WrongClocksTest extends OnEachEngine {
   /** What a pin tells of release 0.2.0. Null for nodes before 0.4.0. */
   private @Nullable ByteString oldReset;
 
+  private PeriodLength length = new PeriodLength(100_000);
+
   @BeforeEach
   void runWithRightClocks() throws Exception {
     rig.stopCheckingPeriods();
@@ -213,13 +215,59 @@ class WrongClocksTest extends OnEachEngine {
     assertThat(bill().coverage().flaws()).singleElement().asString().contains("provisional");
   }
 
-  /** Below format level 3 the leader logs no step, so the log only shows the later time. */
+  /** The leader logs the step at level 2 too, but a node of 0.3.0 passes on only the later time. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
-      withExceptions = AssertionError.class)
   void norDoesOneBeforeTheUpgrade() throws Exception {
+    cluster.pinsHideDoubts = true;
     tick(520, 600);
+    mirror();
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUpgradedNodeTellsARunningMirrorWhatAJumpWas(boolean isStep) throws Exception {
+    cluster.pinsHideDoubts = true;
+    MirrorProcess mirror = start();
+    LongStream.range(0, 50).forEach(step -> mirror.poll(50 * step));
+    if (isStep) {
+      stepUntold(250, 520);
+    }
+    at(520);
+    LongStream.range(50, 100).forEach(step -> mirror.poll(50 * step));
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+
+    cluster.pinsHideDoubts = false;
+    at(521);
+    LongStream.range(0, 50).forEach(step -> mirror.poll(70_000 + 50 * step));
+
+    assertThat(exact("usage_periods"))
+        .isEqualTo(isStep ? List.of(0, 100) : List.of(0, 100, 200, 300, 400));
+  }
+
+  /** A leader of 0.3.0 logged no step, so the cluster's doubt reaches back only 31 days. */
+  @Test
+  void aResetMarksAnUnloggedJumpThatIsOlderThanItsDoubt() throws Exception {
+    length = new PeriodLength(86_400_000);
+    int later = 40 * 86_400;
+    at(86_400);
+    at(later);
+    mirror();
+    Engine.execute(rig.url, "DELETE FROM ledgerview_time_jumps WHERE to_ms = " + millis(later));
+    step(later, later - 270);
+    confirm(later - 270);
+    mirror();
+
+    assertThat(closedEarly()).hasSize(40);
+  }
+
+  @Test
+  void anOldNodesPinLiftsNoDoubt() throws Exception {
+    step(250, 520);
+    mirror();
+    tick(525, 600);
+    cluster.pinsHideDoubts = true;
     mirror();
 
     assertThat(exact("usage_periods")).containsExactly(0, 100);
@@ -506,7 +554,7 @@ class WrongClocksTest extends OnEachEngine {
                 .thenApply(reply -> request.hasOpenPin() ? withOldReset(reply) : reply);
           }
         };
-    return rig.start(nodes, List.of(new BucketUsage())).withMeter(new PeriodLength(100_000), null);
+    return rig.start(nodes, List.of(new BucketUsage())).withMeter(length, null);
   }
 
   private Bill bill() {
@@ -534,7 +582,13 @@ class WrongClocksTest extends OnEachEngine {
     at(Math.max(from, to));
   }
 
-  /** As {@code reset-time} does from format level 3. */
+  /** The step is among the settings, but in no entry that the mirror gets. */
+  private void stepUntold(int from, int to) {
+    cluster.clocks = cluster.clocks.stepped(millis(from), millis(to), millis(to) - millis(from));
+    cluster.settings.putAll(cluster.clocks.settings());
+  }
+
+  /** As {@code reset-time} does. */
   private void confirm(int second) {
     cluster.clocks = cluster.clocks.confirmed(millis(second));
     at(second);

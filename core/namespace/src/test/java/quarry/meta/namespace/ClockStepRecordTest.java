@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.write.op.ResetTimeOp;
 import quarry.meta.protocol.ClockHistory;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** The entry that records a step of the clocks may be begun by a write to other settings. */
@@ -29,6 +32,34 @@ class ClockStepRecordTest {
 
     assertThat(node.write(Requests.deleteBucket()).getError()).isEqualTo(ErrorCode.OK);
     assertStepIsRecorded();
+  }
+
+  @Test
+  void itIsRecordedAndConfirmedBeforeTheUpgrade() {
+    node.formatLevel = FormatLevel.SECOND;
+    node.wallMillis += STEP_MS;
+    node.write(Requests.put("key", "later"));
+    assertStepIsRecorded();
+
+    assertThat(node.run(new ResetTimeOp()).getMessage()).contains("Confirmed");
+    assertThat(ClockHistory.in(node.namespace.settings()::get).doubts()).isEmpty();
+  }
+
+  /** The clocks may have jumped before the outage, under a leader of 0.3.0. */
+  @Test
+  void anOutageBeforeTheUpgradeIsNoStepAndExplainsNone() {
+    node.formatLevel = FormatLevel.SECOND;
+    node.wallMillis += 2 * STEP_MS;
+    node.flushAndRestart();
+    node.write(Requests.put("key", "later"));
+    assertThat(ClockHistory.in(node.namespace.settings()::get).doubts()).isEmpty();
+
+    node.wallMillis -= STEP_MS;
+    node.run(new ResetTimeOp());
+
+    assertThat(ClockHistory.in(node.namespace.settings()::get).doubts())
+        .singleElement()
+        .matches(doubt -> doubt.fromMs() == node.wallMillis - TimeStep.DOUBT_MS);
   }
 
   private void assertStepIsRecorded() {

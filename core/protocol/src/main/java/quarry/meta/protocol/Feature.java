@@ -15,8 +15,11 @@ public enum Feature {
 
   /** The rows and settings that tell an import which keys were deleted. */
   DELETE_TRACKING(FormatLevel.THIRD),
-  /** The settings of {@link ClockHistory}. */
-  CLOCK_DOUBTS(FormatLevel.THIRD),
+  /**
+   * Outages among the {@link ClockHistory#restarts}. A leader of 0.3.0 records no jump, so an
+   * outage could be taken for the cause of one that it let pass.
+   */
+  CLOCK_RESTARTS(FormatLevel.THIRD),
   /** The logged answers to writes that have idempotency keys. */
   REMEMBERED_ANSWERS(FormatLevel.THIRD),
 

@@ -48,7 +48,8 @@ public record MonthCoverage(
     name(flaws, "closed early by a wrong clock", chosen, StoredPeriod::closedEarly);
     name(
         flaws,
-        "provisional (the voters' clocks have stepped; see `quarry-meta status`)",
+        "provisional (the voters' clocks have stepped, or a node is too old to tell; see"
+            + " `quarry-meta status`)",
         chosen,
         p -> p.provisional() && !p.closedEarly());
     name(

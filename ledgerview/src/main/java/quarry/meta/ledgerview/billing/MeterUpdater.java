@@ -30,6 +30,12 @@ final class MeterUpdater {
     private static final long serialVersionUID = 1;
   }
 
+  /**
+   * A node of 0.3.0 leaves doubts and old resets out of its replies, and a page does not say which
+   * release sent it. So the settings are read again this often.
+   */
+  private static final long SETTINGS_INTERVAL_MS = 60_000;
+
   private final SourceReader source;
   private final PeriodStore store;
   private final Pacing pacing;
@@ -45,14 +51,20 @@ final class MeterUpdater {
   /** Taken from the feed, and waiting for the periods that it closes to be staged. */
   private @Nullable ChangeEntry held;
 
-  /** After a gap or a migration, until the cluster has told its resets and doubts. */
+  /** The meter waits while the cluster is asked for its resets and doubts. */
   private SourceReader.@Nullable Call<Pin> settings;
 
   private boolean mayLackResets;
+  private long nextSettingsMs = Long.MIN_VALUE;
+  private @Nullable List<ClockDoubt> lastHeardDoubts;
 
   // Since the last commit.
   private @Nullable Gap gap;
   private @Nullable List<ClockDoubt> doubts;
+
+  /** Where the time jumped, until a node of 0.4.0 has told whether the clocks stepped. */
+  private @Nullable Long unexplainedJumpMs;
+
   private long closedComplete;
   private long closedIncomplete;
   private boolean isBehindReset;
@@ -176,6 +188,9 @@ final class MeterUpdater {
     if (!isBehindReset && !applyPage(wallMs)) {
       return nowMs;
     }
+    if (unexplainedJumpMs != null && askIfDue(nowMs)) {
+      return nowMs;
+    }
     boolean isAwaited =
         isBehindReset || (closedComplete + closedIncomplete > 0 && feed.isCaughtUp());
     if (uncommitted && (isAwaited || nowMs >= nextCommitMs)) {
@@ -187,9 +202,7 @@ final class MeterUpdater {
       oldResets.committedAt(version.index());
     }
     if (feed.receive(nowMs)) {
-      if (oldResets.takeTurnToAsk(nowMs)) {
-        askForSettings();
-      }
+      askIfDue(nowMs);
       // After a restart it has yet to pass the entry that closed the last period.
       uncommitted |= !meter.awaitsTime() && feed.index() >= version.index();
       return nowMs;
@@ -216,6 +229,7 @@ final class MeterUpdater {
             meter.takeChangedPages(),
             steps,
             doubts,
+            unexplainedJumpMs,
             gap);
     wrote(store.commit(version, commit), committed.index());
     events.committed(before, committed, changes, oldestEntryMs);
@@ -223,6 +237,9 @@ final class MeterUpdater {
     steps.stream().filter(TimeStep::isReset).forEach(this::reportReset);
     gap = null;
     doubts = null;
+    // The store's doubts now differ from the cluster's, so the next answer must replace them.
+    lastHeardDoubts = unexplainedJumpMs == null ? lastHeardDoubts : null;
+    unexplainedJumpMs = null;
     closedComplete = 0;
     closedIncomplete = 0;
     isBehindReset = false;
@@ -245,6 +262,7 @@ final class MeterUpdater {
       // A restart reads the entry that closed the last period again. Its step has been recorded.
       if (held == null && entry.getIndex() > version.index()) {
         timeSteps.beforeEntry(entry.getTimeMs());
+        noteJumpTo(entry.getTimeMs());
       }
       gap = gap == null ? null : gap.followedBy(entry.getIndex(), entry.getHash());
       held = entry;
@@ -260,12 +278,23 @@ final class MeterUpdater {
       isBehindReset = timeSteps.hasReset();
       meter.apply(entry);
       ByteString newDoubts = ClockDoubt.setBy(entry);
-      doubts = newDoubts == null ? doubts : ClockDoubt.decode(newDoubts);
+      if (newDoubts != null) {
+        hear(ClockDoubt.decode(newDoubts));
+      }
       held = null;
       oldestEntryMs = changes == 0 ? entry.getTimeMs() : oldestEntryMs;
       currentAtMs = entry.getTimeMs();
       changes += entry.getChangesCount();
     }
+    return true;
+  }
+
+  private boolean askIfDue(long nowMs) {
+    if (nowMs < nextSettingsMs) {
+      return false;
+    }
+    nextSettingsMs = nowMs + SETTINGS_INTERVAL_MS;
+    askForSettings();
     return true;
   }
 
@@ -281,12 +310,35 @@ final class MeterUpdater {
       if (mayLackResets) {
         timeSteps.afterGap(TimeReset.in(logged), store.resetTimes());
       }
-      doubts = ClockDoubt.in(logged);
+      // The silence of a node before 0.4.0, which tells no old reset either, lifts no doubt.
+      if (pin.hasOldReset() || logged.containsKey(ClockDoubt.SETTING)) {
+        hear(ClockDoubt.in(logged));
+      }
       mayLackResets = false;
       settings = null;
     } catch (QuarryException e) {
-      askForSettings();
-      throw e;
+      // A routine check waits for its next turn, so that a node without a free pin stops nothing.
+      settings = null;
+      if (mayLackResets || store.mayLackDoubts()) {
+        askForSettings();
+        throw e;
+      }
+    }
+  }
+
+  private void noteJumpTo(long timeMs) {
+    long lastMs = meter.lastEntryMs();
+    if (unexplainedJumpMs == null && lastMs > 0 && new TimeStep(0, lastMs, timeMs).isJump()) {
+      unexplainedJumpMs = lastMs;
+      nextSettingsMs = Long.MIN_VALUE;
+    }
+  }
+
+  private void hear(List<ClockDoubt> told) {
+    unexplainedJumpMs = null;
+    if (!told.equals(lastHeardDoubts)) {
+      doubts = told;
+      lastHeardDoubts = told;
     }
   }
 

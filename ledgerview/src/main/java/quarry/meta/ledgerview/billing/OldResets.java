@@ -9,14 +9,10 @@ import quarry.meta.protocol.wire.Pin;
  * meter's gaps by it, until the meter has passed every entry of that release.
  */
 final class OldResets {
-  /** A node before 0.4.0 does not tell, so it is asked until it has been upgraded. */
-  private static final long RETRY_MS = 60_000;
-
   private static final long UNTOLD = Long.MAX_VALUE;
 
   private final PeriodStore store;
   private boolean areJudged;
-  private long nextAskMs = Long.MIN_VALUE;
   private @Nullable TimeReset last;
 
   /** No node of 0.2.0 logged a later entry. */
@@ -25,14 +21,6 @@ final class OldResets {
   OldResets(PeriodStore store) {
     this.store = store;
     this.areJudged = !store.mayLackOldResets();
-  }
-
-  boolean takeTurnToAsk(long nowMs) {
-    if (areJudged || toldAtIndex != UNTOLD || nowMs < nextAskMs) {
-      return false;
-    }
-    nextAskMs = nowMs + RETRY_MS;
-    return true;
   }
 
   void hear(Pin pin, long index, boolean isInGap) {

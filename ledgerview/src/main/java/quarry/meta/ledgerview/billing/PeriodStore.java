@@ -75,6 +75,7 @@ public interface PeriodStore {
    * @param timeSteps since the last commit, by the number of the period that was open. A reset
    *     marks the periods that it puts in doubt, of those that are closed by the end of this commit
    * @param doubts all that the cluster has recorded, or null if they have not changed
+   * @param unexplainedJumpMs periods from this time are provisional until a later commit has doubts
    * @param gap that it has skipped since the last commit, to be kept among the {@link #gaps}
    */
   record Commit(
@@ -84,6 +85,7 @@ public interface PeriodStore {
       Map<Integer, ByteString> pages,
       List<TimeStep> timeSteps,
       @Nullable List<ClockDoubt> doubts,
+      @Nullable Long unexplainedJumpMs,
       @Nullable Gap gap) {}
 
   /**

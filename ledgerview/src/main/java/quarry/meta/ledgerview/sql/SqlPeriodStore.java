@@ -255,6 +255,9 @@ final class SqlPeriodStore implements PeriodStore {
           } else {
             new DoubtTable(sql).markAfter(closedBefore);
           }
+          if (commit.unexplainedJumpMs() != null) {
+            new DoubtTable(sql).openFrom(commit.unexplainedJumpMs());
+          }
           if (commit.gap() != null) {
             SqlGapStore.addIfNew(sql, commit.gap());
           }

@@ -50,8 +50,8 @@ final class ArchivedClocks {
   }
 
   /**
-   * The resets after an index for which no doubt says since when the clocks were ahead, as below
-   * format level 3. The position of each is its index, or the end of the hole that hides it.
+   * The resets after an index for which no doubt says since when the clocks were ahead, as before
+   * release 0.4.0. The position of each is its index, or the end of the hole that hides it.
    */
   List<TimeStep> unjudgedResetsAfter(long index) {
     List<Point> bases = archive.bases();

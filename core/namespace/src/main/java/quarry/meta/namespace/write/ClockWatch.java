@@ -86,7 +86,9 @@ final class ClockWatch {
     long knownMs = history().lastClockMs(lastEntryMs);
     OptionalLong stepMs = host.clockStepSince(knownMs);
     if (stepMs.isEmpty()) {
-      log(history().unwatched(lastEntryMs, clockMs), draft);
+      ClockHistory next = history().unwatched(lastEntryMs, clockMs);
+      boolean keepsRestart = Feature.CLOCK_RESTARTS.isOnAt(host.formatLevel());
+      log(keepsRestart ? next : new ClockHistory(next.doubts(), history().restarts()), draft);
     }
     anchor(Math.max(knownMs, clockMs - stepMs.orElse(0)), nanos);
     unsettledIntervals = host.mayClocksBeLate(clockMs) ? SETTLING_INTERVALS : 0;
@@ -102,8 +104,9 @@ final class ClockWatch {
     return ClockHistory.in(settings.decided()::get);
   }
 
+  /** At every format level: release 0.3.0 stores a setting that it does not know. */
   private void log(ClockHistory next, Draft draft) {
-    if (Feature.CLOCK_DOUBTS.isOnAt(host.formatLevel()) && !next.equals(history())) {
+    if (!next.equals(history())) {
       settings.set(settings.decided().withAll(next.settings()), draft);
     }
   }

@@ -23,12 +23,22 @@ public final class DoubtTable {
   }
 
   public boolean isUnknown() throws SQLException {
-    return hasOneEndingAt(0);
+    return lengthOfOneEndingAt(0) >= 0;
   }
 
-  boolean hasOneEndingAt(long timeMs) throws SQLException {
-    return !sql.query("SELECT 1 FROM ledgerview_time_doubts WHERE to_ms = ?", _ -> 1, timeMs)
-        .isEmpty();
+  /** Returns -1 if none ends then. */
+  long lengthOfOneEndingAt(long timeMs) throws SQLException {
+    return sql.query(
+            "SELECT coalesce(max(to_ms - from_ms), -1) FROM ledgerview_time_doubts WHERE to_ms = ?",
+            row -> row.getLong(1),
+            timeMs)
+        .getFirst();
+  }
+
+  /** Adds an open doubt of the mirror's own, unless it has one. {@link #replace} removes it. */
+  public void openFrom(long timeMs) throws SQLException {
+    sql.update(
+        "INSERT INTO ledgerview_time_doubts VALUES (-1, ?, NULL) ON CONFLICT DO NOTHING", timeMs);
   }
 
   public void replace(List<ClockDoubt> doubts) throws SQLException {

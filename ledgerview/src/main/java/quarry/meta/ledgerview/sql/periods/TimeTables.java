@@ -117,10 +117,12 @@ public final class TimeTables {
                 TimeStep.TOLERANCE_MS)
             .getFirst();
     // Where the cluster has said since when the clocks were ahead, nothing has to be guessed.
+    // A month is its guess for a jump that a leader of 0.3.0 let pass, which may be older.
+    long doubtedMs = new DoubtTable(sql).lengthOfOneEndingAt(reset.toMs());
+    boolean mayBeOlder =
+        doubtedMs >= TimeStep.DOUBT_MS && reset.firstInDoubt(jumps) != Long.MIN_VALUE;
     long first =
-        new DoubtTable(sql).hasOneEndingAt(reset.toMs())
-            ? Long.MAX_VALUE
-            : withUnrecordedJumps(reset, jumps, unjudged);
+        doubtedMs < 0 || mayBeOlder ? withUnrecordedJumps(reset, jumps, unjudged) : Long.MAX_VALUE;
     new PeriodTables(sql).markClosedEarly(Math.max(unjudged, first), reset.toMs());
     if (reset.undoesWrongClocks()) {
       sql.update("DELETE FROM ledgerview_time_jumps");

@@ -8,11 +8,14 @@ import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.simulation.world.Violation;
 
-/** Below format level 3, an entry may hold only what release 0.3.0 could have logged. */
+/**
+ * Below format level 3, an entry may hold only what release 0.3.0 could have logged, and the
+ * records of clock steps, which it stores unread.
+ */
 final class EntryLevels {
   private static final Set<RowKind> OLD_ROWS = Set.of(RowKind.BUCKET, RowKind.OBJECT);
   private static final List<String> OLD_SETTING_PREFIXES =
-      List.of("credentials/", "storage-class", TimeReset.PREFIX);
+      List.of("credentials/", "storage-class", TimeReset.PREFIX, "time-doubts", "time-restarts");
 
   private EntryLevels() {}
 

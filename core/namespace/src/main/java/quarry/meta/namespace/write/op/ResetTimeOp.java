@@ -11,7 +11,6 @@ import quarry.meta.namespace.write.WriteOp;
 import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
-import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -43,9 +42,7 @@ public final class ResetTimeOp implements WriteOp {
       done.add(
           "Set the log's time from %s to %s".formatted(ofEpochMilli(fromMs), ofEpochMilli(toMs)));
     }
-    if (Feature.CLOCK_DOUBTS.isOnAt(txn.formatLevel())) {
-      confirm(txn, fromMs, toMs, done);
-    }
+    confirm(txn, fromMs, toMs, done);
     message =
         done.isEmpty() ? "The log's time is not ahead; nothing changed" : String.join(". ", done);
     return new Outcome(ErrorCode.OK, fromMs, toMs);
