@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.wire.BaseFile;
@@ -43,6 +45,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   private final SortedMap<String, BucketRecord> buckets = new TreeMap<>();
 
   private final Overlay overlay;
+  private final IOFunction<ChangeEntry, List<StoredRow>> otherRowsOf;
   private final RowSorter changed;
 
   private final RowSorter changedOthers;
@@ -67,6 +70,10 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
     this.index = index;
     this.onlyBucket = onlyBucket;
     this.overlay = overlay;
+    this.otherRowsOf =
+        overlay instanceof Deletions deletions
+            ? new DeletedObjectRows(deletions, Objects.requireNonNull(onlyBucket))::after
+            : ChangeEntry::getOtherRowsList;
     this.changed = new RowSorter(scratch, RowSorter.BUFFER_BYTES, overlay::combine);
     this.changedOthers = new RowSorter(scratch, RowSorter.BUFFER_BYTES / 4, (_, later) -> later);
     try {
@@ -127,10 +134,8 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
       settings.compute(setting.getName(), (_, _) -> setting.hasValue() ? setting.getValue() : null);
     }
     otherRowsLevel = Math.max(otherRowsLevel, entry.getOtherRowsLevel());
-    if (overlay.keepsUnchanged()) {
-      for (StoredRow row : entry.getOtherRowsList()) {
-        changedOthers.add(row.getKey().toByteArray(), row.getValue().toByteArray());
-      }
+    for (StoredRow row : otherRowsOf.apply(entry)) {
+      changedOthers.add(row.getKey().toByteArray(), row.getValue().toByteArray());
     }
     for (Change change : entry.getChangesList()) {
       if (isReplayed(change.getBucket())) {
@@ -181,7 +186,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   public void scanOtherRows(RowSink rows) throws IOException {
     if (isWhole()) {
       mergeOtherRows(rows);
-    } else if (overlay.keepsUnchanged()) {
+    } else {
       mergeOtherRows(
           row -> {
             BucketRecord part = OtherRows.asBucket(row);

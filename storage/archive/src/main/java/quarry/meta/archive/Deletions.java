@@ -20,16 +20,19 @@ record Deletions(long afterIndex, long throughIndex, @Nullable String by) implem
   private static final byte OTHER = 0;
   private static final byte CHOSEN = 1;
 
+  /** Whether this change of an object is one of the deletes. */
+  boolean include(long index, Change change) {
+    return !change.hasAfter()
+        && change.getMovedTo().isEmpty()
+        && index > afterIndex
+        && index <= throughIndex
+        && (by == null || by.equals(change.getBy()));
+  }
+
   @Override
   public byte[] valueOf(long index, Change change) {
-    boolean chosen =
-        !change.hasAfter()
-            && change.getMovedTo().isEmpty()
-            && index > afterIndex
-            && index <= throughIndex
-            && (by == null || by.equals(change.getBy()));
     byte[] value = new byte[1 + change.getAfter().getSerializedSize()];
-    value[0] = chosen ? CHOSEN : OTHER;
+    value[0] = include(index, change) ? CHOSEN : OTHER;
     change.getAfter().toByteString().copyTo(value, 1);
     return value;
   }

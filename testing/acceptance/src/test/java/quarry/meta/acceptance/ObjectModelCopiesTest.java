@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.archive.Archive;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
+import quarry.meta.client.CompleteOp;
 import quarry.meta.client.CopyOp;
 import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
@@ -70,26 +71,7 @@ class ObjectModelCopiesTest {
         "source",
         (client, cli) -> {
           client.createBucket("before-base", BucketUpdate.of().owner("early").quotaObjects(7));
-          Process archiver =
-              new ProcessBuilder(
-                      Commands.small(
-                          "archive", archive.toString(), "--dir", dir.resolve("source").toString()))
-                  .redirectErrorStream(true)
-                  .redirectOutput(dir.resolve("archiver.log").toFile())
-                  .start();
-          try {
-            await()
-                .atMost(MixedCluster.PATIENCE)
-                .ignoreExceptions()
-                .until(() -> !Archive.open(archive).bases().isEmpty());
-            fill(client);
-            long index = client.readIndex();
-            await()
-                .atMost(MixedCluster.PATIENCE)
-                .until(() -> Archive.open(archive).end().index() >= index);
-          } finally {
-            archiver.destroyForcibly().onExit().join();
-          }
+          whileArchiving(archive, client, () -> fill(client));
           source.addAll(describeAll(client));
           cli.ok("backup", dir.resolve("all.qmb"));
           assertThat(cli.ok("export", dir.resolve("live.jsonl")).err()).contains("open uploads");
@@ -130,6 +112,84 @@ class ObjectModelCopiesTest {
         "--base-port",
         LoopbackPorts.findFree(9));
     run("loaded", (client, _) -> checkCounts(client));
+  }
+
+  @Test
+  void undoneDeletesKeepTheirPartsAndTheirRemovedBucketsProperties() throws Exception {
+    Path archive = dir.resolve("archive");
+    run(
+        "source",
+        (client, cli) -> {
+          fill(client);
+          client.createBucket("remade", BucketUpdate.of().owner("earlier").setting("old", BLOB));
+          whileArchiving(
+              archive,
+              client,
+              () -> {
+                client.deleteBucket("remade");
+                client.createBucket("remade", BucketUpdate.of().owner("acme").countBlobs(true));
+                Upload upload = client.uploads().begin("remade", PutOp.of("talk", 0, ""));
+                client.uploads().putPart(upload, PARTS.get(9).toBuilder().setNumber(2).build());
+                PARTS.subList(0, 4).forEach(part -> client.uploads().putPart(upload, part));
+                client.uploads().complete(upload, CompleteOp.of("e", PARTS.subList(1, 3)));
+                cli.ok("export", dir.resolve("before.jsonl"));
+                Instant created =
+                    Instant.ofEpochMilli(
+                        client.describeBucket("counted-1").value().toRecord().getCreatedMs());
+                for (String bucket : List.of("remade", "counted-1", "uncounted", "over-quota")) {
+                  cli.ok("rm", "-r", bucket);
+                  client.deleteBucket(bucket);
+                }
+                client.async().createBucket("counted-1", created).join();
+                cli.ok("rm", "-r", "parts");
+              });
+
+          for (String bucket : List.of("remade", "counted-1", "uncounted", "over-quota", "parts")) {
+            Path file = dir.resolve(bucket + ".jsonl");
+            long base = Archive.open(archive).bases().getFirst().index();
+            Cli.PLAIN.ok(
+                "export",
+                file,
+                "--archive",
+                archive,
+                "--bucket",
+                bucket,
+                "--deleted",
+                "--index=" + base);
+            if (List.of("remade", "counted-1", "parts").contains(bucket)) {
+              assertThat(cli.run("import", file).err()).contains("add --blobs-kept");
+            }
+            cli.ok("import", file, "--blobs-kept");
+          }
+
+          cli.ok("export", dir.resolve("after.jsonl"));
+          assertThat(rowsOf("after.jsonl")).isEqualTo(rowsOf("before.jsonl"));
+          checkCounts(client);
+        });
+  }
+
+  private void whileArchiving(Path archive, QuarryClient client, Runnable writes)
+      throws IOException {
+    Process archiver =
+        new ProcessBuilder(
+                Commands.small(
+                    "archive", archive.toString(), "--dir", dir.resolve("source").toString()))
+            .redirectErrorStream(true)
+            .redirectOutput(dir.resolve("archiver.log").toFile())
+            .start();
+    try {
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .ignoreExceptions()
+          .until(() -> !Archive.open(archive).bases().isEmpty());
+      writes.run();
+      long index = client.readIndex();
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .until(() -> Archive.open(archive).end().index() >= index);
+    } finally {
+      archiver.destroyForcibly().onExit().join();
+    }
   }
 
   private static void fill(QuarryClient client) {

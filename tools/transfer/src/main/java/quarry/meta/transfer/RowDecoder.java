@@ -118,6 +118,8 @@ final class RowDecoder {
       if (record.getPartListCount() != number(row, ImportColumn.PART_COUNT, "partCount")) {
         throw new BadRow("the row does not list all of the object's parts");
       }
+    } else if (row.text(ImportColumn.PARTS).contains("\"partNumber\"")) {
+      throw new BadRow("the row lists parts, so it needs partCount too");
     }
   }
 

@@ -94,6 +94,17 @@ class ReadingTest {
   }
 
   @Test
+  void partsWithoutTheirCountAreReportedRatherThanDropped() throws IOException {
+    String text =
+        """
+        {"bucket":"logs","key":"a","size":3,"parts":[{"partNumber":1,"size":3,"etag":"e","location":"YQ=="}]}
+        {"bucket":"logs","key":"b","size":3,"parts":["wheel","axle"]}
+        """;
+    assertThat(read("k.jsonl", text.getBytes(UTF_8))).containsExactly("logs|b|3|||0");
+    assertThat(notices).singleElement().asString().containsPattern("k.jsonl:1: .*partCount");
+  }
+
+  @Test
   void aLineOfTotalsIsReportedAndNotStored() throws IOException {
     String text =
         """
