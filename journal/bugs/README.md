@@ -22,7 +22,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The example store took an empty mount point for its folder](example-store-uses-its-mount-point.md) |
 | fixed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
 | assumed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
-| open | [The smallest listener runs out of heap](smallest-listener-runs-out-of-heap.md) |
 | fixed | [A bucket was made without its `countBlobs`](bucket-made-without-its-properties.md) |
 | fixed | [An emptied bucket kept a line of zero on its bills](emptied-account-stays-on-bills.md) |
 | fixed | [`import` replaced an object that a rename brought with an older time](import-replaces-a-renamed-object.md) |
@@ -149,6 +148,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [The smallest listener ran out of heap](smallest-listener-runs-out-of-heap.md) |
 | open | [After many starts without a leader, `--trust-disk` has no effect](many-restarts-defeat-trust-disk.md) |
 | fixed | [A small listener runs out of heap while it converts a store of 0.3.0](old-run-exhausts-small-heap.md) |
 | fixed | [On a nearly full disk, the old store's merge stops a listener before it can drop that store](old-stores-merge-delays-its-drop.md) |

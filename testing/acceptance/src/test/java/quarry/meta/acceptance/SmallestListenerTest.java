@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
@@ -69,7 +68,6 @@ class SmallestListenerTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/smallest-listener-runs-out-of-heap.md")
   void itFollowsALongRunOfTheHeaviestOverwritesBesideLargeReads(@TempDir Path dir)
       throws IOException, InterruptedException {
     try (LocalCluster cluster = start(dir);
@@ -101,6 +99,33 @@ class SmallestListenerTest {
             .isGreaterThanOrEqualTo(index);
       }
       awaitApplied(cluster, listener, index);
+    }
+  }
+
+  @Test
+  void itFollowsTheHeaviestOverwritesWhenTheyAreSentTogether(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    try (LocalCluster cluster = start(dir);
+        QuarryClient client =
+            QuarryClient.builder(cluster.describe().addresses())
+                .timeout(Duration.ofMinutes(1))
+                .build()) {
+      ChildProcess listener = cluster.process(cluster.describe().nodes().getLast().id());
+      client.createBucket(BUCKET);
+      List<PutOp> puts =
+          IntStream.range(0, Limits.BATCH_KEYS)
+              .mapToObj(
+                  i ->
+                      PutOp.of(i + text(990), Limits.INLINE_BODY_BYTES, text(Limits.ETAG_BYTES))
+                          .body(bytes(Limits.INLINE_BODY_BYTES))
+                          .location(bytes(Limits.LOCATION_BYTES))
+                          .metadata("m", text(2000)))
+              .toList();
+      for (int round = 0; round < 10; round++) {
+        List<CompletableFuture<Receipt>> receipts =
+            IntStream.range(0, 4).mapToObj(_ -> client.async().batch(BUCKET, puts)).toList();
+        awaitApplied(cluster, listener, lastIndex(receipts));
+      }
     }
   }
 
@@ -146,6 +171,10 @@ class SmallestListenerTest {
         IntStream.range(0, BATCHES).mapToObj(batch -> batch(folder + batch + "/")).toList();
     List<CompletableFuture<Receipt>> receipts =
         batches.stream().map(puts -> client.async().batch(BUCKET, puts)).toList();
+    return lastIndex(receipts);
+  }
+
+  private static long lastIndex(List<CompletableFuture<Receipt>> receipts) {
     return receipts.stream().mapToLong(receipt -> receipt.join().index()).max().orElseThrow();
   }
 

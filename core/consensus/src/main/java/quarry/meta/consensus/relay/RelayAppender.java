@@ -1,5 +1,7 @@
 package quarry.meta.consensus.relay;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.consensus.HashChain;
@@ -16,12 +18,16 @@ final class RelayAppender {
   /** Nothing waits for these syncs. They keep what a crash loses, and each sync, small. */
   private static final int SYNC_EVERY_BATCHES = 32;
 
-  /** The smallest heap holds one such entry while it is applied, and the next as it arrives. */
+  /** The smallest heap has room for one such entry, beside two copies of its rows. */
   static final int HEAVY_BYTES = 2 << 20;
 
   /** A node that is further behind reads from its disk, and must not fall behind its parent's. */
   private static final int NEAR_ENTRIES = 64;
 
+  /** An entry may never be committed, and the one that replaces it needs the parent's window. */
+  private static final long COMMIT_WAIT_NANOS = SECONDS.toNanos(1);
+
+  private final TreeNode node;
   private final Log log;
   private final LocalProgress progress;
   private final long batchBytes;
@@ -31,11 +37,13 @@ final class RelayAppender {
 
   private long committedIndex;
   private long heavyIndex;
+  private long heavyHeldNanos;
   private long appendedBytes;
   private long syncedBytes;
   private boolean syncing;
 
   RelayAppender(TreeNode node) {
+    this.node = node;
     this.log = node.log();
     this.progress = node.progress();
     this.batchBytes = node.settings().batchBytes();
@@ -63,7 +71,7 @@ final class RelayAppender {
       for (Entry entry : committed) {
         log.append(entry);
         appendedBytes += entry.getSerializedSize();
-        heavyIndex = entry.getSerializedSize() > HEAVY_BYTES ? entry.getIndex() : heavyIndex;
+        heavyIndex = isHeavy(entry) ? entry.getIndex() : heavyIndex;
       }
       committed.clear();
       syncIfDue();
@@ -84,6 +92,11 @@ final class RelayAppender {
     return ahead > 0 && ahead <= NEAR_ENTRIES && !progress.needsCheckpoint();
   }
 
+  /** Whether a heavy entry is held and will probably be committed. The next should wait for it. */
+  boolean awaitsHeavyCommit(long now) {
+    return !held.isEmpty() && isHeavy(held.getLast()) && now - heavyHeldNanos < COMMIT_WAIT_NANOS;
+  }
+
   /** The log has been changed by someone else, so held entries may no longer follow it. */
   void forget() {
     held.clear();
@@ -99,7 +112,14 @@ final class RelayAppender {
     }
     held.subList(place, held.size()).clear();
     held.add(entry);
+    if (isHeavy(entry)) {
+      heavyHeldNanos = node.now();
+    }
     return true;
+  }
+
+  private static boolean isHeavy(Entry entry) {
+    return entry.getSerializedSize() > HEAVY_BYTES;
   }
 
   private void syncIfDue() {

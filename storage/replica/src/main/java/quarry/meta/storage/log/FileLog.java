@@ -161,7 +161,7 @@ public final class FileLog implements Log, AutoCloseable {
 
   @Override
   public boolean isBackedUp() {
-    return writer.isBackedUp();
+    return writer.backlogBytes() > options.backlogBytes();
   }
 
   @Override

@@ -23,6 +23,14 @@ public record LogOptions(int segmentBytes, int tailBytes, boolean preallocate) {
     }
   }
 
+  /**
+   * The heap that unwritten entries may take, which like the tail is less in a small heap. Past it
+   * the replica stops what feeds the log, since appends never wait.
+   */
+  int backlogBytes() {
+    return Math.clamp(4L * tailBytes, 4 << 20, 24 << 20);
+  }
+
   /** With smaller segments if need be, for a log that may have to shrink to this size. */
   public LogOptions within(long bytes) {
     int most = forRetention(bytes, tailBytes, preallocate).segmentBytes();

@@ -29,9 +29,6 @@ final class LogWriter implements AutoCloseable {
   private static final Executor SOON =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
-  /** In heap bytes. Past it the replica stops what feeds the log, since appends never wait. */
-  private static final int MAX_BACKLOG_BYTES = 24 << 20;
-
   private final Disk disk;
   private final SegmentSupply supply;
   private final Executor core;
@@ -89,8 +86,9 @@ final class LogWriter implements AutoCloseable {
     return writtenCounter;
   }
 
-  boolean isBackedUp() {
-    return backlogBytes.get() > MAX_BACKLOG_BYTES;
+  /** The heap that unwritten entries take. */
+  long backlogBytes() {
+    return backlogBytes.get();
   }
 
   synchronized void append(Entry entry) {
