@@ -58,7 +58,7 @@ final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--across-gaps",
       description =
-          "With --deleted: vouch that none of those keys was written during a later gap of the"
+          "With --deleted: confirm that none of those keys was written during a later gap of the"
               + " archive.")
   private boolean acrossGaps;
 

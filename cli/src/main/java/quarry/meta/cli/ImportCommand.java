@@ -44,28 +44,28 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--revive",
       description =
-          "Let rows bring back keys and buckets that were deleted, or may have been. You vouch that"
-              + " their data has not been freed.")
+          "Let rows bring back keys and buckets that were deleted, or may have been. You confirm"
+              + " that their data has not been freed.")
   private boolean revive;
 
   @Option(
       names = "--reclassify",
       description =
           "Let a row change an object's storage class, though it has the same time or none. You"
-              + " vouch that the files are newer than the records.")
+              + " confirm that the files are newer than the records.")
   private boolean reclassify;
 
   @Option(
       names = "--blobs-kept",
       description =
-          "Let rows put locations into buckets that count blobs. You vouch that their blobs exist,"
-              + " and that nobody frees one for a change made before the last import ends.")
+          "Let rows put locations into buckets that count blobs. You confirm that their blobs"
+              + " exist, and that nobody frees one for a change made before the last import ends.")
   private boolean blobsKept;
 
   @Option(
       names = "--writers-stopped",
       description =
-          "Let rows add keys and buckets below format level 3. You vouch that nothing else writes"
+          "Let rows add keys and buckets below format level 3. You confirm that nothing else writes"
               + " to their buckets while the import runs.")
   private boolean writersStopped;
 

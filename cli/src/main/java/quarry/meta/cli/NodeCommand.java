@@ -20,12 +20,12 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--trust-disk",
-      description = "Vouch that this voter's data folder is current, and not a restored copy.")
+      description = "Confirm that this voter's data folder is current, and not a restored copy.")
   boolean trustDisk;
 
   @Option(
       names = "--moved",
-      description = "Vouch that this voter will never be started again at its old address.")
+      description = "Confirm that this voter will never be started again at its old address.")
   boolean moved;
 
   @Option(

@@ -7,7 +7,7 @@ import quarry.meta.client.Session;
 final class ObjectModelOption {
   @Option(
       names = "--object-model",
-      description = "Vouch that whatever reads the output knows that records may share blobs.")
+      description = "Confirm that whatever reads the output knows that records may share blobs.")
   private boolean isKnown;
 
   Session apply(Session session) {

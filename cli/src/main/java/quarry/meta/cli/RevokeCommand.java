@@ -29,7 +29,7 @@ final class RevokeCommand extends CredentialsCommand.Action {
 
   @Option(
       names = "--not-leaked",
-      description = "For a node: you vouch that nobody else has its folder, so keys may stay.")
+      description = "For a node: you confirm that nobody else has its folder, so keys may stay.")
   private boolean notLeaked;
 
   @Mixin private ClientOptions cluster;

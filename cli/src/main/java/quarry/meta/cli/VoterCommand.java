@@ -63,8 +63,8 @@ final class VoterCommand {
     @Option(
         names = "--no-old-images",
         description =
-            "Needed to add to a sole voter. Vouch that no earlier image of its machine will ever be"
-                + " started.")
+            "Needed to add to a sole voter. Confirm that no earlier image of its machine will ever"
+                + " be started.")
     private boolean noOldImages;
 
     /** The wait ends when progress does, long before this. */

@@ -55,14 +55,14 @@ final class WatchCommand extends ClientCommand {
   @Option(
       names = "--trust-index",
       description =
-          "Needed with --after INDEX: vouches that the cluster has not been restored, nor its"
+          "Needed with --after INDEX: confirms that the cluster has not been restored, nor its"
               + " voters put back on old disks, since that index was read.")
   private boolean trustIndex;
 
   @Option(
       names = "--same-buckets",
       description =
-          "Needed with a credential and a cursor ending in +N from below format level 3: vouches"
+          "Needed with a credential and a cursor ending in +N from below format level 3: confirms"
               + " that it was printed with a credential for the same buckets.")
   private boolean sameBuckets;
 
