@@ -149,7 +149,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | State | Bug |
 |---|---|
 | fixed | [The smallest listener ran out of heap](smallest-listener-runs-out-of-heap.md) |
-| open | [After many starts without a leader, `--trust-disk` has no effect](many-restarts-defeat-trust-disk.md) |
+| narrowed | [After many starts without a leader, `--trust-disk` has no effect](many-restarts-defeat-trust-disk.md) |
 | fixed | [A small listener runs out of heap while it converts a store of 0.3.0](old-run-exhausts-small-heap.md) |
 | fixed | [On a nearly full disk, the old store's merge stops a listener before it can drop that store](old-stores-merge-delays-its-drop.md) |
 | fixed | [A listener with no room for a second copy fills its disk and stays down](listener-without-room-for-a-copy.md) |

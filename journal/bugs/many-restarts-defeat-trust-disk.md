@@ -1,7 +1,7 @@
 # After many starts without a leader, `--trust-disk` has no effect
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** narrowed
 - **Found by:** the simulator, at seed 38533 of `d44f472f`
 - **Cases:** none
 
@@ -14,10 +14,10 @@ Then v3 lost its log, and v1 started 15 more times with no leader. `status` advi
 ## Cause
 
 An unverified voter draws a new start id at every start. `--trust-disk` vouches for its former ids, and counts only if the log names one of them.
-`VoterRecord.startAgain` keeps 16: the first, which is the last one verified, and the 15 newest. So an id that was named and never verified is dropped
+`VoterRecord.startAgain` kept 16: the first, which is the last one verified, and the 15 newest. So an id that was named and never verified was dropped
 at the 16th start after it. The voter then takes itself for superseded, and gives up the trust. Release 0.3.0 has the same limit.
 
-It takes all of these:
+It took all of these:
 
 1. The cluster loses its leader after the log names a voter's start, and before that voter is verified.
 2. That voter starts 16 times before there is a leader again, as it could in a crash loop.
@@ -27,15 +27,25 @@ The runbook's first step, to see every voter `ready` before the upgrade, guards 
 
 ## Fix
 
-None yet. `startAgain` should never drop an id that the newest or the committed membership of the voter's own log names. That vouches for nothing that a longer list would not.
-It would not cover a naming that only other voters hold. A larger limit only moves the failure.
+`startAgain` never drops an id that the voter's own log names, in its settled membership or a later one. It also keeps the first 16 ids and the last 16.
+Each id that is kept is one under which this disk ran since it was last verified, as before.
 
-Until then, at level 2 or 3, start the missing voter, on an empty folder if need be. At level 1, bring back the lost disk, or
+The first rule alone looked enough. But a naming commits without its voter's help, so that voter's log may lack it. The first 16 cover that, unless as many starts came before.
+
+## What remains
+
+A voter starts 16 times without being verified. Its next start is named, but the cluster stops before the voter has that entry on its disk. It then starts over 16 more times with no leader.
+Keeping every id would close that, but would let a crash loop grow the voter's state and its messages without limit.
+
+In that case, at level 2 or 3, start the missing voter, on an empty folder if need be. At level 1, bring back the lost disk, or
 [restore from a survivor](../../docs/operations/runbook.md#most-of-the-voters-are-lost). Those two were not tried on this state.
 
 ## Tests
 
-`FirstElectionTest.aDiskCanBeTrustedAfterManyStartsWithoutALeader` is expected to fail. Its variants were run once, and are not kept.
+`FirstElectionTest.aDiskCanBeTrustedAfterManyStartsWithoutALeader` has three cases, of which the last fails without the first rule. Seed 38533 passes, with the simulated operator unchanged.
+`aDiskCanBeTrustedIfOnlyOtherLogsNameAStartInTheMiddleOfMany` is expected to fail, and passes if 2,000 ids are kept.
+
+These variants were run once before the fix.
 
 | Level | The third voter | Starts after the named one | Ids kept | Result |
 |---|---|---|---|---|

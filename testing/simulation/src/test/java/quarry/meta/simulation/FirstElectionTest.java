@@ -6,6 +6,9 @@ import static quarry.meta.simulation.Story.status;
 import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,32 +68,61 @@ class FirstElectionTest {
     story.read(story.cluster.machine("v3"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false, 15", "0, false, 100", "40, true, 100"})
+  void aDiskCanBeTrustedAfterManyStartsWithoutALeader(int startsBefore, boolean logsNaming, int startsAfter) {
+    trustAfterManyStarts(startsBefore, logsNaming, startsAfter);
+  }
+
   @Test
   @ExpectedToFail("journal/bugs/many-restarts-defeat-trust-disk.md")
-  void aDiskCanBeTrustedAfterManyStartsWithoutALeader() {
+  void aDiskCanBeTrustedIfOnlyOtherLogsNameAStartInTheMiddleOfMany() {
+    trustAfterManyStarts(40, false, 100);
+  }
+
+  private static void trustAfterManyStarts(int startsBefore, boolean logsNaming, int startsAfter) {
     Story story = new Story(1, Setup.plain(3, 0), FormatLevel.FIRST);
     Machine restarted = story.followers().getFirst();
     Machine emptied = story.followers().getLast();
-    long before = story.committed();
     restarted.cutPower();
+    story.isolate(List.of(restarted));
+    startAndKill(story, restarted, startsBefore);
+    story.heal();
+    long before = story.committed();
     restarted.start();
     // The cluster stops once the log names this start, and before the voter is verified.
-    long end = story.world.now() + SECONDS;
-    while (story.committed() == before && story.world.now() < end) {
-      story.world.runFor(MILLIS / 100);
+    stepUntil(story, () -> story.committed() > before);
+    if (logsNaming) {
+      var log = Story.node(restarted).log();
+      stepUntil(story, () -> log.last().getIndex() > before);
+      AtomicBoolean synced = new AtomicBoolean();
+      log.sync(() -> synced.set(true));
+      stepUntil(story, synced::get);
     }
     story.cluster.stopForUpgrade();
     story.cluster.voters().forEach(Machine::cutPower);
     emptied.disk().wipe();
-    for (int starts = 0; starts < 15; starts++) {
-      restarted.start();
-      story.world.runFor(100 * MILLIS);
-      restarted.kill();
-    }
+    startAndKill(story, restarted, startsAfter);
 
     story.cluster.voters().forEach(voter -> voter.start(true));
 
     story.write();
+  }
+
+  private static void stepUntil(Story story, BooleanSupplier condition) {
+    long end = story.world.now() + SECONDS;
+    while (!condition.getAsBoolean()) {
+      assertThat(story.world.now()).isLessThan(end);
+      story.world.runFor(MILLIS / 100);
+    }
+  }
+
+  private static void startAndKill(Story story, Machine machine, int times) {
+    for (int starts = 0; starts < times; starts++) {
+      machine.start();
+      story.world.runFor(100 * MILLIS);
+      machine.kill();
+    }
   }
 
   @Test

@@ -85,6 +85,13 @@ final class RaftLog {
     return memberships.floorEntry(commitIndex).getValue();
   }
 
+  /** Whether a start is named by a membership that it keeps: at least all from the settled one on. */
+  boolean namesStart(ByteString startId) {
+    return memberships.values().stream()
+        .flatMap(membership -> membership.getMembersList().stream())
+        .anyMatch(member -> member.getStartId().equals(startId));
+  }
+
   /** Whether it knows of no membership but its configuration's. */
   boolean isBlank() {
     return membership().equals(startupMembership);

@@ -26,8 +26,8 @@ final class VoterRecord {
 
   private static final int START_ID_BYTES = 16;
 
-  /** Ids are dropped only after this many starts in a row with no verification between. */
-  private static final int MAX_FORMER_START_IDS = 16;
+  /** Of the starts since the last verification, this many of the first and of the last are kept. */
+  private static final int START_IDS_AT_EACH_END = 16;
 
   private final VoterStore store;
   private final RaftLog log;
@@ -300,9 +300,12 @@ final class VoterRecord {
   private void startAgain(boolean verified, boolean lost) {
     List<ByteString> former = new ArrayList<>(state.getFormerStartIdsList());
     former.add(state.getStartId());
-    if (former.size() > MAX_FORMER_START_IDS) {
-      // The first is the last one verified, and so the likeliest to be the one named.
-      former.remove(1);
+    if (former.size() > 2 * START_IDS_AT_EACH_END) {
+      // A trusted disk counts only under the id that is named. Only a leader names, so a naming
+      // that this log lacks is likeliest just before or after a run of starts without one.
+      former
+          .subList(START_IDS_AT_EACH_END, former.size() - START_IDS_AT_EACH_END)
+          .removeIf(id -> !log.namesStart(id));
     }
     byte[] startId = new byte[START_ID_BYTES];
     random.nextBytes(startId);
