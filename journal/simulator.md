@@ -154,4 +154,5 @@ At first both looked like the operator's fault, since it restarts the voters wit
 | It follows the advice at most every 8 s | Stalls | Passes |
 | A voter keeps 1,000 former start ids, not 16 | Passes | Not run |
 
-None of these changes is committed, so both seeds still fail. `Operator.repair` should let the wait for listeners pass before it restarts the voters again.
+Both seeds now pass. The product's fix alone cures 38533. For 62938 the operator follows the advice at most every 8 s, and the deadline for progress is unchanged.
+The wait is right to begin anew in each process: what listeners told an earlier one is gone, and it guards against trusting an old disk.

@@ -19,10 +19,14 @@ import quarry.meta.simulation.world.World;
 public final class Operator {
   private static final long RETRY_NANOS = 120 * World.MILLIS;
 
+  /** Longer than an election on trusted disks waits for the listeners, which a restart begins anew. */
+  private static final long TRUST_PATIENCE_NANOS = 8 * World.SECONDS;
+
   private final Cluster cluster;
   private final World world;
   private final Assumptions assumptions;
   private boolean busy;
+  private long nextTrustNanos;
 
   Operator(Cluster cluster, Assumptions assumptions) {
     this.cluster = cluster;
@@ -110,7 +114,9 @@ public final class Operator {
   /** Starts what is down, and follows the advice of a first election that a lost disk blocks. */
   public void repair() {
     if (!cluster.checkers().history().isAtSecondLevel()
+        && world.now() >= nextTrustNanos
         && cluster.describe().contains("has lost data. Bring back its disk")) {
+      nextTrustNanos = world.now() + TRUST_PATIENCE_NANOS;
       for (Machine voter : cluster.voters()) {
         voter.kill();
         voter.start(assumptions.isTrustworthy(voter));
