@@ -17,14 +17,14 @@ A serving listener was killed and restarted while its one seed, one voter of thr
 
 It also takes the newest membership in its log, and the newer of the two counts. A listener's log holds only committed entries. The membership only says whom to ask: the seeds are still asked when those voters fail, a node's newer account replaces it, and a read's quorum is judged by the leader's report alone.
 
-The cost is one entry decoded at start. If the voters in its log are all gone, a killed listener now tries each for about 100 ms before its seeds, as one that was stopped cleanly does.
+A listener seldom syncs its log, so a power cut could still lose that membership. `RelayAppender` now syncs after each membership entry. Nothing waits for that sync.
+
+The cost is that sync, and one entry decoded at start. If the voters in its log are all gone, a killed listener now tries each for about 100 ms before its seeds, as one that was stopped cleanly does.
 
 ## Tests
 
-`RestartedListenerTest` has both forms, and a listener that must go by its seed because every voter in its log is gone.
+`RestartedListenerTest` has both forms, a power cut under 64 seeds, and a listener that must go by its seed because every voter in its log is gone.
 
 ## What remains
 
 A listener that [missed the changes](node-that-missed-changes-waits.md) still needs current seeds. So does one that is killed before its log or store names any voter, as during its first copy of a checkpoint.
-
-A listener seldom syncs its log, so a power cut can lose the newest membership, and it then depends on its seeds as before. The simulator shows this, and `RestartedListenerTest` has it as expected to fail. Having `RelayAppender` sync after each membership entry should close it, and has not been tried.

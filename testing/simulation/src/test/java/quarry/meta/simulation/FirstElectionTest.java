@@ -70,7 +70,8 @@ class FirstElectionTest {
 
   @ParameterizedTest
   @CsvSource({"0, false, 15", "0, false, 100", "40, true, 100"})
-  void aDiskCanBeTrustedAfterManyStartsWithoutALeader(int startsBefore, boolean logsNaming, int startsAfter) {
+  void aDiskCanBeTrustedAfterManyStartsWithoutALeader(
+      int startsBefore, boolean logsNaming, int startsAfter) {
     trustAfterManyStarts(startsBefore, logsNaming, startsAfter);
   }
 

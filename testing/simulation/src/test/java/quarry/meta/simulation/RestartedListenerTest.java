@@ -4,7 +4,6 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.simulation.cluster.Machine;
 
 /** Whom a killed listener asks, when its store may be behind its log and its seeds out of date. */
@@ -50,9 +49,6 @@ class RestartedListenerTest {
 
   /** How much of the unsynced log survives is chance, so this tries many times. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/killed-listener-forgets-voters.md",
-      withExceptions = AssertionError.class)
   void itFindsTheVotersAfterAPowerCutWhileItsOnlySeedIsDown() {
     for (long seed = 1; seed <= 64; seed++) {
       Story story = new Story(seed, 3, 1);

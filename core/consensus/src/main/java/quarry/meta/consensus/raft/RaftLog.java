@@ -85,7 +85,9 @@ final class RaftLog {
     return memberships.floorEntry(commitIndex).getValue();
   }
 
-  /** Whether a start is named by a membership that it keeps: at least all from the settled one on. */
+  /**
+   * Whether a start is named by a membership that it keeps: at least all from the settled one on.
+   */
   boolean namesStart(ByteString startId) {
     return memberships.values().stream()
         .flatMap(membership -> membership.getMembersList().stream())

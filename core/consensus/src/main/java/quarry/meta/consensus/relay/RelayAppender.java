@@ -42,6 +42,9 @@ final class RelayAppender {
   private long syncedBytes;
   private boolean syncing;
 
+  /** After a power cut, the log's newest membership may be the only way to find the voters. */
+  private boolean hasUnsyncedMembership;
+
   RelayAppender(TreeNode node) {
     this.node = node;
     this.log = node.log();
@@ -72,6 +75,7 @@ final class RelayAppender {
         log.append(entry);
         appendedBytes += entry.getSerializedSize();
         heavyIndex = isHeavy(entry) ? entry.getIndex() : heavyIndex;
+        hasUnsyncedMembership |= entry.getKind() == Entry.Kind.MEMBERSHIP;
       }
       committed.clear();
       syncIfDue();
@@ -125,7 +129,9 @@ final class RelayAppender {
   private void syncIfDue() {
     // A crash that cut a spool short of the others' logs would make its checkpoint useless.
     int batches = progress.needsCheckpoint() ? 1 : SYNC_EVERY_BATCHES;
-    if (!syncing && appendedBytes - syncedBytes >= batches * batchBytes) {
+    boolean isDue = hasUnsyncedMembership || appendedBytes - syncedBytes >= batches * batchBytes;
+    if (isDue && !syncing) {
+      hasUnsyncedMembership = false;
       long covered = appendedBytes;
       syncing = true;
       log.sync(

@@ -19,7 +19,9 @@ import quarry.meta.simulation.world.World;
 public final class Operator {
   private static final long RETRY_NANOS = 120 * World.MILLIS;
 
-  /** Longer than an election on trusted disks waits for the listeners, which a restart begins anew. */
+  /**
+   * Longer than an election on trusted disks waits for the listeners, which a restart begins anew.
+   */
   private static final long TRUST_PATIENCE_NANOS = 8 * World.SECONDS;
 
   private final Cluster cluster;
