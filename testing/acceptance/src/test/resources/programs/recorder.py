@@ -1,6 +1,6 @@
 """Makes SeaweedFS act as Quarry does: it records each write in quarry-meta before it answers.
 
-The arguments are its own port and a node's HTTP port. ProxySite runs it in the site's folder.
+The arguments are its own port and the HTTP ports of nodes. Run it in the site's folder.
 """
 
 import http.client
@@ -9,7 +9,9 @@ import os
 import ssl
 import sys
 import threading
-from contextlib import closing
+import time
+import uuid
+from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import unquote
@@ -18,7 +20,7 @@ from xml.etree import ElementTree
 import boto3
 from botocore.exceptions import ClientError
 
-PORT, NODE_PORT = map(int, sys.argv[1:])
+PORT, *NODE_PORTS = map(int, sys.argv[1:])
 STORE_PORT = int(os.environ["STORE_PORT"])
 TOKEN = Path("cluster/tenant/keys.env").read_text().splitlines()[0].split("=", 1)[1]
 TLS = ssl.create_default_context()
@@ -29,8 +31,9 @@ STORE = boto3.client(
 RECORDING = threading.Lock()
 
 
-def call(port, method, path, body, headers):
-    with closing(http.client.HTTPSConnection("127.0.0.1", port, context=TLS)) as connection:
+def call(port, method, path, body, headers, timeout=None):
+    connection = http.client.HTTPSConnection("127.0.0.1", port, timeout=timeout, context=TLS)
+    with closing(connection):
         connection.request(method, path, body, headers)
         reply = connection.getresponse()
         return reply, reply.read()
@@ -52,10 +55,20 @@ def record(bucket, key):
 
 
 def write(operation, bucket, key, fields):
-    reply, text = call(
-        NODE_PORT, "POST", "/v1/" + operation, json.dumps({"bucket": bucket, "key": key, **fields}),
-        {"Authorization": "Bearer " + TOKEN, "Content-Type": "application/json"})
-    assert reply.status == 200, text
+    """Tries each node in turn. The idempotency key keeps a late try from undoing a newer write."""
+    body = json.dumps({"bucket": bucket, "key": key, **fields})
+    headers = {"Authorization": "Bearer " + TOKEN, "Content-Type": "application/json",
+               "Idempotency-Key": str(uuid.uuid4())}
+    deadline = time.monotonic() + 120
+    while time.monotonic() < deadline:
+        with suppress(OSError, http.client.HTTPException):
+            reply, text = call(NODE_PORTS[0], "POST", "/v1/" + operation, body, headers, timeout=2)
+            if reply.status < 500:
+                assert reply.status == 200, text
+                return
+        NODE_PORTS.append(NODE_PORTS.pop(0))
+        time.sleep(0.1)
+    raise TimeoutError("No node recorded " + key)
 
 
 class Recorder(BaseHTTPRequestHandler):
