@@ -137,6 +137,7 @@ The reviews are model-labelled.
 | [simulator](simulator.md) | Why runs are small and short, and every long sweep and finding | Yes |
 | [one-simulated-node](one-simulated-node.md) | How the budget runs in the simulator, and what the scale study shares with it | Yes |
 | [fault-testing](fault-testing.md) | Why the checker takes the log as a claim, and every run on real processes | Yes |
+| [engines-under-faults](engines-under-faults.md) | Spark and pyarrow, through the proxy and the connector, while listeners and the leader fail | Its script is |
 | [load-generator](load-generator.md) | Checking every answer without storing the keys | Yes |
 | [guards](guards.md) | Which test fails when each guard is removed | As of the commits that it names |
 | [known-faults](known-faults.md) | Which test would catch each of 35 faults that were reported in other systems | Yes |

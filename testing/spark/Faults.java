@@ -21,8 +21,8 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.delta.DeltaLog;
 
 /**
- * Spark's part of testing/spark/faults. Until the file "stop" appears, it prints "right", "wrong" or
- * "failed" and the name of each check.
+ * Spark's part of testing/spark/faults. Until the file "stop" appears, it prints "right", "wrong"
+ * or "failed" and the name of each check.
  */
 public class Faults {
   private static final String WAY = System.getProperty("way");
