@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -291,6 +292,7 @@ class CatchUpTest {
 
   @ParameterizedTest
   @CsvSource({"l1, 700", "v3, 700", "l1, 1500"})
+  @Tag("slow")
   void aSourceMayTakeAnyTimeToPrepare(String id, long seconds) {
     Story story = new Story(1, Setup.plain(3, 1).withCatchUp(200, CHUNK_BYTES, 100_000));
     keepWriting(story, 2 * SECONDS);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,7 +16,8 @@ import quarry.meta.simulation.world.World;
  * prints the story of one.
  */
 class SeedsTest {
-  private static final int DEFAULT_SEEDS = 500;
+  private static final int DEFAULT_SEEDS = 100;
+  private static final int SLOW_SEEDS = 400;
 
   /** The rarest paths come up a few times in this many. CI runs more. */
   private static final int SEEDS_TO_REACH_EVERY_PATH = 2000;
@@ -23,13 +25,23 @@ class SeedsTest {
   @Test
   void everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath() {
     long seeds = Long.getLong("seeds", DEFAULT_SEEDS);
-    Sweep sweep = new Sweep(Long.getLong("seeds.first", 0), seeds, false);
-    System.out.print(sweep.report());
-
-    assertThat(sweep.failures()).isEmpty();
+    Sweep sweep = assertAllPass(Long.getLong("seeds.first", 0), seeds);
     if (seeds >= SEEDS_TO_REACH_EVERY_PATH) {
       assertThat(sweep.unreached()).isEmpty();
     }
+  }
+
+  @Test
+  @Tag("slow")
+  void theNextSeedsKeepEveryPromiseToo() {
+    assertAllPass(DEFAULT_SEEDS, SLOW_SEEDS);
+  }
+
+  private static Sweep assertAllPass(long first, long seeds) {
+    Sweep sweep = new Sweep(first, seeds, false);
+    System.out.print(sweep.report());
+    assertThat(sweep.failures()).isEmpty();
+    return sweep;
   }
 
   /** Each once failed. Any change of the product tells other stories with them. */

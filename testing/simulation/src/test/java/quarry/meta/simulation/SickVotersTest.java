@@ -8,6 +8,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -204,6 +205,7 @@ class SickVotersTest {
   }
 
   @OnManySeeds
+  @Tag("slow")
   void listenersAnswerSoonAfterTwoFollowersAreCutFromTheLeader(long seed) {
     Story story = busy(new Story(seed, 5, 12));
     Machine leader = story.leader();
