@@ -149,7 +149,9 @@ class MigrationTest {
     Instant since = client.migrations().begin(bucket);
     Path file = listing(live.toArray(String[]::new));
 
-    var run = CompletableFuture.supplyAsync(() -> load(file, "--as-of", since));
+    var run =
+        CompletableFuture.supplyAsync(
+            () -> load(file, "--as-of", since), Thread::startVirtualThread);
     while (!run.isDone() && !live.isEmpty()) {
       client.delete(bucket, live.removeLast());
     }

@@ -189,7 +189,8 @@ class TransferTest {
 
     var imported =
         CompletableFuture.runAsync(
-            () -> cli.ok("import", file, "--reclassify", "--bucket", bucket));
+            () -> cli.ok("import", file, "--reclassify", "--bucket", bucket),
+            Thread::startVirtualThread);
     List<String> moved = new ArrayList<>();
     for (Iterator<String> rest = keys.iterator(); rest.hasNext() && !imported.isDone(); ) {
       moved.add(rest.next());
