@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.NodeStatus;
@@ -43,6 +44,7 @@ class HandoverTest {
   }
 
   @Test
+  @Tag("slow")
   void aDeposedLeaderDoesNotPassForTheSuccessor() {
     follower.script = request -> Replies.ok(1, leader("b", 6).build());
     VoterStatus other = VoterStatus.newBuilder().setId("b").setAddress(follower.address()).build();

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.Limits;
@@ -83,6 +84,7 @@ class PipelinedWritesTest extends JsonFixture {
   }
 
   @Test
+  @Tag("slow")
   void aConnectionThatHasBeenQuietSinceItsBacklogTakesWrites() throws Exception {
     CountDownLatch served = new CountDownLatch(2);
     node.script(
@@ -105,6 +107,7 @@ class PipelinedWritesTest extends JsonFixture {
   }
 
   @Test
+  @Tag("slow")
   void aSlowBodyIsNoBacklog() throws IOException {
     String request = delete("close");
     int bodyAt = request.length() - BODY.length();
@@ -133,6 +136,7 @@ class PipelinedWritesTest extends JsonFixture {
   }
 
   @Test
+  @Tag("slow")
   void shortPausesBetweenPromptAnswersDoNotAddUp() throws IOException {
     List<String> requests = new ArrayList<>(Collections.nCopies(14, delete("keep-alive")));
     requests.add(delete("close"));

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import quarry.meta.archive.CrashingDisk.Image;
 import quarry.meta.archive.wire.ChangeFile;
@@ -38,6 +39,7 @@ class ArchiverCrashTest extends ArchiveFixture {
   }
 
   @Test
+  @Tag("slow")
   void aCrashAtAnyStepCostsNoBaseWhoseNodeWasSilent() throws IOException {
     Path folder = temp.toRealPath().resolve("archive");
     CrashingDisk disk =

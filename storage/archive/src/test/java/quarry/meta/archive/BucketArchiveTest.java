@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.Manifest;
@@ -73,6 +74,7 @@ class BucketArchiveTest extends ArchiveFixture {
   }
 
   @Test
+  @Tag("slow")
   void anArchiverThatWakesAtAnyStepAfterATakeoverHarmsNothing() throws IOException {
     for (int step = 0; step < 150; step++) {
       cluster = new ModelCluster();

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,7 @@ class ListenerCopyTest {
   }
 
   @Test
+  @Tag("slow")
   void aStoreThatIsSetAsideOutlastsTheNextCopyWhereverThatIsInterrupted() throws IOException {
     Position at = Position.newBuilder().setIndex(TestReplica.INDEX).setHash(10).build();
     try (TestReplica listener = new TestReplica(temp.resolve("filled"), false)) {

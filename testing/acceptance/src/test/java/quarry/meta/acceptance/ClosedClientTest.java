@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.PutOp;
@@ -24,6 +25,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.storage.log.StoppedLog;
 
 /** A session's id is random, so the test has a cluster to itself and finds the id in its log. */
+@Tag("slow")
 class ClosedClientTest {
   private static final String BUCKET = "bucket";
 

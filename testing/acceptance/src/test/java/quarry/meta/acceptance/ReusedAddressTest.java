@@ -26,6 +26,7 @@ import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialects;
 
 /** One cluster's processes die, and another cluster starts at an address that they had. */
+@Tag("slow")
 class ReusedAddressTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
@@ -56,7 +57,6 @@ class ReusedAddressTest {
   }
 
   @Test
-  @Tag("slow")
   void toolsThatResumeFindTheirOwnClusterBehindIt(@TempDir Path temp) throws Exception {
     int port = LoopbackPorts.findFree(6);
     LocalCluster own = start(temp.resolve("own"), port, 0);

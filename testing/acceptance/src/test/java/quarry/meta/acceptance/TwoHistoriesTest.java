@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,6 +106,7 @@ class TwoHistoriesTest {
   }
 
   @Test
+  @Tag("slow")
   void aConfigurationThatCountedAddedVotersServesARestoreAcrossAReboot(
       SharedCluster source, @TempDir Path temp) throws Exception {
     String bucket = source.newBucket();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ class UpTest {
   }
 
   @Test
+  @Tag("slow")
   void stopsItsProcessesOnSigtermAndLosesNothingOnARestart() throws Exception {
     String port = Integer.toString(LoopbackPorts.findFree(6));
     Process first = up("--voters", "1", "--listeners", "1", "--base-port", port);

@@ -161,6 +161,7 @@ class CatchUpTest {
   }
 
   @OnManySeeds
+  @Tag("slow")
   void aSourceThatNeedsRoomTakesItsCheckpointFromAHungListenerUntilThatRecovers(long seed) {
     Story story = story(seed, 1);
     Machine listener = story.cluster.machine("l1");
@@ -252,6 +253,7 @@ class CatchUpTest {
   }
 
   @OnManySeeds
+  @Tag("slow")
   void aLogThatIsStillWholeIsReplayedOnlyByAListenerThatHasMostOfIt(long seed) {
     Story story = new Story(seed, Setup.plain(3, 2).withCatchUp(200_000, 4_000, 1_000_000));
     Machine emptied = story.cluster.machine("l1");
@@ -307,6 +309,7 @@ class CatchUpTest {
 
   /** Two billion keys take 22 minutes at the default rate, and the log lasts four. */
   @Test
+  @Tag("slow")
   void aCopyThatTakesHalfAnHourIsMadeOnce() {
     Story story = new Story(1, Setup.plain(3, 1).withCatchUp(200, 1, 1));
     keepWriting(story, 2 * SECONDS);

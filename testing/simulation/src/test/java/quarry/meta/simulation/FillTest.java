@@ -9,6 +9,7 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.consensus.ReplicaStatus;
@@ -47,6 +48,7 @@ class FillTest {
   }
 
   @OnManySeeds
+  @Tag("slow")
   void aMemberWhoseDiskHangsLeavesItsChain(long seed) {
     Story story = story(seed, 16, FormatLevel.NEWEST);
     List<Machine> crowd = new Tree(story).listeners();
