@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * answer soonest, in the client's own zone if it can. The subset is in a random order, and only as
  * much of it is dialled as {@link ReadSpread} says. Followers serve only while no listener can, and
  * the leader only while no follower can. A node that is overloaded still counts as one that can, so
- * an overload stays where it is.
+ * an overload stays where it is. The exception is a {@link ListenerShortage}, in which followers
+ * take the reads that listeners would keep waiting.
  */
 final class Balancer {
   /** Reads that arrive together stay on one connection, to share a system call, up to this many. */
@@ -47,6 +48,7 @@ final class Balancer {
   private final Hedging hedging;
   private final RandomGenerator random;
   private final ReadSpread spread;
+  private final ListenerShortage shortage;
   private final List<Remote> subset = new ArrayList<>();
 
   /** The members of the subset that are in this client's zone. */
@@ -71,6 +73,7 @@ final class Balancer {
     this.hedging = hedging;
     this.random = random;
     this.spread = new ReadSpread(now);
+    this.shortage = new ListenerShortage(now);
     this.updatedAt = now;
     options.readNodes().forEach(address -> subset.add(remotes.get(address, now)));
   }
@@ -82,6 +85,12 @@ final class Balancer {
   void onStarted(Call call, long now) {
     if (call.isRead() && call.node == null) {
       spread.onRead(now);
+    }
+  }
+
+  void poll(long now) {
+    if (answersSeen > 0) {
+      shortage.count(subset, now);
     }
   }
 
@@ -147,7 +156,7 @@ final class Balancer {
    */
   boolean isOverloaded(long now) {
     List<Remote> serving = subset.isEmpty() ? remotes.all() : subset;
-    return serving.stream().anyMatch(node -> node.isBusy(now));
+    return !shortage.areReturning(now) && serving.stream().anyMatch(node -> node.isBusy(now));
   }
 
   /** Why a read may have found no node. */
@@ -166,13 +175,25 @@ final class Balancer {
     }
     Remote best = bestOf(needed(subset, now), avoid, options.connectionsPerNode(), now);
     if (best != null || !options.readNodes().isEmpty() || isWorthWaitingFor(subset, now)) {
-      return unlessOwing(best, Integer.MAX_VALUE);
+      Remote follower = shortage.isShort(now) ? followerInsteadOf(best, avoid, now) : null;
+      return follower != null ? follower : unlessOwing(best, Integer.MAX_VALUE);
     }
     if (now - updatedAt > REPLACE_GAP_NANOS) {
       updateSubset(now);
     }
     best = bestVoter(List.of(), avoid, now);
     return unlessOwing(best, subset.isEmpty() ? Integer.MAX_VALUE : MAX_OWED_BY_STAND_IN);
+  }
+
+  /** Returns null if the listener would answer promptly, or no follower has room. */
+  private @Nullable Remote followerInsteadOf(
+      @Nullable Remote listener, @Nullable Remote avoid, long now) {
+    if (listener != null && listener.owedReads() < listener.window.promptSize()) {
+      return null;
+    }
+    List<Remote> followers = needed(followers(List.of(), now), now);
+    return unlessOwing(
+        bestOf(followers, avoid, options.connectionsPerNode(), now), MAX_OWED_BY_STAND_IN);
   }
 
   private boolean isConnectingNearby(long now) {
@@ -189,14 +210,19 @@ final class Balancer {
     return !hedging.isStalled(node, now) && node.owedReads() < node.window.size();
   }
 
-  private @Nullable Remote bestVoter(List<String> unfit, @Nullable Remote avoid, long now) {
+  private List<Remote> followers(List<String> unfit, long now) {
     List<Remote> followers = new ArrayList<>();
-    String leader = discovery.leader();
     for (String voter : discovery.followers()) {
       if (!unfit.contains(voter)) {
         followers.add(remotes.get(voter, now));
       }
     }
+    return followers;
+  }
+
+  private @Nullable Remote bestVoter(List<String> unfit, @Nullable Remote avoid, long now) {
+    List<Remote> followers = followers(unfit, now);
+    String leader = discovery.leader();
     Remote best = bestOf(needed(followers, now), avoid, options.connectionsPerNode(), now);
     if (best == null
         && leader != null

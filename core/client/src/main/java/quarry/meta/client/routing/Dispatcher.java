@@ -94,6 +94,7 @@ public final class Dispatcher {
     }
     router.session.dropSettled();
     remotes.closeIdle(router.balancer::uses, now);
+    router.balancer.poll(now);
     router.shed().forEach(call -> call.finish(SHED, ""));
     advance();
     Remote leader = router.leader();

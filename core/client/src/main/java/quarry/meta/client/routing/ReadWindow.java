@@ -19,6 +19,9 @@ final class ReadWindow {
   /** Answers slower than this halve the window in one round trip, and quick ones double it. */
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
 
+  /** Answers slower than this have queued. Well short of the wait at which a node refuses reads. */
+  private static final long PROMPT_NANOS = MILLISECONDS.toNanos(50);
+
   /** As long as a node's lag limit, since an overloaded node may fall silent or behind. */
   private static final long BUSY_NANOS = MILLISECONDS.toNanos(2000);
 
@@ -26,6 +29,7 @@ final class ReadWindow {
   private static final int FIRST_READS = 128;
 
   private double size = MAX_READS;
+  private double promptSize = 1;
 
   /** Bounds the window after a new connection, and doubles in each round trip. */
   private int easing = MAX_READS;
@@ -37,9 +41,15 @@ final class ReadWindow {
     return Math.min(easing, (int) size);
   }
 
+  /** How many reads it may owe and still answer promptly. At least one, which tries it again. */
+  int promptSize() {
+    return Math.min(size(), (int) promptSize);
+  }
+
   /** A node that has just started is slow, and its answers show how much more it can take. */
   void onConnected() {
     easing = FIRST_READS;
+    promptSize = 1;
   }
 
   boolean isEasingIn() {
@@ -59,6 +69,11 @@ final class ReadWindow {
     // Doubling right up to the limit would overshoot it twofold, again and again.
     double step = latencyNanos > SLOW_NANOS ? -0.5 : latencyNanos > SLOW_NANOS / 2 ? 0.125 : 1;
     size = Math.max(MIN_READS, Math.min(MAX_READS, size + step));
+    // A node earns room only for about what it has shown that it can do.
+    promptSize =
+        latencyNanos > PROMPT_NANOS
+            ? Math.max(1, promptSize - 0.5)
+            : promptSize + (promptSize <= 2 * (owed + 1) ? 1 : 0);
   }
 
   void onBusy(long now) {

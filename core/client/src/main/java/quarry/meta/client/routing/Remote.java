@@ -21,6 +21,9 @@ final class Remote {
   /** Long enough to ask whoever answered for a newer directory, and to space out new attempts. */
   private static final long WRONG_NODE_NANOS = MILLISECONDS.toNanos(250);
 
+  /** A node that has not been tried for this long may well have recovered. */
+  private static final long OLD_NEWS_NANOS = MILLISECONDS.toNanos(5000);
+
   private static final String NO_ANSWER = "no answer";
   private static final String FULL = "requests are made faster than the connection carries them";
 
@@ -267,6 +270,11 @@ final class Remote {
   /** Whether the last connection to it failed, and none is open. */
   boolean isDown() {
     return reconnects.isFailing() && firstLink() == null;
+  }
+
+  /** Whether it is down, cut off, or refusing reads for another reason than their number. */
+  boolean isAway(long now) {
+    return (isDown() || isUnresponsive(now) || wrongNode || refusals.isFailing()) && !isBusy(now) && idleNanos(now) < OLD_NEWS_NANOS;
   }
 
   /** Whether a first connection is under way, and worth waiting for. */

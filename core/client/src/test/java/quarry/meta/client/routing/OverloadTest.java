@@ -2,7 +2,6 @@ package quarry.meta.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,12 +84,7 @@ class OverloadTest {
   }
 
   private List<Result> offer(int millis, int perMilli) {
-    List<Result> results = new ArrayList<>();
-    for (int ms = 0; ms < millis; ms++) {
-      Stream.generate(() -> cluster.start(STAT)).limit(perMilli).forEach(results::add);
-      cluster.run(1);
-    }
-    return results;
+    return cluster.offer(STAT, millis, perMilli);
   }
 
   private static boolean succeeded(Result result) {

@@ -33,6 +33,9 @@ final class ScriptedCluster implements Network {
     boolean paused;
     boolean dead;
 
+    /** Whether directories name it, if it is a listener. */
+    boolean listed = true;
+
     /** Whether it has TLS, so that its machine takes a connection even while it is paused. */
     boolean queues;
 
@@ -203,7 +206,7 @@ final class ScriptedCluster implements Network {
     for (String name : nodes.keySet()) {
       if (name.startsWith("v")) {
         directory.addVoters(address(name));
-      } else if (name.startsWith("l")) {
+      } else if (name.startsWith("l") && node(name).listed) {
         directory.addListeners(address(name));
       }
     }
@@ -237,6 +240,13 @@ final class ScriptedCluster implements Network {
 
   /** Starts some requests in each millisecond, and waits for them all. */
   List<Result> stream(Request request, int millis, int perMilli) {
+    List<Result> results = offer(request, millis, perMilli);
+    results.forEach(this::finish);
+    return results;
+  }
+
+  /** As {@link #stream}, but does not wait. */
+  List<Result> offer(Request request, int millis, int perMilli) {
     List<Result> results = new ArrayList<>();
     for (int ms = 0; ms < millis; ms++) {
       for (int i = 0; i < perMilli; i++) {
@@ -244,7 +254,6 @@ final class ScriptedCluster implements Network {
       }
       run(1);
     }
-    results.forEach(this::finish);
     return results;
   }
 
