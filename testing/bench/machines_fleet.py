@@ -51,9 +51,30 @@ def suffer(machine, kill_at, pause_at, kill_leader_at, heal_at):
     if how == signal.SIGSTOP:
         os.kill(pid, signal.SIGCONT)
     else:
-        events = map(json.loads, (machine.results / "events.jsonl").read_text().splitlines())
-        options = [event["options"] for event in events if event["event"] == "start"][-1]
-        subprocess.run([*machine.step("start"), "--after", str(heal_at), *options], check=True)
+        start_again(machine, heal_at)
+
+
+def start_again(machine, due):
+    events = map(json.loads, (machine.results / "events.jsonl").read_text().splitlines())
+    options = [event["options"] for event in events if event["event"] == "start"][-1]
+    subprocess.run([*machine.step("start"), "--after", str(due), *options], check=True)
+
+
+def outage(machine, args, _):
+    if machine.role != "listener":
+        return
+    if args.foreground:
+        sleep_until(args.kill_at)
+        machine.note("events", event=signal.SIGKILL.name, time=time.time())
+        machine.end("node", signal.SIGKILL)
+        start_again(machine, args.heal_at)
+    elif not time.time() + 1 <= args.kill_at <= args.heal_at:
+        sys.exit("the kill must be in the future, and no later than the healing")
+    elif machine.pid("node") is None or machine.pid("outage"):
+        sys.exit(f"{machine.name} is not running, or its last outage has not ended")
+    else:
+        machine.spawn("outage", *machine.step("outage"), "--foreground",
+                      "--kill-at", args.kill_at, "--heal-at", args.heal_at)
 
 
 def history(machine, args, options):
@@ -129,6 +150,10 @@ def describe(step):
     for name in ("kill", "pause", "kill-leader", "heal"):
         one.add_argument(f"--{name}-at", type=int, required=True, metavar="EPOCH_SECONDS")
     one.add_argument("--foreground", action="store_true", help="return only after the healing")
+    one = step(outage, "kill all listeners, and restart them")
+    for name in ("kill", "heal"):
+        one.add_argument(f"--{name}-at", type=int, required=True, metavar="EPOCH_SECONDS")
+    one.add_argument("--foreground", action="store_true", help="return only after the restart")
     one = step(history, "record and check a history on the observer; other options go to 'faults watch'")
     one.add_argument("name")
     one.add_argument("--seconds", type=int, default=60)

@@ -274,7 +274,9 @@ final class Remote {
 
   /** Whether it is down, cut off, or refusing reads for another reason than their number. */
   boolean isAway(long now) {
-    return (isDown() || isUnresponsive(now) || wrongNode || refusals.isFailing()) && !isBusy(now) && idleNanos(now) < OLD_NEWS_NANOS;
+    return (isDown() || isUnresponsive(now) || wrongNode || refusals.isFailing())
+        && !isBusy(now)
+        && idleNanos(now) < OLD_NEWS_NANOS;
   }
 
   /** Whether a first connection is under way, and worth waiting for. */
