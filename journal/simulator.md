@@ -140,7 +140,7 @@ At `d44f472f`, seeds 0 to 65,999 failed no safety check. Two stalled with "never
 
 | Seed | Cause | Verdict |
 |---|---|---|
-| 38533 | One disk of three was lost. Another voter had started so often without a leader that it had dropped the start id which the log names, so `--trust-disk` could not make it count | A new product bug, [still open](bugs/many-restarts-defeat-trust-disk.md). It is not confined to level 1 |
+| 38533 | One disk of three was lost. Another voter had started so often without a leader that it had dropped the start id which the log names, so `--trust-disk` could not make it count | A new product bug, [since narrowed](bugs/many-restarts-defeat-trust-disk.md). It is not confined to level 1 |
 | 62938 | Two disks of five were lost, and the other three were trusted. An election on trusted disks first waits 1 s for listeners. `Operator.repair` restarted every voter about every 0.4 s, so the wait never ended | The simulated operator's fault. The advice says to restart once |
 
 In 62938 the operator acts whenever any voter shows the advice, and v1 went on showing it after it had been followed. That voter had lost data, and judged by a log that ended at index 2.

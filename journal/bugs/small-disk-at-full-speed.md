@@ -18,8 +18,14 @@ From 8 GiB up the floor is 1 GiB, which is many seconds of writes.
 
 ## Fix
 
-None has been tried. Counting log that is about to be trimmed as free would let more in, and so fill the disk more often. It needs a leader that
-holds writes back once they exceed the room that was last measured.
+None is in the product. Counting log that is about to be trimmed as free would let more in, and so fill the disk more often.
+
+[A patch](../small-disk-pace.patch) has the leader pace batches of 32 keys or more by its own disk: a quarter of the spare room each second, and at least a sixteenth of the floor.
+With it, 15 runs at full speed were first refused at 39.5 to 39.9%, and the rest of `SmallDiskTest` passed. So pacing ends the early refusals. It was left out for three reasons:
+
+- One of the 15 had not finished when it was stopped after two minutes, some time after its first refusal. The others took 23 to 83 s, on busy cores. Its logs were lost, and the cause is unknown.
+- It never reaches the test's two fifths. The sums allow 40.6% before keys and any log, so the runs that passed had probably overrun the reserve.
+- It does not pace single writes, or know of a follower's smaller disk.
 
 ## Tests
 

@@ -54,4 +54,5 @@ without the largest jars, and with G1's own region size. The manual's advice for
 ## Tests
 
 `SmallestListenerTest`, which has gained `itFollowsTheHeaviestOverwritesWhenTheyAreSentTogether`. That one passed before the fix too.
+The test that had failed passed ten times in ten with the console launcher, and twice in two under Maven.
 The simulator's entries are light, so 300 seeds were run once with `HEAVY_BYTES` at 150. All passed.
