@@ -78,11 +78,6 @@ final class Meter {
         Objects.requireNonNull(usage.owners()), open == null ? 0 : open.measuredMs());
   }
 
-  /** The rows of {@code bucket_usage} at its index. */
-  List<ViewRow> holdings() {
-    return accounts.holdings();
-  }
-
   /** After it has closed a run of periods as one. */
   void renumberOpen(long number) {
     nextNumber = number;

@@ -217,11 +217,6 @@ final class BufferedTransaction implements Transaction {
   }
 
   @Override
-  public long lastTimeMs() {
-    return drafts.lastTimeMs();
-  }
-
-  @Override
   public OptionalLong majorityMillis() {
     return host.majorityMillis();
   }

@@ -91,10 +91,6 @@ final class Drafts {
     return open != null ? open.number() : totals.payloads();
   }
 
-  long lastTimeMs() {
-    return open != null ? open.timeMs() : totals.timeMs();
-  }
-
   /**
    * Starts an entry, which may stay empty, unless the log has one in this second. So its readers
    * see time pass while nobody writes. While the log's time is stuck, they still get an entry a

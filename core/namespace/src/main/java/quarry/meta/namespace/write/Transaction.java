@@ -63,13 +63,10 @@ public interface Transaction {
 
   void setSettings(Settings next);
 
-  /** Returns the time of the newest entry so far. */
-  long lastTimeMs();
-
   /** Returns the time now, if the clocks of a majority of voters agree on it. */
   OptionalLong majorityMillis();
 
-  /** Logs the write in a new entry with this time, which may be below {@link #lastTimeMs}. */
+  /** Logs the write in a new entry with this time, which may be below the newest entry's. */
   void startEntryAt(long timeMs);
 
   /** Opens a session for the write's sender, and returns its id. */
