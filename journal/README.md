@@ -135,6 +135,7 @@ The reviews are model-labelled.
 | Entry | Records | In the product |
 |---|---|---|
 | [simulator](simulator.md) | Why runs are small and short, and every long sweep and finding | Yes |
+| [quick-tests](quick-tests.md) | What was tagged slow to keep `mvn verify` to ten minutes on two cores | Yes |
 | [one-simulated-node](one-simulated-node.md) | How the budget runs in the simulator, and what the scale study shares with it | Yes |
 | [fault-testing](fault-testing.md) | Why the checker takes the log as a claim, and every run on real processes | Yes |
 | [engines-under-faults](engines-under-faults.md) | Spark and pyarrow, through the proxy and the connector, while listeners and the leader fail | Its script is |

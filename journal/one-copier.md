@@ -29,5 +29,5 @@ defers only after an earlier one has lost the log.
 
 ## Costs
 
-Every object is now written to the local disk twice. We have not timed that against 0.3.0. The archiver still reads changes through its own `ChangeReader`, since it also fills gaps from named nodes.
+Every object is now written to the local disk twice. We have not timed that against 0.3.0. The archiver still reads changes [in its own loop](restructuring.md#two-aims-that-we-left).
 It also stores whole pages with their cursors, and `LogFollower` hands out single entries. What the two share is about ten lines, so they stay apart.

@@ -23,6 +23,13 @@ Some of the commits also fixed bugs. The entries that are linked here chose thei
 
 The product grew by about 4,000 lines. Only the removal of code for old programs made it smaller.
 
+The whole of 0.4.0 is much larger, because of its features and speed work. This is `git diff -M --numstat 703025db 11061282`, without Markdown, `docs/` and `journal/`. `.ci/` is counted with the tests.
+
+| | Added | Deleted |
+|---|---|---|
+| Product | 56,676 | 11,390 |
+| Tests | 32,012 | 4,741 |
+
 ## What was reached
 
 | Aim | Result |
@@ -33,6 +40,15 @@ The product grew by about 4,000 lines. Only the removal of code for old programs
 | A rolling upgrade from 0.3.0 under load and faults fails no call | In `UpgradeTest` no call fails while nodes restart on either release, some with emptied disks. The fault rig adds kills, partitions and power cuts. It found no broken promise, but it allows calls to fail |
 | Every fixture opens | `FixtureTest`, `ClusterFixtureTest` and `StoppedUpgradeTest` passed at `1c467d9d`, as did `UpgradeTest` |
 | Peak writes do not fall | [The deciding thread is level with 0.3.0 again](deciding-thread.md). This work did not measure the peak itself |
+
+## Two aims that we left
+
+**A new write still touches four files.** `WriteRules` is in `protocol`, because the import and the archive validate with it, and `WriteOps` is in `namespace`.
+Joining them would move validation for all 17 writes, and would save only one file. The other could go only if writes were found by reflection, and then the compiler would no longer report a write that has no class.
+
+**The archiver still has its own loop beside `LogFollower`.** Both read through the client's change stream, but they need different things from it.
+The follower never blocks, reads ahead, and hands out single entries. The archiver stores whole pages with their hashes, and computes its lag from the time at which it asked for each.
+It also uses a short timeout after a quick read, and fills gaps from named nodes. The follower would need all four for one caller. That is no small change, and a mistake in it could leave a gap in an archive.
 
 ## Splitting consensus
 
@@ -59,3 +75,27 @@ The review also proposed one pure function for the rules on distrusted disks. Th
 
 A search for code that was written again since 0.3.0 found 306 pairs, of which 284 were alike only in shape. Among the 60 longest, three pairs of product files had identical lines.
 They were the declaration of an option, getters, and two calls that declare a write's rows, so merging them would have shared no logic. The pairs that were alike only in shape were not read.
+
+A second search, just before the release, found 499 pairs, of which 29 had identical lines. We read the identical Java pairs among the 200 longest. Twice, a pair led to more copies than the search had shown.
+
+| Repeated | Now |
+|---|---|
+| Six commands added `--if-match` and `--if-version` to an operation | `ConditionOptions.addTo` |
+| Four commands chose between a receipt and the previous record | `PreviousOption.write` |
+| The JSON API, the commands and exports each spelled out a bucket's configuration | `BucketConfigFields` |
+| `Scope` listed its ten fields nine times | Six of them are in `CallOptions` |
+| Six acceptance classes set up an S3 client | `S3Clients` |
+| Three benchmark scripts declared the same options, and started pinned commands | `testing/bench/study.py` |
+| `import` and `compare` each declare `--as-of` and `--state-dir` | Left. Their help differs, and they share no logic |
+| Aborting and completing an upload each look it up | Left. It is one read and one refusal |
+| `RecordHead` and `StorageClasses` each list storage classes | Left. The first list is a stored format and cannot grow, and the second follows S3 |
+
+## Dead code and large files
+
+A search by name found only one unused internal method, since most names are used for something else too. Comparing each compiled method with every call to it found seven more.
+All eight are deleted. Public methods of the client stay, even those that nothing here calls. No class or option of the product was unused.
+
+We also read the product's comments that name a release before 0.3.0. Their code opens stored data, or refuses or guards against an old program, so none of it went.
+
+No Java file of the product exceeds 450 lines. Two of the largest did several jobs: `SecretRotation` and `KeyAdoption` were split from `Authority`, and `CredentialReloader` from `TlsAccess`.
+`Archiver` both follows the log and schedules bases. It stays whole, because skipping a gap needs the state of both.
