@@ -20,12 +20,12 @@ We expected the first step to save 95 s, and it saved 30. Five hundred seeds too
 Fewer seeds would therefore gain little. `-Pslow` runs the other 400, and CI runs 4,000 as before.
 
 `BootstrapTest`, `BenchTest`, `HiddenRetriesTest` and `ArchitectureTest` take over 30 s each, and stay quick. They cover founding, the main job and retries on real processes, and the design's rules.
-We did not try to limit the tests' JVMs to the first compiler. The tests of memory ordering need the optimizing one.
+We did not try to limit the tests' JVMs to the first compiler. That would leave the code that nodes really run untested.
 
 ## What it costs CI
 
 We did not time CI again. In its last run, the lane for modules other than acceptance took under 4 minutes, and the longest lane 16.6, so those modules' tests fit.
-The four acceptance tests leave the end of the first phase and join two different lanes, so they should not lengthen the whole.
+The four acceptance tests leave the end of the first phase and are spread over three lanes, so they should not lengthen the whole.
 
 ## Two tests hung on two cores
 
