@@ -53,3 +53,37 @@ With that server stopped, a third run of the first and the last four steps passe
 
 Comparing a restored backup file with the record (it passed `restore --check`), the systemd units, `train`, HAProxy's discovery by DNS, zones on voters and clients, an upgrade, and the runbook's other procedures.
 The chart's pods were killed only by its own rehearsal, which checks single keys and no record of writes.
+
+## The other procedures
+
+A second run, also model-labelled, followed most of the rest from release archives of 70b53762 and 614e426e. Its set-up was the same, without zones or Prometheus.
+
+Four JSON writers made puts, deletes, renames, patches, copies between counted buckets, and uploads with unused parts. Each check compared an export's sizes, etags, locations, attributes and parts with their record.
+Four clusters acknowledged 150,288 writes. No check found a difference, and no stat was wrong.
+
+| Page | Followed | Result |
+|---|---|---|
+| Credentials | `renew`, `revoke`, `rotate --overlap`, `adopt`, `replace-authority`, `revoke --rotate` | Only the last refused the writers, four times, until they had new keys. A tenant could not delete its owned bucket on any port. |
+| Runbook, nodes | Adding, moving, readdressing and removing a voter; an empty disk, an old disk and a wrong folder; a power cut with one voter missing | They worked as written. The power cut was a kill with the start marks deleted, so it lost no unsynced data. |
+| Runbook, data | Three of five voters lost, a backup from a survivor, a killed restore, `--listener-dir`, rebuilding a view | The restored cluster equalled the record, and refused a leaked S3 secret. |
+| Mass delete | All five steps with the example's collector. Later, 260,000 objects from an archive with several bases | **It lost data.** After the fix every object came back, and deleting them again across a kill of two voters freed each of 97,391 blobs once, the writers' included. |
+| Archive | A live copy, a move into a bucket, a gap | They worked as written. |
+| Import | `--blobs-kept` with 260,000 rows, killed three times and a voter once. `export` and `backup`, each killed twice after its scan began | Every row and part matched in the export. The resumed backup passed its own digest check, and was not restored. |
+| Import, proxy | A migration under 2,835 writes, `compare`, the mark set and cleared, a limited key, the connector. `load`, with no writes | The bucket equalled the store. `compare` found the one unrecorded key. |
+| Files | BOM, CRLF, CR, UTF-16, Windows-1252, `sep=;`, gzip, and truncated, empty or joined files | Each was read exactly or refused, except as below. |
+| Billing | `--by owner`, `verify --archive`, `adopt`, `repair` from a second archive | 121 periods matched, and the gap's period was completed. |
+| Upgrades | From 0.3.0 node by node, with a voter rolled back. From 0.2.0, stopped | They worked as written. |
+| Format level 2 | Imports over deleted keys and buckets. Three steps of the clocks, one with the leader and the mirror killed | This release revived no key, and its mirror marked the right periods. |
+
+| Finding | Change |
+|---|---|
+| [Undoing a mass delete lost blobs in two ways.](bugs/undone-delete-loses-blobs.md) | Fixed |
+| [`import` dropped parts that had no count.](bugs/import-drops-uncounted-parts.md) | Fixed |
+| [An archive misdated moments even after the upgrade,](bugs/archive-misdates-moments-of-wrong-clocks.md#what-remains) if the clocks had stepped during it. | Fixed |
+| The `import` of 0.3.0 brings back a deleted key at level 3 too. The changelog did not say to upgrade it. | It now does. |
+| The example store did not compile against the shaded client, and its guide did not say to make the bucket. | The guide says both. |
+| Before `bootstrap`, `status` said to run `init` again. | It names `bootstrap`. Each empty voter still reports lost data, since it cannot tell. |
+| A killed export leaves its `.partial` file, even after the next export. | The guide says to delete it. |
+
+Still not followed: systemd, `train`, discovery by DNS, the proxy's upgrade, a full disk, low memory, a slow voter, a store set aside, `--across-gaps`, a root secret written by hand, a company's authority, PostgreSQL, and an upgrade from 0.1.0.
+One attempt at `Damaged data` proved nothing: after 200 bytes of a table were overwritten, the voter logged nothing, and a backup of its folder passed. The table may have been obsolete.

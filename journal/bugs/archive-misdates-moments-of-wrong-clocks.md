@@ -52,4 +52,6 @@ A reset from below level 3 can cost up to 31 days of rightly dated moments, if a
 ## What remains
 
 Clocks that drift, or come up wrong after a restart of all voters, as [for bills](exact-bills-after-wrong-clocks.md#what-remains).
-A node of 0.3.0 passes on no step, so an archiver that reads from one learns of it only with its next base from an upgraded node.
+A node of 0.3.0 passes on no step, so an archiver that reads from one misses it. That once lasted until the next base, up to a day after the upgrade.
+Now the archiver asks for the steps at its first start on 0.4.0 (`MissedDoubts`, tested by `WrongClockTest.aStepThatAnOldNodeLeftOutIsKnownOnceTheArchiverIsUpgraded`).
+Making a base at once would also have worked, but a large base takes hours. An archiver that is upgraded before the nodes, against the changelog's order, may still wait for its next base.

@@ -134,8 +134,8 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
     } else if (voters().stream().allMatch(ClusterReport::awaitsCheckpoint)) {
       return "No voter has a store that its log goes on from, so none can lead.";
     } else if (absent.isEmpty() && voters().stream().allMatch(ClusterReport::isBlank)) {
-      return "No voter knows of any election. If this lasts, and the cluster is new, they were"
-          + " started without --create: run 'init' again, and use empty data folders.";
+      return "No voter knows of any election. If the cluster is new, run 'bootstrap'."
+          + " If it has ever served, bring back its disks or restore a backup instead.";
     } else if (absent.isEmpty()) {
       return "Every voter answers, so they should verify each other within seconds. "
           + "If they do not, check the network between them and their problems below.";

@@ -162,6 +162,13 @@ final class ArchiveWriter implements Closeable {
     }
   }
 
+  /** Records the setting as of an index, unless a later value is known. */
+  void recordDoubts(ByteString doubts, long index) throws IOException {
+    if (index > current().manifest.getDoubtsIndex()) {
+      commit(edit().setDoubts(doubts).setDoubtsIndex(index));
+    }
+  }
+
   private static void noteOldReset(NextBase base, Manifest.Builder manifest) {
     if (base.hasOldReset() && !manifest.hasOldReset()) {
       manifest.setOldReset(base.getOldReset());

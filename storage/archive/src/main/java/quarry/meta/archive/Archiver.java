@@ -63,6 +63,7 @@ public final class Archiver implements Closeable {
   private final Executor gapThread;
   private final GapFiller gaps;
   private final EarlierPins earlierPins;
+  private final MissedDoubts missedDoubts;
   private final Backoff baseRetry;
   private final Lag lag;
 
@@ -93,6 +94,7 @@ public final class Archiver implements Closeable {
     this.gapThread = gapThread;
     this.gaps = new GapFiller(writer, source, gapThread, monotonicMs);
     this.earlierPins = new EarlierPins(writer, source, gapThread, monotonicMs);
+    this.missedDoubts = new MissedDoubts(writer, source, monotonicMs);
     this.monotonicMs = monotonicMs;
     this.baseRetry = new Backoff(BASE_RETRY_MS, LONGEST_BASE_RETRY_MS, monotonicMs);
     this.lag = new Lag(archive().map(this::lagAtStartMs).orElse(0L), monotonicMs);
@@ -173,6 +175,9 @@ public final class Archiver implements Closeable {
       }
       writer.deleteExpired(clock.millis());
       earlierPins.step();
+      if (!unavailable) {
+        missedDoubts.step();
+      }
       tendBases();
       behind |= gaps.step();
     }

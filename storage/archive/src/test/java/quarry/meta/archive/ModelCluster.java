@@ -230,6 +230,12 @@ final class ModelCluster implements LogSource, InstantSource {
     return this;
   }
 
+  /** A node of 0.3.0 leaves a setting that it does not know out of its changes. */
+  ModelCluster omitSettingsFromEntry() {
+    draft.clearSettings();
+    return this;
+  }
+
   /** Logs a {@code reset-time}, which release 0.2.0 kept out of the settings of a base. */
   long resetTime(long backMs, boolean isRecorded) {
     TimeReset reset = new TimeReset(logTimeMs, logTimeMs - backMs + 100);

@@ -291,6 +291,26 @@ class WrongClockTest extends ArchiveFixture {
     }
   }
 
+  @Test
+  void aStepThatAnOldNodeLeftOutIsKnownOnceTheArchiverIsUpgraded() throws IOException {
+    cluster.pinsOmitOldReset = true;
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      rightMs = cluster.logTimeMs;
+      cluster.logTimeMs += HOUR_MS;
+      log(clocks.stepped(rightMs, cluster.logTimeMs, HOUR_MS)).omitSettingsFromEntry().commit();
+      churn(archiver, 2);
+    }
+    cluster.pinsOmitOldReset = false;
+    try (Archiver archiver = archiver()) {
+      Archive archive = churn(archiver, 1);
+
+      assertThat(archive.bases()).hasSize(1);
+      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 1_000))
+          .hasMessageContaining("stepped forward by 3,600 s");
+    }
+  }
+
   /** As {@link #jumpAhead}, under a leader that sees the step. */
   private void stepAhead(Archiver archiver) throws IOException {
     catchUp(archiver);
