@@ -19,7 +19,7 @@ import quarry.meta.client.routing.Dispatcher;
 import quarry.meta.client.routing.RoutingOptions;
 
 /** One event loop with a dispatcher and connections of its own. Lanes share no changing state. */
-final class IoThread {
+final class IoThread implements ReadTurn.Lane {
   static final String CLOSED = "The client is closed";
 
   /** After this many, the loop writes them and reads replies before it takes more. */
@@ -36,6 +36,11 @@ final class IoThread {
 
   private static final int MAX_PAUSES = 3;
 
+  /** The mean length of replies is taken anew after this many, or once they are this long. */
+  private static final int REPLIES_PER_MEAN = 4096;
+
+  private static final int BYTES_PER_MEAN = 1 << 20;
+
   private final EventLoop loop;
   private final Dispatcher dispatcher;
   private final int capacity;
@@ -48,6 +53,7 @@ final class IoThread {
   private final Runnable takeTask = this::take;
   private volatile boolean turnedAway;
   private volatile boolean closed;
+  private volatile int meanReplyBytes;
 
   // Written only on the loop. The ends of the list of calls that the dispatcher has.
   private @Nullable PendingCall<?> oldest;
@@ -56,6 +62,8 @@ final class IoThread {
   // Used only on the loop.
   private @Nullable Future<?> timer;
   private boolean pollingOften;
+  private int replies;
+  private int replyBytes;
 
   IoThread(
       EventLoop loop,
@@ -74,9 +82,29 @@ final class IoThread {
     return loop.inEventLoop();
   }
 
-  /** Whether a call that is offered now needs no waking of the loop. Any thread. */
-  boolean isTaking() {
+  @Override
+  public boolean isTaking() {
     return takeScheduled.get();
+  }
+
+  @Override
+  public int inFlight() {
+    return admitted.get();
+  }
+
+  @Override
+  public int meanReplyBytes() {
+    return meanReplyBytes;
+  }
+
+  /** On the loop. */
+  void onReadAnswered(int bodyBytes) {
+    replyBytes += bodyBytes;
+    if (++replies == REPLIES_PER_MEAN || replyBytes >= BYTES_PER_MEAN) {
+      meanReplyBytes = replyBytes / replies;
+      replies = 0;
+      replyBytes = 0;
+    }
   }
 
   /** Hands the call to the loop, or returns false if the lane is full. Any thread. */

@@ -20,22 +20,11 @@ import quarry.meta.protocol.wire.ErrorCode;
 
 /** A client's event loops, and the choice between them. Thread-safe. */
 public final class IoThreads implements AutoCloseable {
-  /**
-   * A thread moves to the next lane after this many reads, so that few loops are woken. It stays
-   * for up to twice as many while they can still share a packet.
-   */
-  private static final int READS_PER_TURN = 256;
-
   /** Room in a frame for the id and the write id, which are added later. */
   private static final int ENVELOPE_BYTES = 64;
 
-  private static final ThreadLocal<Turn> TURNS = ThreadLocal.withInitial(Turn::new);
-
-  /** Where one calling thread is in its rotation over the lanes. */
-  private static final class Turn {
-    long number = Thread.currentThread().getId();
-    int reads;
-  }
+  private static final ThreadLocal<ReadTurn> TURNS =
+      ThreadLocal.withInitial(() -> new ReadTurn(Thread.currentThread().getId()));
 
   private final ClusterIdentity identity;
   private final IoThread[] lanes;
@@ -106,14 +95,7 @@ public final class IoThreads implements AutoCloseable {
     if (!call.isRead()) {
       return Math.floorMod(Thread.currentThread().getId(), lanes.length);
     }
-    Turn turn = TURNS.get();
-    if (++turn.reads > READS_PER_TURN
-        && (turn.reads > 2 * READS_PER_TURN
-            || !lanes[Math.floorMod(turn.number, lanes.length)].isTaking())) {
-      turn.number++;
-      turn.reads = 1;
-    }
-    return Math.floorMod(turn.number, lanes.length);
+    return TURNS.get().next(lanes);
   }
 
   private int currentLane() {

@@ -53,6 +53,9 @@ public abstract class PendingCall<T> extends Call {
     CompletableFuture<T> future = result;
     if (lane != null) {
       lane.release(this);
+      if (isRead()) {
+        lane.onReadAnswered(reply.getBody().size());
+      }
     }
     result = null;
     deliver(future, reply, address);
