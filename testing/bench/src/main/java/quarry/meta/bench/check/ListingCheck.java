@@ -103,12 +103,11 @@ final class ListingCheck implements ObjectPages.Visitor {
   }
 
   private TrackedKey findTask(String name, long serial) {
-    for (TrackedKey key = history.firstTask(directory); key != null; key = key.next()) {
-      if (history.taskSerial(key.id()) == serial) {
-        return key;
-      }
+    TrackedKey key = history.task(directory, serial);
+    if (key == null) {
+      throw new WrongAnswer(name + " is listed at " + index + ", but was never written");
     }
-    throw new WrongAnswer(name + " is listed at " + index + ", long after it was removed");
+    return key;
   }
 
   /** Checks that each of this run's task files that the page passes over could be absent. */

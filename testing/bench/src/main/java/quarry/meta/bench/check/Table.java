@@ -16,7 +16,7 @@ final class Table {
 
   private final AtomicLongArray[] chunks = new AtomicLongArray[1 << (31 - CHUNK_SHIFT)];
   private final int columns;
-  private int last = NONE;
+  private volatile int last = NONE;
 
   Table(int columns) {
     this.columns = columns;
@@ -25,11 +25,12 @@ final class Table {
 
   /** Adds a row of zeros. */
   int add() {
-    last = Math.incrementExact(last);
-    if (last % CHUNK_ROWS == 0) {
-      chunks[last >>> CHUNK_SHIFT] = new AtomicLongArray(CHUNK_ROWS * columns);
+    int row = Math.incrementExact(last);
+    if (row % CHUNK_ROWS == 0) {
+      chunks[row >>> CHUNK_SHIFT] = new AtomicLongArray(CHUNK_ROWS * columns);
     }
-    return last;
+    last = row;
+    return row;
   }
 
   int last() {

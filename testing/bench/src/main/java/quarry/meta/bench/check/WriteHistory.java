@@ -85,17 +85,26 @@ public final class WriteHistory {
     return tag << 32 | id;
   }
 
+  /** Returns null unless this run made a task file with that serial number in the directory. */
+  @Nullable TrackedKey task(Directory directory, long serial) {
+    int id = (int) serial;
+    boolean isKnown = id > Table.NONE && id <= keys.last() && taskSerial(id) == serial;
+    return isKnown && keys.getInt(id, TrackedKey.PLACE) == ~directory.firstKey()
+        ? new TrackedKey(this, directory, id)
+        : null;
+  }
+
   /** Leaves out those that were removed long ago. */
   @Nullable TrackedKey firstTask(Directory directory) {
     return keyOrNull(directory, tasks.get(directory.id()));
   }
 
   @Nullable TrackedKey find(Directory directory, int number) {
-    TrackedKey key = keyOrNull(directory, overwritten.get(directory.id()));
-    while (key != null && key.number() != number) {
-      key = key.next();
+    int id = overwritten.get(directory.id());
+    while (id != Table.NONE && keys.getInt(id, TrackedKey.PLACE) != number) {
+      id = keys.getInt(id, TrackedKey.NEXT);
     }
-    return key;
+    return keyOrNull(directory, id);
   }
 
   @Nullable TrackedKey keyOrNull(Directory directory, int id) {
