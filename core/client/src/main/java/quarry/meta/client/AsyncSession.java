@@ -58,9 +58,12 @@ public final class AsyncSession {
 
   /** See {@link Session#list}. */
   public CompletableFuture<ListPage> list(ListQuery query) {
+    return list(query, (reply, from) -> PageCollector.pageOf(reply));
+  }
+
+  <T> CompletableFuture<T> list(ListQuery query, Scope.Decoder<T> decoder) {
     return scope.read(
-        scope.newRead().setListObjects(query.wire).setPageForm(PageForm.GROUPED_PAGE),
-        (reply, from) -> PageCollector.pageOf(reply));
+        scope.newRead().setListObjects(query.wire).setPageForm(PageForm.GROUPED_PAGE), decoder);
   }
 
   /** See {@link Session#statBucket}. */

@@ -1,12 +1,15 @@
 package quarry.meta.client;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Reply;
 
 /**
  * Blocking reads and writes, and the highest log index that they have seen. A read never reflects
@@ -106,7 +109,13 @@ public sealed class Session permits QuarryClient {
 
   /** Fetches one page. */
   public ListPage list(ListQuery query) {
-    return scope.await(() -> async.list(query));
+    // A page takes as long to decode as a hundred stats, which would wait for it on an I/O thread.
+    Reply page = scope.await(() -> async.list(query, (reply, from) -> reply));
+    try {
+      return PageCollector.pageOf(page);
+    } catch (InvalidProtocolBufferException e) {
+      throw new CompletionException(e);
+    }
   }
 
   /** Walks all pages. Writes may fall between them; {@link #snapshot} prevents that. */
