@@ -91,6 +91,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [hadoop-connector](hadoop-connector.md) | A subclass of S3A that reads each listing from one snapshot, and checks it if it must start again | Yes |
 | [overload](overload.md) | The client keeps an overload off the voters, and ends every call by its deadline | Yes |
 | [client-cost](client-cost.md) | Larger packets, streamed checks in the generator, and a quicker first call | Yes |
+| [pages-in-the-client](pages-in-the-client.md) | Long replies are spread over the I/O threads, and a blocking caller decodes its own page | Yes |
 | [many-clients](many-clients.md) | A small client shakes hands with two seeds and reads from two listeners | Yes |
 | [client-jar](client-jar.md) | One jar, with Netty and protobuf renamed | Yes |
 | [http-front-ends](http-front-ends.md) | Netty's HTTP/1.1 decoder, and one request at a time on such a connection | Yes |
