@@ -23,7 +23,7 @@ The replay for `export --deleted` skipped every row that is neither a bucket nor
 - The bucket's rows stay as they were just before the first removal that follows the last chosen delete.
   Taking them at the archive's end would miss a removed bucket. Ignoring every removal would give a bucket the settings of an earlier bucket with its name.
 
-If the chosen deletes lie on both sides of a change of `countBlobs`, or in two buckets of one name, the export has only the later properties.
+If the chosen deletes lie in two buckets of one name, the export has the later owner, quotas and settings. `countBlobs` and the mark of shared blobs [needed a second fix](undone-delete-takes-later-blob-rules.md).
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -166,6 +167,66 @@ class ObjectModelCopiesTest {
           assertThat(rowsOf("after.jsonl")).isEqualTo(rowsOf("before.jsonl"));
           checkCounts(client);
         });
+  }
+
+  @Test
+  void deletedObjectsKeepTheRulesForTheirBlobsWhateverBecameOfTheBucket() throws Exception {
+    Path archive = dir.resolve("archive");
+    run(
+        "source",
+        (client, _) -> {
+          client.createBucket("turned-off", BucketUpdate.of().countBlobs(true));
+          client.createBucket("counted", BucketUpdate.of().countBlobs(true));
+          client.createBucket("shared");
+          client.put("shared", PutOp.of("a", 1, "e").location(BLOB));
+          client.copy("shared", CopyOp.of("a", "copy"));
+          whileArchiving(
+              archive,
+              client,
+              () -> {
+                putAndDelete(client, "turned-off", "a");
+                client.updateBucket("turned-off", BucketUpdate.of().countBlobs(false));
+                client.delete("shared", "copy");
+                for (String bucket : List.of("counted", "shared")) {
+                  putAndDelete(client, bucket, "a");
+                  client.deleteBucket(bucket);
+                  client.createBucket(bucket);
+                  // So that --until can separate the deletes.
+                  await().pollDelay(Duration.ofSeconds(1)).until(() -> true);
+                  putAndDelete(client, bucket, "probe");
+                }
+              });
+        });
+
+    String turnedOff = exportDeleted(archive, "turned-off");
+    String shared = exportDeleted(archive, "shared");
+    String counted = exportDeleted(archive, "counted");
+    assertSoftly(
+        softly -> {
+          softly.assertThat(turnedOff).contains("\"countBlobs\":true");
+          softly.assertThat(shared).contains("\"objectModel\":true");
+          softly.assertThat(counted).contains("countBlobs", "--until");
+        });
+    String until = counted.replaceFirst("(?s).*--until (\\S+),.*", "--until=$1");
+    assertThat(exportDeleted(archive, "counted", until))
+        .contains("\"countBlobs\":true", "\"key\":\"a\"")
+        .doesNotContain("probe");
+  }
+
+  private static void putAndDelete(QuarryClient client, String bucket, String key) {
+    client.put(bucket, PutOp.of(key, 1, "e").location(BLOB));
+    client.delete(bucket, key);
+  }
+
+  /** Returns the export's text, or the refusal. */
+  private String exportDeleted(Path archive, String bucket, Object... more) throws IOException {
+    Path file = dir.resolve(bucket + ".jsonl");
+    long base = Archive.open(archive).bases().getFirst().index();
+    Stream<Object> export =
+        Stream.of(
+            "export", file, "--archive", archive, "--bucket", bucket, "--deleted", "--index", base);
+    Cli.Run run = Cli.PLAIN.run(Stream.concat(export, Stream.of(more)).toArray());
+    return run.code() == 0 ? Files.readString(file) : run.err();
   }
 
   private void whileArchiving(Path archive, QuarryClient client, Runnable writes)
