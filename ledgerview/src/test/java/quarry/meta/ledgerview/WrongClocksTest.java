@@ -225,6 +225,18 @@ class WrongClocksTest extends OnEachEngine {
     assertThat(exact("usage_periods")).containsExactly(0, 100);
   }
 
+  /** That leader logs no step, so an upgraded node reports the jump as an outage. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneUnderALeaderOfTheOldRelease() throws Exception {
+    tick(520, 600);
+    mirror();
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anUpgradedNodeTellsARunningMirrorWhatAJumpWas(boolean isStep) throws Exception {
