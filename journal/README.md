@@ -157,6 +157,7 @@ The reviews are model-labelled.
 | [review-of-the-last-wrong-answers](review-of-the-last-wrong-answers.md) | A review of the count of revocations, imports after an upgrade, the resets of 0.2.0 and `watch` | Its fixes are |
 | [review-of-the-object-model](review-of-the-object-model.md) | A review of totals, copies, uploads and bulk loads, with recorded histories | Its fixes and tests are |
 | [review-of-the-last-features](review-of-the-last-features.md) | A review of wide relays, routing's own switch, rarely logged totals, uploads and tenants' deletes | Its fix is |
+| [review-of-the-release-candidate](review-of-the-release-candidate.md) | A review of the last fixes of 0.4.0, with clock steps beside processes of 0.3.0 | Its fix is |
 | [review-of-the-read-path](review-of-the-read-path.md) | A review of handshakes, clients' waits, paced reads, pinned lists and the listener store's lookups | Its fixes are |
 | [outside-cases-on-0.4.0](outside-cases-on-0.4.0.md) | The independent cases on this release, and which were adapted | No |
 

@@ -79,6 +79,7 @@ another went back to 0.3.0 with it, and 0.3.0 found a backup that held it whole.
 ## What remains
 
 Release 0.3.0 keeps its own bug while it runs: a jump under its leader is in no record, and counts as an outage unless `reset-time` undoes it.
+That outlasts the upgrade. `WrongClocksTest.norDoesOneUnderALeaderOfTheOldRelease` is expected to fail. Only the first option above would close it.
 
 These two are [assumptions](../../docs/concepts/guarantees.md#assumptions), since no clock in the cluster witnesses them:
 
