@@ -2,12 +2,14 @@
 # Starts or restarts a cluster with two cores for each listener, runs 'bench' once for each further
 # argument, and stops it. Needs 32 cores and 64 GiB. UP_OPTIONS is passed on to 'up'. QUARRY names another build's command.
 # An argument that starts with 'restart' kills and restarts all listeners early in its run, and needs jq. Give it last.
+# The argument - stands for the lines of standard input, so that a caller can choose each run by the last one's result.
 # Usage: testing/bench/pinned.sh FOLDER '--keys 50000000 --reads 200000 --writes 20000 --seconds 60' ...
 set -euo pipefail
 
 dir=${1:?give a folder for the cluster}
 shift
 quarry=${QUARRY:-$(dirname "$0")/../../quarry-meta}
+: "${VOTER_CORES:=0-7}" "${LISTENER_CORES:=8-9:10-11:12-13}" "${LEDGERVIEW_CORES:=14-15}" "${BENCH_CORES:=16-31}"
 mkdir -p "$dir"
 rm -f "$dir/cluster.json"
 
@@ -18,7 +20,7 @@ if [[ ! -e $dir/shape.json && ${1:-} != *--shuffled* && $("$quarry" bench --help
 fi
 
 # shellcheck disable=SC2086 # The options are several words.
-"$quarry" up --dir "$dir" --voter-cores 0-7 --listener-cores 8-9:10-11:12-13 --ledgerview-cores 14-15 \
+"$quarry" up --dir "$dir" --voter-cores "$VOTER_CORES" --listener-cores "$LISTENER_CORES" --ledgerview-cores "$LEDGERVIEW_CORES" \
   ${UP_OPTIONS:-} >"$dir/up.log" 2>&1 &
 up=$!
 trap 'kill $(jobs -p) || true; wait' EXIT
@@ -28,8 +30,9 @@ until [[ -e $dir/cluster.json ]]; do
 done
 
 # The generator's pauses count as latency. With the default heap it would pause four times a second in a burst.
+: "${BENCH_JAVA_OPTS:=${QUARRY_META_JAVA_OPTS:--Xms12g -Xmx12g -Xmn9g}}"
 bench() {
-  QUARRY_META_JAVA_OPTS=${QUARRY_META_JAVA_OPTS:--Xms12g -Xmx12g -Xmn9g} taskset -c 16-31 "$quarry" bench --dir "$dir" "$@"
+  QUARRY_META_JAVA_OPTS=$BENCH_JAVA_OPTS taskset -c "$BENCH_CORES" "$quarry" bench --dir "$dir" "$@"
 }
 listeners() { jq -r ".nodes[] | select(.role == \"listener\") | $1" "$dir/cluster.json"; }
 
@@ -52,5 +55,9 @@ restart() {
 
 # shellcheck disable=SC2086
 for options in "$@"; do
-  if [[ $options == restart* ]]; then restart ${options#restart}; else bench $options; fi
+  case $options in
+    restart*) restart ${options#restart} ;;
+    -) while read -r line; do bench $line </dev/null; done ;;
+    *) bench $options ;;
+  esac
 done
