@@ -26,8 +26,14 @@ public final class RowCache {
 
   private final Shards shards;
 
-  /** Only a hint: a follower never fills it, and has nothing to prefetch. */
-  private boolean filled;
+  /**
+   * While this is false, as on a follower, no shard holds or takes an entry, so changes need not
+   * visit them. Written under this object's monitor.
+   */
+  private volatile boolean inUse;
+
+  /** The newest index whose changes visited no shard. Written only while not in use. */
+  private volatile long lastSkippedIndex;
 
   /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
   @SuppressWarnings("unused")
@@ -91,30 +97,42 @@ public final class RowCache {
 
   /** Offers what the store held at {@code index}. */
   public void fill(RowKey key, byte @Nullable [] value, long index) {
+    if (!inUse) {
+      beginUse();
+    }
     Shards.Shard shard = shards.of(key);
     synchronized (shard) {
       // A later change may have been to this key, and have found no entry to correct.
-      if (shard.lastChangeIndex <= index) {
+      if (inUse && Math.max(shard.lastChangeIndex, lastSkippedIndex) <= index) {
         shard.ring.put(key, value == null ? ABSENT : value, index);
       }
     }
-    if (!filled) {
-      filled = true;
-    }
+  }
+
+  private synchronized void beginUse() {
+    inUse = true;
   }
 
   /** Notes changes that readers will see from {@code index} on. On the apply thread. */
   public void apply(List<Effect> effects, long index, long objects) {
-    for (int from = 0; from < effects.size(); from += FETCHED_TOGETHER) {
-      applyGroup(effects.subList(from, Math.min(effects.size(), from + FETCHED_TOGETHER)), index);
+    if (!effects.isEmpty() && !skipIfUnused(index)) {
+      for (int from = 0; from < effects.size(); from += FETCHED_TOGETHER) {
+        applyGroup(effects.subList(from, Math.min(effects.size(), from + FETCHED_TOGETHER)), index);
+      }
     }
     shards.growTowards(objects * WANTED_BYTES_PER_OBJECT);
   }
 
-  private void applyGroup(List<Effect> effects, long index) {
-    if (filled) {
-      prefetch(effects.stream().map(Effect::key).toList());
+  private synchronized boolean skipIfUnused(long index) {
+    if (inUse) {
+      return false;
     }
+    lastSkippedIndex = index;
+    return true;
+  }
+
+  private void applyGroup(List<Effect> effects, long index) {
+    prefetch(effects.stream().map(Effect::key).toList());
     for (Effect effect : effects) {
       Shards.Shard shard = shards.of(effect.key());
       synchronized (shard) {
@@ -125,8 +143,8 @@ public final class RowCache {
   }
 
   /** Drops every entry, so that {@link #apply} has nothing to look up until the next fill. */
-  public void empty() {
-    filled = false;
+  public synchronized void empty() {
+    inUse = false;
     shards.empty();
   }
 
