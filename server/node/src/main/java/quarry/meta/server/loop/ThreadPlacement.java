@@ -28,6 +28,11 @@ public final class ThreadPlacement {
   /** How the names of the request loops begin. */
   public static final String REQUEST_LOOPS = "request";
 
+  /**
+   * The name of the thread that makes up writes. The threads that it starts inherit its priority.
+   */
+  public static final String WARM_UP = "jit-warm-up";
+
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPlacement.class);
 
   private static final String COMPILER = "C2 Compiler";
@@ -47,7 +52,14 @@ public final class ThreadPlacement {
           new Priority(
               7,
               List.of(
-                  "rocksdb:", "store-write", COMPILER, "G1 Conc", "scan", "search", "handshake")),
+                  "rocksdb:",
+                  "store-write",
+                  COMPILER,
+                  "G1 Conc",
+                  "scan",
+                  "search",
+                  "handshake",
+                  WARM_UP)),
           // Readers of the disk are many, and must not crowd out the loops or the apply step.
           new Priority(3, List.of("read-")));
 

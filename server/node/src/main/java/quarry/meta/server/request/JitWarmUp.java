@@ -1,7 +1,9 @@
 package quarry.meta.server.request;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -21,6 +23,7 @@ import quarry.meta.protocol.wire.WriteId;
 import quarry.meta.protocol.wire.WriteResult;
 import quarry.meta.requests.Leadership;
 import quarry.meta.requests.WritePath;
+import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.state.CurrentNamespace;
 
 /**
@@ -41,7 +44,12 @@ public final class JitWarmUp implements AutoCloseable {
   private static final int ROUNDS = 6000;
 
   private static final int MOST_WRITES_PER_ROUND = 32;
+
+  /** Decoding a full entry costs more than deciding a round, so one entry supplies many rounds. */
+  private static final int MOST_WRITES_PER_ENTRY = 512;
+
   private static final long PAUSE_MS = 3;
+  private static final long LAST_ANSWERS_MS = 1000;
 
   private final CountDownLatch closed = new CountDownLatch(1);
   private final CurrentNamespace state;
@@ -60,7 +68,10 @@ public final class JitWarmUp implements AutoCloseable {
     this.state = state;
     this.log = log;
     this.real = real;
-    Thread.ofPlatform().name("jit-warm-up").daemon().start(() -> run(core, pretence, clock));
+    Thread.ofPlatform()
+        .name(ThreadPlacement.WARM_UP)
+        .daemon()
+        .start(() -> run(core, pretence, clock));
   }
 
   private void run(Executor core, Leadership pretence, Clock clock) {
@@ -69,6 +80,7 @@ public final class JitWarmUp implements AutoCloseable {
         try (WriteThreads threads = new WriteThreads(state, log, core, clock, this::giveUp)) {
           threads.path().lead(1, pretence);
           play(threads.path());
+          awaitAnswers();
         }
         if (!real.isLeading()) {
           state.namespace().emptyCache();
@@ -93,23 +105,45 @@ public final class JitWarmUp implements AutoCloseable {
     long session =
         WriteResult.parseFrom(opened.orTimeout(1, TimeUnit.MINUTES).join().getBody()).getSession();
     MadeUpWrites writes = new MadeUpWrites();
+    Queue<Write> unsent = new ArrayDeque<>();
     for (int round = 0; round < ROUNDS && !real.isLeading() && pause(PAUSE_MS); round++) {
-      long index = state.appliedIndex();
-      List<Entry> newest = log.recent(index, index, 1);
-      if (newest != null && newest.getFirst().getKind() == Entry.Kind.DATA) {
-        for (Write write :
-            writes.after(newest.getFirst().getPayload(), 1 + round % MOST_WRITES_PER_ROUND)) {
-          WriteId.Builder id =
-              WriteId.newBuilder()
-                  .setSession(session)
-                  .setSequence(++sequence)
-                  .setSettledBelow(answered.get() + 1);
-          Request sent = Request.newBuilder().setWrite(write).setWriteId(id).build();
-          Request received = Request.parseFrom(sent.toByteArray());
-          if (Validation.check(received) == null) {
-            path.write(received, _ -> answered.incrementAndGet());
-          }
-        }
+      int wanted = 1 + round % MOST_WRITES_PER_ROUND;
+      if (unsent.size() < wanted) {
+        unsent.addAll(afterNewestEntry(writes));
+      }
+      for (int i = 0; i < wanted && !unsent.isEmpty(); i++) {
+        send(unsent.remove(), session, path);
+      }
+    }
+  }
+
+  private List<Write> afterNewestEntry(MadeUpWrites writes) {
+    long index = state.appliedIndex();
+    List<Entry> newest = log.recent(index, index, 1);
+    return newest != null && newest.getFirst().getKind() == Entry.Kind.DATA
+        ? writes.after(newest.getFirst().getPayload(), MOST_WRITES_PER_ENTRY)
+        : List.of();
+  }
+
+  private void send(Write write, long session, WritePath path)
+      throws InvalidProtocolBufferException {
+    WriteId.Builder id =
+        WriteId.newBuilder()
+            .setSession(session)
+            .setSequence(++sequence)
+            .setSettledBelow(answered.get() + 1);
+    Request sent = Request.newBuilder().setWrite(write).setWriteId(id).build();
+    Request received = Request.parseFrom(sent.toByteArray());
+    if (Validation.check(received) == null) {
+      path.write(received, _ -> answered.incrementAndGet());
+    }
+  }
+
+  /** A read that ended after the cache was emptied would put it back into use for good. */
+  private void awaitAnswers() throws InterruptedException {
+    for (long waited = 0; waited < LAST_ANSWERS_MS; waited += PAUSE_MS) {
+      if (answered.get() >= sequence || !pause(PAUSE_MS)) {
+        return;
       }
     }
   }
