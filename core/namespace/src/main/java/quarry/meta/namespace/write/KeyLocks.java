@@ -45,7 +45,8 @@ final class KeyLocks<T> {
 
   /** Whether a turn at the key would come at once. */
   boolean isFree(RowKey key, boolean isShared) {
-    Turn<T> turn = lastTurns.get(key);
+    // The table never shrinks, so probing it is a wait for memory even when it is empty.
+    Turn<T> turn = lastTurns.isEmpty() ? null : lastTurns.get(key);
     return turn == null || (isShared && turn.isShared && turn.hasCome());
   }
 
