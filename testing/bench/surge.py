@@ -2,6 +2,7 @@
 """Finds one listener's peak, offers it four times that for 30 s, and prints how it fared.
 
 QUARRY names another build's command, from 0.3.0 on. The default cores assume a machine with 32.
+If the listener has idle time during the surge, the generator may be the limit.
 """
 import argparse
 import csv
@@ -29,14 +30,14 @@ STEP_SECONDS, COUNTED_SECONDS = 8, 5
 NOTICE_SECONDS = 8
 
 
-def reads_at(nodes, role):
+def total_at(nodes, role, metric="reads_total"):
     total = 0.0
     for node in nodes:
         if node["role"] == role:
             url = "http://" + node["http"].removeprefix("http://") + "/metrics"
             with urllib.request.urlopen(url, timeout=60) as page:
                 rows = [line.split() for line in page.read().decode().splitlines() if line]
-            total += sum(float(row[1]) for row in rows if row[0] == "quarry_meta_reads_total")
+            total += sum(float(row[1]) for row in rows if row[0] == "quarry_meta_" + metric)
     return total
 
 
@@ -64,7 +65,8 @@ def surge(args, options, nodes, offered, counted, seconds):
         samples = []
         for second in (counted.start, counted.stop):
             sleep_until(start + args.warm_up + second)
-            samples.append((reads_at(nodes, "listener"), time.time()))
+            samples.append((total_at(nodes, "listener"), time.time(),
+                            total_at(nodes, "listener", "cpu_seconds_total")))
         finish(args, generator)
     finally:
         generator.kill()
@@ -72,10 +74,10 @@ def surge(args, options, nodes, offered, counted, seconds):
         rows = [{name: float(cell) for name, cell in row.items()} for row in csv.DictReader(file)]
     # The generator counts a late answer in the second when it was due, and the voters' answers too.
     # The listener counts some reads that it then refuses. So the lower figure is the nearer.
-    (first, began), (last, ended) = samples
-    answered = min(statistics.mean(rows[second]["reads"] for second in counted),
-                   (last - first) / (ended - began))
-    print(f"offered {offered:,} reads/s, and {answered:,.0f} were answered", flush=True)
+    reads, elapsed, cpu = (last - first for first, last in zip(*samples))
+    answered = min(statistics.mean(rows[second]["reads"] for second in counted), reads / elapsed)
+    print(f"offered {offered:,} reads/s, and {answered:,.0f} were answered;"
+          f" the listener used {cpu / elapsed:.2f} cores", flush=True)
     return answered, rows
 
 
@@ -105,13 +107,13 @@ def measure(args, options, nodes):
     finish(args, bench(args, "--load-only"))
     peak = args.peak or find_peak(args, options, nodes)
     end = SURGE_FROM + SURGE_SECONDS
-    at_voters = reads_at(nodes, "voter")
+    at_voters = total_at(nodes, "voter")
     answered, rows = surge(args, options, nodes, TIMES_THE_PEAK * peak, range(SURGE_FROM, end),
                            end + SECONDS_AFTER)
     before = statistics.median(row["read_p99_ms"] for row in rows[:SURGE_FROM])
     limit = max(10, 2 * before)
     after = seconds_to_recover(rows[end:], limit)
-    print(f"Reads at voters: {reads_at(nodes, 'voter') - at_voters:,.0f}."
+    print(f"Reads at voters: {total_at(nodes, 'voter') - at_voters:,.0f}."
           f" Failed after the surge: {sum(row['read_failed'] for row in rows[end:]):,.0f}.")
     print(f"p99 in ms: {before:.1f} before; then", *(f"{row['read_p99_ms']:.0f}" for row in rows[end:]))
     print(f"Answers/s against the peak of {peak:,}: {answered / peak:.2f}")

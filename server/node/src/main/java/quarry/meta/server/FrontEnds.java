@@ -196,6 +196,7 @@ final class FrontEnds {
   private void afterPoll() {
     leadingTerm = host.voter == null ? 0 : host.voter.leadingTerm();
     if (host.voter != null) {
+      dispatcher.setLeadingTerm(leadingTerm);
       allowance.observe(
           host.storage.log().last().getIndex(),
           host.replica.gate().appliedIndex(),

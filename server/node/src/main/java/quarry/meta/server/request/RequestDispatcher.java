@@ -17,6 +17,7 @@ import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ChangeFeed;
+import quarry.meta.requests.EarlyWrites;
 import quarry.meta.requests.HistoryGuard;
 import quarry.meta.requests.Loop;
 import quarry.meta.requests.ReadAllowance;
@@ -60,6 +61,13 @@ public final class RequestDispatcher implements RequestHandler {
   private final Parts parts;
   private final List<ReadScheduler> schedulers = new ArrayList<>();
   private final FastThreadLocal<ReadScheduler> localScheduler = new FastThreadLocal<>();
+  private final FastThreadLocal<EarlyWrites> localEarlyWrites = new FastThreadLocal<>();
+
+  /** Used on the core thread. */
+  private long leadingTerm;
+
+  /** The same until this node first takes writes in that term, and then 0. */
+  private volatile long startingTerm;
 
   /**
    * @param loops every loop that will call {@link #handle}, none of which has a connection yet
@@ -80,11 +88,28 @@ public final class RequestDispatcher implements RequestHandler {
           new ReadScheduler(own, parts.gate(), parts.requestCheck(), readers, parts.counters());
       schedulers.add(scheduler);
       loop.execute(() -> localScheduler.set(scheduler));
+      loop.execute(() -> localEarlyWrites.set(new EarlyWrites(own, () -> startingTerm, this::dispatch)));
     }
   }
 
   @Override
   public void handle(Call call) {
+    if (call.request().hasWrite()) {
+      localEarlyWrites.get().accept(call);
+    } else {
+      dispatch(call);
+    }
+  }
+
+  /** Called on the core thread after each poll, with the term that this node has won, or 0. */
+  public void setLeadingTerm(long term) {
+    if (term != leadingTerm || startingTerm != 0) {
+      leadingTerm = term;
+      startingTerm = parts.writes().isLeading() ? 0 : term;
+    }
+  }
+
+  private void dispatch(Call call) {
     Request request = call.request();
     Reply invalid = Validation.check(request);
     if (invalid == null) {
