@@ -43,6 +43,22 @@ class OverloadTest {
     assertVotersWereSpared();
   }
 
+  /** A listener whose merges are behind refuses one read in eleven, after the surge as well. */
+  @Test
+  void aLongSurgeAtAListenerThatGoesOnRefusingSomeReadsEndsWithinTwoSeconds() {
+    listener.script =
+        request -> listener.reads.size() % 11 == 0 ? Replies.overloaded("merging") : Replies.ok(1);
+    List<Result> during = offer(20_000, 4 * PEAK_PER_MS);
+    long answered = during.stream().filter(each -> each.reply != null && succeeded(each)).count();
+    offer(2000, PEAK_PER_MS / 2);
+    List<Result> after = cluster.stream(STAT, 5000, PEAK_PER_MS / 2);
+
+    assertThat(answered).isGreaterThan(20_000 * PEAK_PER_MS * 8 / 10);
+    assertThat(after.stream().filter(each -> !succeeded(each)).count()).isZero();
+    assertThat(after.stream().mapToLong(each -> each.tookMs).max().orElseThrow()).isLessThan(100);
+    assertVotersWereSpared();
+  }
+
   @Test
   void aBurstThatFitsItsDeadlineLosesNothing() {
     List<Result> burst = cluster.stream(STAT, 100, 160);
