@@ -13,6 +13,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [roll-call](roll-call.md) | How to elect when too few voters are verified, and how a promotion is remembered | Yes |
 | [assumptions](assumptions.md) | Which known issues are limits of any replicated system, and which were bugs | Yes |
 | [failover](failover.md) | Followers campaign by rank after 0.3 s, on timers that skip pauses | Yes |
+| [failover-waits](failover-waits.md) | A new leader holds writes until it can decide them | Yes |
 | [sick-voters](sick-voters.md) | When a slow leader hands over, and that replication comes before copies | Yes |
 | [addresses](addresses.md) | Nodes are known by id, so voters can move; silent links are closed | Yes |
 | [every-era](every-era.md) | Stores keep every era, and one class says whether a position is of the same log | Yes |
@@ -33,6 +34,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [batched-reads](batched-reads.md) | The reads of a packet share a call, and are decoded and answered in reused arrays | Yes. Buffers of each loop's own were removed |
 | [routing-by-key-range](routing-by-key-range.md) | Listeners keep their own key ranges in memory, busy clients read from the owners, and both prefer their zone | Yes |
 | [listener-overload](listener-overload.md) | An overloaded listener stops reading first, and refuses at most one read in eleven | Yes |
+| [listener-outage](listener-outage.md) | Followers take the overflow while half of the listeners are away or cold, and voters keep their pacing | Yes |
 | [one-call-and-one-table](one-call-and-one-table.md) | A call carries a read's last check, and one table describes the operations | Yes |
 | [relay-tree](relay-tree.md) | The tree's shape and repair, ranks against loops, and pacing small listeners | Yes |
 | [packed-pages](packed-pages.md) | Listings go to the Java client in a packed form | Yes |

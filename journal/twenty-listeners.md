@@ -112,7 +112,7 @@ The second run shows the cause. The followers carried the whole load for 16 s wi
 | 29 | 18 | 0 | 154,000 | 0 |
 
 A cold listener answered 5,000 to 10,000 reads a second at first, and the clients shed the rest. That is `Balancer`'s rule: followers serve only while no listener can, so that an overload stays where it is.
-It is right for a fleet that is overloaded, and wrong for one that is mostly still away. The followers should keep the reads that returning listeners have no room for, until those have taken over. **That is not built.**
+It is right for a fleet that is overloaded, and wrong for one that is mostly still away. The followers should keep the reads that returning listeners have no room for, until those have taken over. That was [built afterwards](listener-outage.md).
 The listeners themselves refused only 17,000 reads, so the later change to `LoadShedder` (`111ec88f`) cannot mend this.
 
 Ledgerview fell over 4 s behind in both runs, though the voters were well. We did not trace that.

@@ -1,6 +1,6 @@
 # A fifth of reads go on failing after a long surge
 
-**Narrowed.** No answer was wrong. A fault that gives these symptoms is fixed, but the run below has not been repeated, so we only infer that it was the cause.
+**Narrowed.** No answer was wrong. A fault that gives these symptoms is fixed, but the run below has been repeated only at a smaller size, so we only infer that it was the cause.
 
 Five voters and one two-core listener held 5 million keys on an idle machine, at about `56db2a32` with timing probes added.
 
@@ -36,4 +36,6 @@ Scratch builds whose listener always took its merges to be behind showed it on r
 We have not shown that merges were still behind 6 s after that surge. A smaller one did not bring the failures back: with 200,000 keys, 10,000 writes/s and a one-core listener, 60,000 reads/s rose to 360,000 for 30 s, which was
 only 1 to 2.6 times what it answered. With the fix and without, no read failed in the ten seconds after it. The p99 of the second of them was 32 and 18 ms, against 19 and 27 just before the surge, on a busy machine.
 
-Repeat the first run on an idle machine. Keep the failures' messages, and count the reads that the voters answer, since 1.7 million a second is twice what two cores should give.
+[A surge of 30 s at four times a slowed listener's peak](../listener-outage.md#the-long-surge) kept 0.88 of the peak, and no read failed after the first second. `OverloadTest` has such a surge in virtual time.
+
+Repeat the first run on an idle machine with `testing/bench/surge.py`, which keeps the failures' messages and counts the reads at voters.

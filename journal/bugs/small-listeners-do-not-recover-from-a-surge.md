@@ -19,11 +19,14 @@ An overloaded listener stops reading, keeps its turns short, and refuses a share
 A one-core listener with its store in memory was normal again a second after a surge from callers that shrink their windows, as the Java client does.
 
 What remains: callers that keep thousands of reads in flight on each of 200 connections waited 6 s for those to drain. When all listeners restart under load, voters now limit their reads for the sake of writes, and clients ease listeners in. In [one small run](../many-clients.md#losing-and-restarting-every-listener), writes suffered less, but reads were slow for 15 s and some failed.
-[On separate machines](../twenty-listeners.md#every-listener-is-killed), followers bore 150,000 reads/s with no listener, and 515,000 reads failed once the first listeners were back: clients leave the followers as soon as any listener can serve.
+[On separate machines](../twenty-listeners.md#every-listener-is-killed), followers bore 150,000 reads/s with no listener, and 515,000 reads failed once the first listeners were back: clients left the followers as soon as any listener could serve.
+[Followers now keep what returning listeners have no room for](../listener-outage.md), which took one small run from 23,291 failed reads to none. Reads beyond the followers' capacity still fail in a long outage.
 
 ## Tests
 
 `MergeBacklogTest.itRefusesSomeOfASurgeOfReads` failed before the fix. The simulator has no processors, so the test stalls a listener's merges until its write buffers are all full.
 `LoopTurnsTest` checks the share of refusals, and `BatchedReadsTest` that a connection is not read behind many waiting reads.
+
+Three cases of `ListenerOutageTest` failed before the change to the client.
 
 `ReadRoutingTest.aListenerThatReturnsColdDelaysNoReadByMuch` passes: one cold listener among warm ones is not the cause. To see it, run `bench --workload overload` against one-core listeners.

@@ -88,7 +88,8 @@ public final class RequestDispatcher implements RequestHandler {
           new ReadScheduler(own, parts.gate(), parts.requestCheck(), readers, parts.counters());
       schedulers.add(scheduler);
       loop.execute(() -> localScheduler.set(scheduler));
-      loop.execute(() -> localEarlyWrites.set(new EarlyWrites(own, () -> startingTerm, this::dispatch)));
+      loop.execute(
+          () -> localEarlyWrites.set(new EarlyWrites(own, () -> startingTerm, this::dispatch)));
     }
   }
 

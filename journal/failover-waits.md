@@ -1,0 +1,42 @@
+# Where a write waits when the leader changes
+
+On [separate machines](twenty-listeners.md#the-leader-fails), writes took up to 1.2 s when the leader failed, though an election takes 0.33 s. The floor is 0.6 s.
+
+## The trace
+
+Three voters and a generator shared four cores, with TLS, 10,000 writes/s, and a round trip of about 2 ms through `testing/spark/delay.py`. A scratch build of the client counted its replies in each 10 ms.
+Each run stopped the leader cleanly and restarted it, paused the next, and killed the third. After one pause:
+
+| ms | Event |
+|---|---|
+| 338 | A successor is elected. |
+| 342 | The client knows it, and sends its backlog. |
+| 382 to 452 | The successor refuses the oldest 2,171 writes, because it has not yet applied its log. It accepts the later ones. |
+| 592 to 612 | Those are answered. Having been refused, the client has sent nothing meanwhile. |
+| 762 to 882 | The oldest writes are answered at last. |
+
+So finding the leader costs little. The refusal costs a back-off, a trial write and a second sending of the backlog, all on code that is not yet compiled.
+
+## The decision
+
+`EarlyWrites` holds writes from the election until the leader can decide them, for at most 0.5 s in a term. No timer of Raft or of the client changed. The slowest write in each of three runs, in ms:
+
+| The leader is | Refusing | Holding |
+|---|---|---|
+| Stopped cleanly | 430, 678, 665 | 321, 226, 519 |
+| Paused | 825, 748, 865 | 623, 638, 643 |
+| Killed | 632, 346, 321 | 250, 184, 438 |
+
+The price is that a caller whose time runs out during the hold gets an unknown outcome, where it used to get a refusal.
+
+Two other designs were rejected on paper:
+
+- **Holding them in the `WriteInbox`** needs less code, but is unsafe. `HistoryGuard` would have judged them by a log that was not yet applied.
+- **No back-off in the client** would make the successor parse and refuse each backlog many times, just when it is slowest.
+
+## What remains
+
+**A pause still misses the floor.** The election takes 0.33 s, and a first-time leader 0.3 s for the backlog. We did not shorten [the election's timeout](failover.md), and did not run a cut or separate machines.
+
+**A handover's reads are no better.** The read p99 of its second was 152, 171 and 181 ms before, and 162, 109 and 268 after, against 11 to 21 in the second before. These reads went to followers on the same full cores.
+The successor was elected within 42 ms, but confirms no read until it has committed an entry. We did not trace the reads further.
