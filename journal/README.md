@@ -185,6 +185,7 @@ The reviews are model-labelled.
 | [ten-minutes-and-the-peer](ten-minutes-and-the-peer.md) | The main job for ten minutes, `engines`, the best peer, a listener with little memory, and S3 | Yes |
 | [thousand-nodes](thousand-nodes.md) | 500 machines with 50 million keys: the fill, the peak, faults, and why routed reads wait for each other | Yes |
 | [twenty-listeners](twenty-listeners.md) | Separate machines with 50 million keys: ten minutes at full load, a failed leader, restarts, 8,000 clients, and why reads fail when listeners return | Yes |
+| [twenty-listeners-at-the-release](twenty-listeners-at-the-release.md) | The same cluster with the released build, and also 50,000 clients, a lost zone and `engines` | Yes |
 
 ## Terms in the code and the journal
 

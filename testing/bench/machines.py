@@ -106,7 +106,7 @@ def load(machine, _, options):
         sys.exit(subprocess.call([*machine.client("bench"), "--keys", keys, "--load-only", *options]))
 
 
-def ledgerview(machine, _, options):
+def ledgerview(machine, args, options):
     if machine.name == "generator-1":
         database = machine.data / "ledgerview.db"
         machine.spawn("ledgerview", *machine.pinned(to_ledgerview=True), *machine.client("ledgerview", "run"),
@@ -117,8 +117,8 @@ def ledgerview(machine, _, options):
             time.sleep(0.5)
         # A run waits for the first build, and so would miss its start time. This one has none.
         idle = ["--reads", "1", "--writes", "1", "--seconds", "1", "--warm-up", "0", "--ledgerview", database]
-        subprocess.run([*machine.client("bench"), "--keys", str(machine.plan["keys"]), *idle],
-                       check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([*machine.client("bench"), "--keys", str(machine.plan["keys"]), *idle,
+                        "--workload", args.workload], check=True, stdout=subprocess.DEVNULL)
 
 
 def bare(machine, args, _):
@@ -221,7 +221,8 @@ def parser():
     one.add_argument("--after", type=int, default=0, metavar="EPOCH_SECONDS", help="wait, and start then")
     step(ready, "wait until the node is ready").add_argument("--seconds", type=int, default=300)
     step(load, "load the keys, from the first generator")
-    step(ledgerview, "start Ledgerview on the first generator, and wait for its build; runs then check it")
+    one = step(ledgerview, "start Ledgerview on the first generator, and await its build; runs then check it")
+    one.add_argument("--workload", default="mix", help="as given to 'create' or 'load'")
     one = step(bare, "time a bare program's two round trips; 'run' does so too")
     one.add_argument("--seconds", type=int, default=10)
     one.add_argument("--start-at", type=int, default=0, metavar="EPOCH_SECONDS")

@@ -39,6 +39,11 @@ def suffer(machine, kill_at, pause_at, kill_leader_at, heal_at):
         due, how = (kill_at, signal.SIGKILL) if machine.number % 10 == KILLED else (pause_at, signal.SIGSTOP)
     else:
         return
+    strike(machine, due, how, heal_at)
+
+
+def strike(machine, due, how, heal_at):
+    """Kills or pauses this node for a time, unless it is a voter that does not lead."""
     sleep_until(due - 1)  # Asked any later, the leader's successor could take itself for the victim.
     before = Metrics(machine).read()
     if machine.role == "voter" and not before.get("is_leader"):
@@ -75,6 +80,40 @@ def outage(machine, args, _):
     else:
         machine.spawn("outage", *machine.step("outage"), "--foreground",
                       "--kill-at", args.kill_at, "--heal-at", args.heal_at)
+
+
+def leader(machine, args, _):
+    if machine.role == "voter":
+        if args.fail_at < time.time() + 1:
+            sys.exit("the fault's time has passed")
+        strike(machine, args.fail_at, signal.SIGSTOP if args.pause else signal.SIGKILL, args.heal_at)
+
+
+def roll(machine, args, _):
+    if not machine.is_node:
+        return
+    if args.start_at < time.time() + 2:
+        sys.exit("the start is too soon")
+    nodes = machine.plan["voters"] + machine.plan["listeners"]
+    if place := nodes.index(machine.address):
+        await_restart(Metrics(machine, nodes[place - 1]), args.start_at + args.seconds)
+    sleep_until(args.start_at)
+    machine.note("events", event=signal.SIGTERM.name, time=time.time())
+    machine.end("node", signal.SIGTERM)
+    start_again(machine, args.start_at)
+
+
+def await_restart(metrics, limit):
+    """Waits until another node is ready in a new process, which has used less CPU time than the old."""
+    used, restarted = 0, False
+    while time.time() < limit:
+        if sample := metrics.read():
+            restarted |= sample["cpu_seconds_total"] < used
+            used = sample["cpu_seconds_total"]
+            if restarted and sample.get("ready"):
+                return
+        time.sleep(0.5)
+    sys.exit("the node before this one did not come back")
 
 
 def history(machine, args, options):
@@ -154,6 +193,13 @@ def describe(step):
     for name in ("kill", "heal"):
         one.add_argument(f"--{name}-at", type=int, required=True, metavar="EPOCH_SECONDS")
     one.add_argument("--foreground", action="store_true", help="return only after the restart")
+    one = step(leader, "kill the leader, bring it back, and only then return")
+    for name in ("fail", "heal"):
+        one.add_argument(f"--{name}-at", type=int, required=True, metavar="EPOCH_SECONDS")
+    one.add_argument("--pause", action="store_true", help="pause it instead")
+    one = step(roll, "restart each node once the one before it is ready, and only then return")
+    one.add_argument("--start-at", type=int, required=True, metavar="EPOCH_SECONDS")
+    one.add_argument("--seconds", type=int, default=600, help="give up after this long")
     one = step(history, "record and check a history on the observer; other options go to 'faults watch'")
     one.add_argument("name")
     one.add_argument("--seconds", type=int, default=60)
