@@ -4,7 +4,8 @@ This model-labelled review read the last product changes of 0.4.0, and the tests
 
 ## Found
 
-[Undoing a mass delete took a later bucket's rules for blobs](bugs/undone-delete-takes-later-blob-rules.md). It is fixed.
+- [Undoing a mass delete took a later bucket's rules for blobs](bugs/undone-delete-takes-later-blob-rules.md). It is fixed.
+- [An archiver that was upgraded before the nodes missed a step](bugs/archive-misdates-moments-of-wrong-clocks.md#what-remains) until its next base. It now asks every minute.
 
 ## Clock steps beside 0.3.0
 
@@ -30,6 +31,7 @@ The four stopped folders and the archive had the same digest of 20,000 objects a
 | `EntryLevels` | It allows two more settings, which the run above justifies |
 | `PeriodsTest`, `FakeCluster` | No assertion changed |
 | `recorder.py` | It retries a 5xx for two minutes, so such an answer no longer fails the tests that have no faults. It stands in for Quarry, and no check of reads changed |
+| `TransferTest`, `MigrationTest` | Their imports moved to another thread, and still race with the writer |
 | The simulator's `Operator` | It waits 8 s between restarts, which is longer than the election that it starts. No checker changed |
 
 ## Wrong guesses

@@ -31,8 +31,7 @@ final class MissedDoubts {
   }
 
   void step() throws IOException {
-    // Only a node of 0.4.0 or later tells the old reset, and so fills in that field.
-    if (areFetched || writer.current().manifest.hasOldReset() || !retry.isDue()) {
+    if (areFetched || !retry.isDue()) {
       return;
     }
     retry.failed();
@@ -42,7 +41,8 @@ final class MissedDoubts {
       if (doubts != null) {
         writer.recordDoubts(doubts, pinned.cursor().index());
       }
-      areFetched = pinned.oldReset().isPresent();
+      // Any page may come from such a node until format level 3, from which cursors have eras.
+      areFetched = pinned.cursor().era() != 0;
       pinned.release().run();
     } catch (QuarryException e) {
       LOG.warn("Could not ask whether the clocks have stepped: {}", e.getMessage());

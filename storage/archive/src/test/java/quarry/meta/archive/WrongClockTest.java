@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.TimeReset;
@@ -295,11 +296,7 @@ class WrongClockTest extends ArchiveFixture {
   void aStepThatAnOldNodeLeftOutIsKnownOnceTheArchiverIsUpgraded() throws IOException {
     cluster.pinsOmitOldReset = true;
     try (Archiver archiver = archiver()) {
-      catchUp(archiver);
-      rightMs = cluster.logTimeMs;
-      cluster.logTimeMs += HOUR_MS;
-      log(clocks.stepped(rightMs, cluster.logTimeMs, HOUR_MS)).omitSettingsFromEntry().commit();
-      churn(archiver, 2);
+      stepAheadUntold(archiver);
     }
     cluster.pinsOmitOldReset = false;
     try (Archiver archiver = archiver()) {
@@ -309,6 +306,54 @@ class WrongClockTest extends ArchiveFixture {
       assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 1_000))
           .hasMessageContaining("stepped forward by 3,600 s");
     }
+  }
+
+  @Test
+  void aStepThatAnOldNodeLeftOutIsKnownWithinAMinuteThoughTheBaseCameFromANewOne()
+      throws IOException {
+    try (Archiver archiver = archiver()) {
+      stepAheadUntold(archiver);
+      cluster.nowMs += 60_000;
+      Archive archive = churn(archiver, 1);
+
+      assertThat(archive.bases()).hasSize(1);
+      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 1_000))
+          .hasMessageContaining("stepped forward by 3,600 s");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/archive-misdates-moments-of-wrong-clocks.md",
+      withExceptions = AssertionError.class)
+  void aStepThatAnOldNodeLeftOutCountsAtOnce() throws IOException {
+    try (Archiver archiver = archiver()) {
+      Archive archive = stepAheadUntold(archiver);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 1_000));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/archive-misdates-moments-of-wrong-clocks.md",
+      withExceptions = AssertionError.class)
+  void aMomentIsRefusedThatTheClocksSkippedUnderALeaderOfTheOldRelease() throws IOException {
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      Archive archive = churn(archiver, 1);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 150));
+    }
+  }
+
+  /** The leader logs a step, which the node that feeds the archiver leaves out. */
+  private Archive stepAheadUntold(Archiver archiver) throws IOException {
+    catchUp(archiver);
+    rightMs = cluster.logTimeMs;
+    cluster.logTimeMs += HOUR_MS;
+    log(clocks.stepped(rightMs, cluster.logTimeMs, HOUR_MS)).omitSettingsFromEntry().commit();
+    return churn(archiver, 2);
   }
 
   /** As {@link #jumpAhead}, under a leader that sees the step. */
