@@ -43,6 +43,27 @@ For the third, 32 threads of one default client asked for pages of 1,000 without
 | The mix, before | 600,000 | default | 99 | 745 | 1.32 | 617 | No verdict |
 | The mix, after | 600,000 | default | 2.5 | 9.4 | 1.00 | 79 | |
 
+A second machine ran `269cb7a9` against `1338d709`. Its host was crowded too, so **the change has no verdict from an idle machine.** `flat` was not run.
+
+| | Reads/s | Stats' p50, ms | p99 | A listener's cores | The generator's | Waited, s |
+|---|---|---|---|---|---|---|
+| `engines` for 30 s, after, 5 I/O threads | 30,000 | 4.0 | 67 | 0.67 | 3.19 | 223, with the next |
+| The same with 14 | 50,000 | 4.6 | 18 | 1.01 | 5.35 | |
+| The mix on 2 million keys for 10 s, before | 600,000 | 3.2 | 31 | 1.06 | 4.35 | 31 |
+| After | 600,000 | 3.4 | 15 | 1.06 | 4.63 | 49 |
+| `long-keys` on 300,000 keys for 8 s, with 3,000 writes/s, before | 150,000 | 5.3 | 16 | 0.82 | 1.84 | 30 |
+| After | 150,000 | 3.3 | 9.6 | 0.86 | 2.02 | 7 |
+
+The generator took 6% more CPU for the mix here, 1% more on the first machine, and 10% more for `long-keys`. Each is one pair of runs.
+
+## The next bottleneck
+
+With five I/O threads the burst's second had a p99 of 88 ms, and with fourteen 15 ms, at a higher rate. The generator needs about six cores in a burst, so its default is too few for this workload.
+We left that default, since the weights behind it also choose the mix's threads.
+
+A listener's request loops spent 41% of their samples in the store, 15% in sending and 12% in `epoll`, at 8,000 reads/s. No Java method had over 4%.
+Three two-core listeners should be full near 100,000 reads/s, by extrapolation.
+
 ## Wrong guesses
 
 - We suspected a window or budget in the client or the listener. None was changed.

@@ -35,7 +35,7 @@ Both runs had 10 million keys, 30,000 reads/s and 30 s, and waited at most 1.2 s
 | `6d1b077f`, with `--threads 8` | 9.0 | 89 | 161 | 43 | 39 | 12.2 | 0.51 to 0.54 |
 
 Every second missed 10 ms. Stats were as slow as pages of 1,000, the listeners' cores were three quarters idle, and the generator used only 3 of its 16.
-So reads share some queue, in the client, the generator or a connection. We guessed that the generator had too few threads, but eight left the median as it was. **This is open.** The next step is to time a stat from a separate client beside this load.
+So reads share some queue, in the client, the generator or a connection. We guessed that the generator had too few threads, but eight left the median as it was. [The queue was in the client library](pages-in-the-client.md).
 
 ## The peer
 
