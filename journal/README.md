@@ -52,6 +52,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [decided-writes](decided-writes.md) | The leader decides writes and logs their effects and replies | Mostly. Writes are no longer decided in rounds |
 | [slow-reads](slow-reads.md) | A write is decided as soon as its own rows are read | Yes |
 | [deciding-thread](deciding-thread.md) | Less work for each write on the thread that decides them all | Yes |
+| [peak-writes](peak-writes.md) | Peak writes beside 0.3.0, thread by thread, and four small savings | Yes |
 | [voter-lists](voter-lists.md) | A voter counts rows while it is listed, and jumps over deleted ranges | Yes |
 | [one-class-for-each-write](one-class-for-each-write.md) | Each kind of write decides against a transaction, and what that costs the deciding thread | Yes |
 | [remembered-answers](remembered-answers.md) | Voters keep the answers to HTTP writes with ids, and drop them by generation | Yes |
