@@ -63,6 +63,21 @@ class BucketSettingsTest {
   }
 
   @Test
+  void anUpdateWithAnIdSparesALaterBucketOfTheSameName() {
+    long first = client.describeBucket(bucket).value().id();
+    cli.ok("update-bucket", bucket, "--owner", "ann", "--if-id", first);
+    assertThat(cli.ok("stat-bucket", bucket).out()).contains("ann");
+    client.deleteBucket(bucket);
+    client.createBucket(bucket);
+
+    assertThat(cli.run("update-bucket", bucket, "--owner", "ann", "--if-id", first).code())
+        .isEqualTo(4);
+    assertThat(cli.run("update-bucket", bucket, "--owner", "ann", "--if-id", 0).code())
+        .isEqualTo(2);
+    assertThat(cli.ok("stat-bucket", bucket).out()).doesNotContain("ann");
+  }
+
+  @Test
   void badUpdatesAreRefusedAndChangeNothing() throws Exception {
     long id = json.ok("stat-bucket", "").get("id").asLong();
     for (String bad :

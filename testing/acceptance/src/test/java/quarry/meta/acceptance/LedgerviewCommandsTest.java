@@ -145,6 +145,21 @@ class LedgerviewCommandsTest {
     assertRefused("was not rebuilt", "rebuild", "bucket_usage", "--database", copy);
   }
 
+  @Test
+  void aRebuildWithNoWaitStoresItsRequestWithoutAMirror() throws Exception {
+    Path copy = editedCopy("UPDATE ledgerview_generations SET committed_at_ms = 1");
+    Object[] status = {"ledgerview", "status", "--json", "--database", copy};
+    JsonNode before = cli.ok(status).json().at("/views/0");
+    assertThat(before.hasNonNull("build")).isFalse();
+
+    assertThat(cli.ok("ledgerview", "rebuild", "bucket_usage", "--no-wait", "--database", copy).out())
+        .contains("is requested");
+
+    JsonNode after = cli.ok(status).json().at("/views/0");
+    assertThat(after.hasNonNull("build")).isTrue();
+    assertThat(after.get("index")).isEqualTo(before.get("index"));
+  }
+
   private Path editedCopy(String edit) throws Exception {
     long index = cluster.client().put(cluster.newBucket(), PutOp.of("k", 1, "e")).index();
     MirrorWatch.awaitViews(cli, 3, index);

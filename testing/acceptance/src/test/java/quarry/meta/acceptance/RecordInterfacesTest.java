@@ -1,17 +1,29 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.client.CheckOp;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.Op;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.wire.ErrorCode;
 
-/** Attributes, checks, batches across buckets and a rename's options, by JSON and command. */
+/** Attributes, checks, batches across buckets and a rename's options, on each interface. */
 @ExtendWith(SharedCluster.Extension.class)
 class RecordInterfacesTest {
   private static final String OLD = "'size':1,'etag':'e','modifiedMs':1000,'location':'YQ=='";
@@ -22,6 +34,7 @@ class RecordInterfacesTest {
   private final JsonCaller json;
   private final JsonCaller otherJson;
   private final Cli cli;
+  private final QuarryClient client;
 
   RecordInterfacesTest(SharedCluster cluster) {
     bucket = cluster.newBucket();
@@ -29,6 +42,7 @@ class RecordInterfacesTest {
     json = new JsonCaller(cluster.describe().listeners().getFirst(), bucket);
     otherJson = new JsonCaller(json.node(), other);
     cli = new Cli(cluster.dir());
+    client = cluster.client();
   }
 
   @Test
@@ -107,6 +121,77 @@ class RecordInterfacesTest {
         .isZero();
     assertThat(stat("c").get("modifiedMs").asLong()).isGreaterThan(1000);
     otherJson.ok("stat", "'key':'k'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mv", "cp"})
+  void aTargetIsReplacedOnlyAtTheGivenVersion(String command) {
+    long source = client.put(bucket, PutOp.of("a", 1, "source")).version();
+    long outdated = client.put(bucket, PutOp.of("b", 2, "target")).version();
+    long current = client.put(bucket, PutOp.of("b", 2, "target")).version();
+    String from = bucket + "/a";
+
+    for (long wrong : List.of(source, outdated)) {
+      assertThat(cli.run(command, from, bucket + "/b", "--if-target-version", wrong).code())
+          .isEqualTo(4);
+    }
+    assertThat(cli.run(command, from, bucket + "/b", "--if-target-version", 0).code()).isNotZero();
+    assertThat(cli.run(command, from, bucket + "/c", "--if-target-version", current).code())
+        .isEqualTo(4);
+    assertThat(client.list(ListQuery.of(bucket)).objects())
+        .extracting(ObjectInfo::version)
+        .containsExactly(source, current);
+
+    cli.ok(command, from, bucket + "/b", "--if-target-version", current);
+    assertThat(client.stat(bucket, "b").object().map(ObjectInfo::etag)).contains("source");
+  }
+
+  @Test
+  void aJavaBatchHappensOnlyIfItsCheckHolds() {
+    long outdated = client.put(bucket, PutOp.of("lock", 1, "e")).version();
+    long current = client.put(bucket, PutOp.of("lock", 1, "e")).version();
+    CheckOp lock = CheckOp.exists("lock");
+    CheckOp missing = CheckOp.exists("none");
+
+    assertStopsBatch(ErrorCode.NO_SUCH_KEY, missing, missing.ifMatch("e"), missing.ifVersion(current), lock.in(other));
+    assertStopsBatch(
+        ErrorCode.PRECONDITION_FAILED,
+        lock.ifMatch("x"),
+        lock.ifMatch(""),
+        lock.ifVersion(0),
+        lock.ifMatch("e").ifVersion(outdated),
+        lock.ifMatch("x").ifVersion(current));
+
+    for (CheckOp holds : List.of(lock, lock.ifMatch("e"), lock.ifVersion(current))) {
+      long written = client.batch(bucket, List.of(holds, PutOp.of("out", 1, "e"))).version();
+      assertThat(client.list(ListQuery.of(bucket)).objects())
+          .extracting(ObjectInfo::version)
+          .containsExactly(current, written);
+    }
+  }
+
+  @Test
+  void anEscapedGlobMatchesOnlyItsOwnText() {
+    List<String> keys =
+        List.of("a", "b", "*", "**", "?", "[a]", "[!a]", "{a,b}", "a,b", "}", "\\", "\\a", "a/*", "a/b", "😀?", "😀a");
+    client.batch(bucket, keys.stream().map(key -> PutOp.of(key, 1, "e")).toList());
+
+    for (String key : keys) {
+      String escaped = ListQuery.escapeGlob(key);
+      for (String glob : List.of(escaped, "{none," + escaped + "}")) {
+        assertThat(client.listAll(ListQuery.of(bucket).glob(glob)).objects().map(ObjectInfo::key))
+            .as(glob)
+            .containsExactly(key);
+      }
+    }
+  }
+
+  private void assertStopsBatch(ErrorCode code, Op... checks) {
+    for (Op check : checks) {
+      assertThatThrownBy(() -> client.batch(bucket, List.of(PutOp.of("out", 1, "e"), check)))
+          .isInstanceOfSatisfying(QuarryException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+    assertThat(client.stat(bucket, "out").exists()).isFalse();
   }
 
   private Cli.Run batch(String ops) throws IOException {
