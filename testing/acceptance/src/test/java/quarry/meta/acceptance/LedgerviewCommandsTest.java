@@ -152,7 +152,8 @@ class LedgerviewCommandsTest {
     JsonNode before = cli.ok(status).json().at("/views/0");
     assertThat(before.hasNonNull("build")).isFalse();
 
-    assertThat(cli.ok("ledgerview", "rebuild", "bucket_usage", "--no-wait", "--database", copy).out())
+    assertThat(
+            cli.ok("ledgerview", "rebuild", "bucket_usage", "--no-wait", "--database", copy).out())
         .contains("is requested");
 
     JsonNode after = cli.ok(status).json().at("/views/0");

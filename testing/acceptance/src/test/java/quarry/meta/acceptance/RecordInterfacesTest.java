@@ -153,7 +153,12 @@ class RecordInterfacesTest {
     CheckOp lock = CheckOp.exists("lock");
     CheckOp missing = CheckOp.exists("none");
 
-    assertStopsBatch(ErrorCode.NO_SUCH_KEY, missing, missing.ifMatch("e"), missing.ifVersion(current), lock.in(other));
+    assertStopsBatch(
+        ErrorCode.NO_SUCH_KEY,
+        missing,
+        missing.ifMatch("e"),
+        missing.ifVersion(current),
+        lock.in(other));
     assertStopsBatch(
         ErrorCode.PRECONDITION_FAILED,
         lock.ifMatch("x"),
@@ -173,7 +178,9 @@ class RecordInterfacesTest {
   @Test
   void anEscapedGlobMatchesOnlyItsOwnText() {
     List<String> keys =
-        List.of("a", "b", "*", "**", "?", "[a]", "[!a]", "{a,b}", "a,b", "}", "\\", "\\a", "a/*", "a/b", "😀?", "😀a");
+        List.of(
+            "a", "b", "*", "**", "?", "[a]", "[!a]", "{a,b}", "a,b", "}", "\\", "\\a", "a/*", "a/b",
+            "😀?", "😀a");
     client.batch(bucket, keys.stream().map(key -> PutOp.of(key, 1, "e")).toList());
 
     for (String key : keys) {

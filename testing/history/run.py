@@ -1,0 +1,304 @@
+#!/usr/bin/python3
+"""Records and checks every interface's calls during faults. Run it under `unshare -n`, as root."""
+
+import argparse
+import json
+import os
+import random
+import re
+import shutil
+import sqlite3
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, signal
+
+from check import check
+from cluster import LISTENERS, NODES, PROXY, VOTERS, Cluster, wait_for
+from http_clients import JsonClient, S3Client
+
+HERE = Path(__file__).resolve().parent
+
+
+def class_path(launcher):
+    lib = next(
+        path for path in (launcher.parent / "lib", launcher.parent / "cli/target/lib") if path.exists()
+    )
+    return f"{lib}/internal/*:{lib}/*:classes"
+
+
+class Run:
+    def __init__(self, options):
+        self.options = options
+        self.level = 2 if options.upgrade_from else 3
+        self.cluster = Cluster(options.upgrade_from or options.quarry, options.java_options, options.memory)
+        self.random = random.Random(options.seed)
+        self.events, self.loops, self.java = [], [], []
+        self.stopping = threading.Event()
+        self.pool = ThreadPoolExecutor(32)
+        self.began = time.monotonic()
+
+    def record(self, **event):
+        self.events.append(event)
+
+    def note(self, what):
+        self.record(op="fault", what=what, start=time.monotonic_ns())
+        print(f"{time.strftime('%T')} {time.monotonic() - self.began:5.1f} s  {what}", flush=True)
+
+    def repeat(self, step, pause):
+        def loop():
+            while not self.stopping.wait(pause):
+                step()
+
+        self.loops.append(self.pool.submit(loop))
+
+    def start_java(self, name, launcher):
+        options = self.options
+        with open(f"{name}.jsonl", "w") as history:
+            self.java.append(
+                self.cluster.spawn(
+                    name,
+                    [
+                        "java",
+                        "-Xmx1g",
+                        "-XX:+UseSerialGC",
+                        *options.java_options.split(),
+                        "-cp",
+                        class_path(launcher),
+                        "Clients",
+                        name,
+                        "cluster/admin",
+                        ",".join(f"{host}:7100" for host in NODES.values()),
+                        *map(str, [options.writes, options.reads, options.location_bytes, self.level]),
+                    ],
+                    stdin=subprocess.PIPE,
+                    stdout=history,
+                )
+            )
+
+    def client(self, kind, via, hosts=NODES.values()):
+        return kind(self.cluster, self.record, via, hosts, self.level)
+
+    def start_http(self):
+        for _ in range(3):
+            self.repeat(self.client(JsonClient, "json").step, 0.03)
+            self.repeat(self.client(S3Client, "s3").write, 0.2)
+            self.repeat(self.client(S3Client, "s3").read, 0.2)
+        if self.level == 3:
+            self.start_proxy()
+
+    def start_proxy(self):
+        self.cluster.cli("update-bucket", "lake", "--complete")
+        self.cluster.start_proxy()
+        for _ in range(3):
+            self.repeat(self.client(S3Client, "proxy", [PROXY]).read, 0.1)
+
+    def read_view(self):
+        try:
+            with closing(sqlite3.connect("file:views.db?mode=ro", uri=True)) as database:
+                rows = database.execute(
+                    "SELECT applied_index, bucket, objects, bytes FROM bucket_usage, view_progress"
+                    " WHERE view_name = 'bucket_usage'"
+                ).fetchall()
+        except sqlite3.OperationalError as error:
+            print("the view could not be read:", error)
+            return
+        if rows:
+            self.record(op="view", index=rows[0][0], rows={row[1]: row[2:] for row in rows})
+
+    def hurt(self, kind, *nodes, seconds=3):
+        cluster = self.cluster
+        self.note(f"{kind} {','.join(nodes)}")
+        for node in nodes:
+            if kind == "cut":
+                cluster.link(node, False)
+            else:
+                cluster.signal(node, {"pause": SIGSTOP, "stop": SIGTERM}.get(kind, SIGKILL))
+        if kind in ("cut", "pause"):
+            time.sleep(seconds)
+        else:
+            for node in nodes:
+                cluster.processes[node].wait(60)
+        for node in nodes:
+            if kind in ("empty", "old"):
+                shutil.rmtree(cluster.folder(node))
+            if kind == "old":
+                os.rename(f"{node}.old", cluster.folder(node))
+            if kind == "cut":
+                cluster.link(node, True)
+            elif kind == "pause":
+                cluster.signal(node, SIGCONT)
+            else:
+                cluster.start(node)
+        cluster.await_ready(*nodes)
+        time.sleep(1)
+
+    def keep_disks(self, *nodes):
+        self.note(f"copy the disks of {','.join(nodes)}")
+        for node in nodes:
+            self.cluster.signal(node, SIGSTOP)
+            time.sleep(0.1)
+            subprocess.run(["cp", "-a", self.cluster.folder(node), f"{node}.old"], check=True)
+            self.cluster.signal(node, SIGCONT)
+        return nodes
+
+    def listener(self):
+        return self.random.choice(list(LISTENERS))
+
+    def two_voters(self):
+        leader = self.cluster.leader()
+        return leader, self.random.choice([voter for voter in VOTERS if voter != leader])
+
+    def faults(self):
+        leader = self.cluster.leader
+        kept = self.keep_disks(leader(), self.listener())
+        self.hurt("kill", leader(), "ledgerview")
+        self.hurt("cut", leader(), self.listener(), seconds=4)
+        self.hurt("pause", leader(), self.listener())
+        self.hurt("kill", *LISTENERS)
+        self.hurt("old", *kept)
+        self.hurt("empty", *self.two_voters(), self.listener())
+        self.hurt("cut", *LISTENERS, seconds=4)
+        self.hurt("stop", *LISTENERS)
+
+    def metric(self, name):
+        text = "".join(self.cluster.get(node, "/metrics") for node in NODES)
+        return [int(float(n)) for n in re.findall(rf"^quarry_meta_{name}\S* (\S+)", text, re.MULTILINE)] or [
+            0
+        ]
+
+    def ranges(self):
+        """Every listener owns ranges, and the store grows throughout."""
+
+        def hurt(kind, *nodes):
+            print(
+                "ranges:",
+                max(self.metric("routed_ranges")),
+                "kept:",
+                self.metric("kept_ranges"),
+                "fetches of the map:",
+                sum(self.metric("range_fetches_total")),
+            )
+            self.hurt(kind, *nodes)
+
+        before = wait_for("key ranges", lambda: max(self.metric("routed_ranges")))
+        wait_for("the client to route", lambda: sum(self.metric("range_fetches_total")))
+        kept = self.keep_disks(self.listener())
+        for kind in ("kill", "empty", "pause", "cut"):
+            hurt(kind, self.listener())
+        hurt("kill", self.cluster.leader(), self.listener())
+        hurt("old", *kept)
+        hurt("empty", *list(LISTENERS)[:2])
+        wait_for("ranges to split", lambda: max(self.metric("routed_ranges")) > before)
+        hurt("kill", *LISTENERS)
+
+    def upgrade(self, with_faults=False):
+        """Takes the leader whenever it is old, so that the lead passes between the releases."""
+        cluster = self.cluster
+        old = self.random.sample(list(NODES), len(NODES)) + ["ledgerview"]
+        kinds = ["cut", "kill", "pause", "empty", "old"]
+        kept = self.keep_disks(cluster.leader(), self.listener()) if with_faults else ()
+        while old:
+            leader = cluster.leader()
+            node = leader if leader in old else old[0]
+            old.remove(node)
+            cluster.launchers[node] = self.options.quarry
+            self.hurt("stop", node)
+            if with_faults and len(old) % 2:
+                kind = kinds.pop(0)
+                self.hurt(kind, *kept if kind == "old" else (cluster.leader(), self.listener()))
+        cluster.launcher = self.options.quarry
+        self.note(cluster.cli("upgrade").strip())
+        # No uploads follow, since they would rightly stop the change stream of 0.3.0's client.
+        self.start_proxy()
+
+    def run(self):
+        options, cluster = self.options, self.cluster
+        subprocess.run(
+            [
+                "javac",
+                "-proc:none",
+                "-cp",
+                class_path(options.quarry),
+                "-d",
+                "classes",
+                HERE / "Clients.java",
+            ],
+            check=True,
+        )
+        cluster.create()
+        cluster.cli("mb", "lake")
+        cluster.cli("mb", "pond")
+        self.began = time.monotonic()
+        self.note("start")
+        self.start_java("java", options.quarry)
+        if options.upgrade_from:
+            self.start_java("old-java", options.upgrade_from)
+        self.start_http()
+        self.repeat(self.read_view, 0.1)
+        time.sleep(options.calm)
+        {
+            "faults": self.faults,
+            "ranges": self.ranges,
+            "upgrade": self.upgrade,
+            "upgrade-faults": lambda: self.upgrade(with_faults=True),
+        }[options.script]()
+        self.note("healed")
+        time.sleep(options.calm)
+        cluster.await_ready(*NODES)
+
+    def finish(self):
+        self.note("end")
+        self.stopping.set()
+        self.pool.shutdown()
+        Path("http.jsonl").write_text("".join(json.dumps(event) + "\n" for event in self.events))
+        for process in self.java:
+            process.stdin.close()
+        if any([process.wait(120) for process in self.java]):
+            raise RuntimeError("a Java client failed")
+        for loop in self.loops:
+            loop.result()
+
+
+def main():
+    def path(text):
+        return Path(text).resolve()
+
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("script", choices=["faults", "ranges", "upgrade", "upgrade-faults"])
+    parser.add_argument("dir", type=path, help="a new folder")
+    parser.add_argument(
+        "--quarry", type=path, default=HERE.parents[1] / "quarry-meta", help="a built launcher"
+    )
+    parser.add_argument("--upgrade-from", type=path, help="the launcher of 0.3.0")
+    parser.add_argument("--writes", type=int, default=1000, help="a second, for each Java client")
+    parser.add_argument("--reads", type=int, default=1000, help="likewise")
+    parser.add_argument("--location-bytes", type=int, default=16)
+    parser.add_argument("--memory", default="256MiB", help="of each listener")
+    parser.add_argument("--calm", type=int, default=6, help="seconds before and after the faults")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--java-options", default="-Xmx512m -XX:TieredStopAtLevel=1")
+    options = parser.parse_args()
+    if options.script.startswith("upgrade") != bool(options.upgrade_from):
+        parser.error("--upgrade-from goes with the upgrade scripts")
+    options.dir.mkdir(parents=True)
+    os.chdir(options.dir)
+    signal(SIGTERM, lambda *_: sys.exit("stopped"))
+    run = Run(options)
+    with closing(run.cluster):
+        try:
+            run.run()
+        finally:
+            run.finish()
+        print(run.cluster.cli("ledgerview", "verify", "--database=views.db").strip())
+    if not check(".", may_fail=options.script != "upgrade"):
+        sys.exit(1)
+    run.cluster.delete_data()
+
+
+if __name__ == "__main__":
+    main()
