@@ -2,6 +2,7 @@ package quarry.meta.server.admin;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.raft.AdminResult;
@@ -57,16 +58,12 @@ public final class ClusterLevel {
     }
     if (level > peers.requiredLevel()) {
       List<NodeInfo> nodes = replica.directory();
-      List<String> old =
-          nodes.stream()
-              .filter(node -> FormatLevel.of(node.getNewestLevel()) < level)
-              .map(NodeInfo::getId)
-              .sorted()
-              .toList();
-      if (!old.isEmpty()) {
-        secondLook.forget();
-        return new AdminResult(
-            AdminResult.Outcome.REFUSED, "upgrade these nodes first: " + String.join(", ", old));
+      AdminResult objection = objectionTo(level, nodes);
+      if (objection != null) {
+        if (objection.outcome() == AdminResult.Outcome.REFUSED) {
+          secondLook.forget();
+        }
+        return objection;
       }
       Set<String> heard = nodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
       // The directory keeps a dead node's last report for some seconds.
@@ -86,5 +83,25 @@ public final class ClusterLevel {
       peers.requireLevel(level);
     }
     return new AdminResult(AdminResult.Outcome.ACCEPTED, "raising the format level to " + level);
+  }
+
+  /** A listener that has just changed its parent has no level until its next report. */
+  static @Nullable AdminResult objectionTo(int level, List<NodeInfo> nodes) {
+    String old = idsWithLevel(nodes, newest -> newest != FormatLevel.UNKNOWN && newest < level);
+    if (!old.isEmpty()) {
+      return new AdminResult(AdminResult.Outcome.REFUSED, "upgrade these nodes first: " + old);
+    }
+    String silent = idsWithLevel(nodes, newest -> newest == FormatLevel.UNKNOWN);
+    return silent.isEmpty()
+        ? null
+        : new AdminResult(AdminResult.Outcome.BUSY, "waiting for a report from " + silent);
+  }
+
+  private static String idsWithLevel(List<NodeInfo> nodes, IntPredicate newest) {
+    return nodes.stream()
+        .filter(node -> newest.test(node.getNewestLevel()))
+        .map(NodeInfo::getId)
+        .sorted()
+        .collect(Collectors.joining(", "));
   }
 }
