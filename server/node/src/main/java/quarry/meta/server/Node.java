@@ -234,12 +234,19 @@ public final class Node {
         return Optional.of(host.failure().join());
       }
       isFounding = bootstrap.accepted().isDone();
-      if (host.voter != null) {
-        AutomaticHandover.awaitBeforeStop(host.core, host.voter);
-      } else {
+      handOver(host);
+      if (!isFounding) {
         frontEnds.drain();
+        // A voter may have been elected meanwhile.
+        handOver(host);
       }
       return Optional.empty();
+    }
+  }
+
+  private static void handOver(ReplicaHost host) {
+    if (host.voter != null) {
+      AutomaticHandover.awaitBeforeStop(host.core, host.voter);
     }
   }
 

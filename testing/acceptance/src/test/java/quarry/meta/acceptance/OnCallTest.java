@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryClient;
@@ -29,21 +32,30 @@ import quarry.meta.client.QuarryException;
 class OnCallTest {
   @TempDir Path temp;
 
-  @Test
-  void aStoppedListenerLeavesFirstAndFinishesWhatItHasTaken() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"listener", "follower", "leader"})
+  void aStoppedNodeLeavesFirstAndFinishesWhatItHasTaken(String role) throws Exception {
     try (SecureCluster cluster = new SecureCluster(temp);
         QuarryClient client = cluster.client("admin")) {
       client.createBucket("data");
-      cluster.awaitReady("listener");
+      for (String each : SecureCluster.NODES) {
+        cluster.awaitReady(each);
+      }
       String token = cluster.token("admin");
       Callable<Integer> discovered = () -> client.admin().directory().getListenersCount();
       await().atMost(MixedCluster.PATIENCE).until(discovered, count -> count == 1);
+      String node =
+          SecureCluster.NODES.stream()
+              .filter(each -> client.admin().status(cluster.address(each)).getRole().equals(role))
+              .findFirst()
+              .orElseThrow();
+      int port = URI.create("https://" + cluster.httpAddress(node)).getPort();
       String body = "{\"bucket\":\"data\",\"key\":\"late\",\"size\":1,\"etag\":\"e\"}";
       try (Socket slow =
           cluster
               .jdkTls("admin")
               .getSocketFactory()
-              .createSocket("127.0.0.1", cluster.listenerPort() + 1)) {
+              .createSocket("127.0.0.1", port)) {
         String head =
             """
             POST /v1/put HTTP/1.1\r
@@ -56,18 +68,18 @@ class OnCallTest {
                 .formatted(token, body.length());
         slow.getOutputStream().write(head.getBytes(UTF_8));
 
-        cluster.process("listener").destroy();
+        cluster.process(node).destroy();
 
-        await().until(() -> cluster.get("listener", "/readyz", token).statusCode() == 503);
-        assertThat(client.at(cluster.listener()).stat("data", "late").exists()).isFalse();
-        await().until(discovered, count -> count == 0);
-        await().until(() -> isClosed(cluster.listenerPort() + 1));
+        await().until(() -> cluster.get(node, "/readyz", token).statusCode() == 503);
+        assertThat(client.at(cluster.address(node)).stat("data", "late").exists()).isFalse();
+        await().until(discovered, count -> count == (role.equals("listener") ? 0 : 1));
+        await().until(() -> isClosed(port));
         slow.getOutputStream().write(body.getBytes(UTF_8));
         assertThat(new String(slow.getInputStream().readAllBytes(), UTF_8))
             .startsWith("HTTP/1.1 200")
             .containsIgnoringCase("connection: close");
       }
-      assertThat(cluster.process("listener").waitFor(MixedCluster.PATIENCE)).isTrue();
+      assertThat(cluster.process(node).waitFor(MixedCluster.PATIENCE)).isTrue();
       assertThat(client.stat("data", "late").exists()).isTrue();
     }
   }
