@@ -38,6 +38,7 @@ class Cluster:
         self.launchers = dict.fromkeys([*NODES, "ledgerview"], launcher)
         self.memory = memory
         self.processes = {}
+        self.withdrawn = set()
         self.environment = os.environ | {
             "QUARRY_META_NO_BUILD": "1",
             "QUARRY_META_JAVA_OPTS": java_options,

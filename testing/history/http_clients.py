@@ -29,7 +29,7 @@ class Client:
         deadline = time.monotonic() + PATIENCE_SECONDS
         in_doubt = False
         while time.monotonic() < deadline and (repeatable or not in_doubt):
-            host = random.choice(self.hosts)
+            host = random.choice([host for host in self.hosts if host not in self.cluster.withdrawn])
             # A kept connection may have been closed, which would leave the write in doubt.
             connection = (
                 repeatable
@@ -49,7 +49,9 @@ class Client:
                 if reply.status not in (502, 503, 504):
                     return reply.status, reply.headers, content
                 in_doubt |= reply.status != 503
-            except (OSError, HTTPException):
+                self.last_error = f"{host}: {reply.status} {content}"
+            except (OSError, HTTPException) as error:
+                self.last_error = f"{host}: {error!r}"
                 connection.close()
                 in_doubt |= sent
             time.sleep(0.02)
@@ -57,6 +59,8 @@ class Client:
 
     def finish(self, op, start, status, error, **fields):
         outcome = {503: "UnavailableException", 504: "OutcomeUnknownException"}.get(status, error or "ok")
+        if status in (503, 504):
+            fields["message"] = self.last_error
         self.record(op=op, via=self.via, start=start, end=time.monotonic_ns(), outcome=outcome, **fields)
 
 

@@ -207,7 +207,12 @@ class Run:
             node = leader if leader in old else old[0]
             old.remove(node)
             cluster.launchers[node] = self.options.quarry
+            # As the runbook says, a voter leaves the load balancer first. A listener needs no such help.
+            if node in VOTERS and not with_faults:
+                cluster.withdrawn = {VOTERS[node]}
+                time.sleep(2)
             self.hurt("stop", node)
+            cluster.withdrawn = set()
             if with_faults and len(old) % 2:
                 kind = kinds.pop(0)
                 self.hurt(kind, *kept if kind == "old" else (cluster.leader(), self.listener()))
