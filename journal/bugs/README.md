@@ -230,6 +230,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A stopping voter dropped HTTP requests](stopping-voter-drops-requests.md) |
+| fixed | [`upgrade` called a listener old that had just moved](upgrade-calls-moved-listener-old.md) |
 | fixed | [A copy in the old format can be far larger than its estimate](old-format-copy-exceeds-estimate.md) |
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | narrowed | [A fifth of reads go on failing after a long surge](reads-fail-after-a-long-surge.md) |
