@@ -38,6 +38,7 @@ import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.client.Upload;
 import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 
@@ -238,7 +239,10 @@ public final class Clients {
 
   private void follow(ChangeStream stream) {
     while (stream.cursor().index() < lastIndex) {
-      for (var entry : stream.next(Duration.ofMillis(200))) {
+      // An overloaded client fails a read before its deadline, and the stream stays where it was.
+      List<ChangeEntry> page = new ArrayList<>();
+      new Call("changes").run(_ -> page.addAll(stream.next(Duration.ofMillis(200))));
+      for (ChangeEntry entry : page) {
         List<String[]> changes = new ArrayList<>();
         for (var change : entry.getChangesList()) {
           if (change.getKind() == Change.Kind.OBJECT) {
