@@ -61,7 +61,7 @@ class History:
             keys = [read["key"]]
         else:
             last = read["got"][-1][0] if read.get("more") and read["got"] else read["prefix"] + "~"
-            keys = self.keys[bisect_left(self.keys, read["prefix"]) : bisect_right(self.keys, last)]
+            keys = self.keys[bisect_left(self.keys, read["prefix"]):bisect_right(self.keys, last)]
         suffix = read.get("suffix", "")
         return [
             [key, value] for key in keys if key.endswith(suffix) and (value := self.value(key, read["index"]))

@@ -52,10 +52,7 @@ class OnCallTest {
       int port = URI.create("https://" + cluster.httpAddress(node)).getPort();
       String body = "{\"bucket\":\"data\",\"key\":\"late\",\"size\":1,\"etag\":\"e\"}";
       try (Socket slow =
-          cluster
-              .jdkTls("admin")
-              .getSocketFactory()
-              .createSocket("127.0.0.1", port)) {
+          cluster.jdkTls("admin").getSocketFactory().createSocket("127.0.0.1", port)) {
         String head =
             """
             POST /v1/put HTTP/1.1\r
