@@ -39,3 +39,30 @@ The four stopped folders and the archive had the same digest of 20,000 objects a
 - An old restore might refuse `time-doubts`. It does not.
 - A tenant's new bucket might get an owner at level 2, and so be refused for good. Only a caller sets the first properties.
 - A mirror might lose its own doubt in a restart. The row is stored, and only an answer of 0.4.0 replaces it.
+
+## The last commits
+
+A second model-labelled review read these commits, and tried them on three voters, a listener and an archiver.
+
+| Change | Reading | Trial |
+|---|---|---|
+| 7712ff2c, the unused row cache | The first fill and a skipped change take one monitor, so either the fill sees the skipped index, or the change visits the shard. A fill that races with `empty` checks again under the shard's lock | 139,139 conditional writes, during the voters' warm-up and 12 requests for a handover, matched their model. None failed |
+| fb3f75cc, the empty table of locks | An empty map gives null either way | The same run |
+| c05407a5, made-up writes | They have their own key locks and clocks, and put only stored rows into the cache | The same run used keys that end in `~`, as made-up keys do. The listing and totals were exact |
+| 44476d3e and cf55a915, the client | A reply owns its bytes. The I/O thread still advances the session before it completes the call | 16,229 pages on three I/O threads, amid 4,493 interrupted calls and many cancelled ones. None was wrong or went backwards |
+| ac7f9cec, the archiver's question | Only a higher index replaces the recorded steps | Only `WrongClockTest`. No cluster below level 3 was run |
+
+The warm-up does hold one lock that real work needs. `RowCache.empty` keeps the apply step waiting, once in a process's life, at a low priority.
+For a cache of 1 GiB it took 5 to 11 ms of processor time, and 10 to 67 ms on busy cores. A leader skips it, so it was left.
+
+[Undoing a mass delete](../docs/operations/runbook.md#undo-a-mass-delete), with 2ce04687:
+
+| Case | Result |
+|---|---|
+| A batch moved a location to another key | [Two records shared the blob](bugs/undone-delete-shares-a-moved-blob.md). Fixed |
+| A copy in another bucket was overwritten after the deletes | That put announced a restored blob as free, and step 5 did not cover it. It now does |
+| 10,000 parts with long locations | [The row is refused](bugs/import-refuses-the-largest-multipart-objects.md). Open |
+| The bucket still exists, with a quota below what it held | The import stops, and says why. It works once the quota is lifted, as the runbook now says |
+| 31 objects with odd keys and fields, inline bodies, attributes, renames and copied parts, in a removed bucket | All were equal, as were the owner, quota and settings |
+| Deletes during a migration, and by imported delete markers | All came back |
+| 120,010 other objects in two counted buckets that share blobs and parts. The import was killed twice, and then the leader | All were equal, and an open upload survived. Deleting them again freed each of 60,007 blobs once, and none that the second bucket still used |

@@ -9,6 +9,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 |---|---|
 | fixed | [Undoing a mass delete lost parts and the bucket's properties](undone-delete-loses-blobs.md) |
 | fixed | [Undoing a mass delete took a later bucket's rules for blobs](undone-delete-takes-later-blob-rules.md) |
+| fixed | [Undoing a mass delete brought back a key that a batch had moved](undone-delete-shares-a-moved-blob.md) |
 | fixed | [`import` dropped parts that had no count](import-drops-uncounted-parts.md) |
 | fixed | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
 | fixed | [A backup finished a half-written backup of any age](resumed-backup-has-any-age.md) |
@@ -233,6 +234,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A stopping voter dropped HTTP requests](stopping-voter-drops-requests.md) |
 | fixed | [`upgrade` called a listener old that had just moved](upgrade-calls-moved-listener-old.md) |
 | fixed | [A copy in the old format can be far larger than its estimate](old-format-copy-exceeds-estimate.md) |
+| open | [`import` refuses an object with very many parts and long locations](import-refuses-the-largest-multipart-objects.md) |
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | narrowed | [A fifth of reads go on failing after a long surge](reads-fail-after-a-long-surge.md) |
 | open | [A restarted one-core listener takes up to a minute to serve](restarted-small-listener-is-slow-to-serve.md) |

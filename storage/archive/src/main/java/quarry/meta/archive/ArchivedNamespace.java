@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.Uncheck;
@@ -115,12 +116,31 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
         });
   }
 
+  private boolean baseHasOtherRow(ByteString key) throws IOException {
+    AtomicBoolean found = new AtomicBoolean();
+    BackupFile.readUpToObjects(
+        archive.store.locationOf(archive.stored(base)),
+        new BackupFile.Visitor() {
+          @Override
+          public void otherRow(StoredRow row) {
+            if (row.getKey().equals(key)) {
+              found.set(true);
+            }
+          }
+        });
+    return found.get();
+  }
+
   private void replay() throws IOException {
+    IOFunction<ChangeEntry, ChangeEntry> withMoves =
+        overlay instanceof Deletions
+            ? new BatchMoves(Objects.requireNonNull(onlyBucket), this::baseHasOtherRow)::asRenames
+            : IOFunction.identity();
     try (ChangeReader reader = archive.changesBetween(base.index(), index)) {
       for (ChangePage page; (page = reader.next()) != null; ) {
         for (ChangeEntry entry : page.getEntriesList()) {
           if (entry.getIndex() <= index) {
-            apply(entry);
+            apply(withMoves.apply(entry));
           }
         }
       }

@@ -12,17 +12,23 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.Archive;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.CompleteOp;
 import quarry.meta.client.CopyOp;
+import quarry.meta.client.DeleteOp;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -211,6 +217,73 @@ class ObjectModelCopiesTest {
     assertThat(exportDeleted(archive, "counted", until))
         .contains("\"countBlobs\":true", "\"key\":\"a\"")
         .doesNotContain("probe");
+  }
+
+  @Test
+  void anUndoneDeleteSharesNoBlobWithTheKeyThatABatchMovedItTo() throws Exception {
+    Path archive = dir.resolve("archive");
+    List<String> buckets = List.of("unshared", "shared-early", "shared-late");
+    run(
+        "source",
+        (client, cli) -> {
+          buckets.forEach(client::createBucket);
+          client.updateBucket("shared-early", BucketUpdate.of().usesObjectModel());
+          whileArchiving(
+              archive,
+              client,
+              () -> {
+                client.updateBucket("shared-late", BucketUpdate.of().usesObjectModel());
+                for (String bucket : buckets) {
+                  Stream.of("a", "b", "c").forEach(key -> client.put(bucket, withBlob(key, key)));
+                  client.batch(bucket, List.of(DeleteOp.of("a"), withBlob("a2", "a")));
+                  client.batch(
+                      bucket, List.of(withBlob("b2", "b"), DeleteOp.of("b"), DeleteOp.of("c")));
+                  client.delete(bucket, "b2");
+                }
+              });
+
+          for (String bucket : buckets) {
+            exportDeleted(archive, bucket);
+            cli.ok("import", dir.resolve(bucket + ".jsonl"));
+            assertThat(client.list(ListQuery.of(bucket)).objects())
+                .extracting(ObjectInfo::key)
+                .as(bucket)
+                .isEqualTo(
+                    bucket.equals("unshared")
+                        ? List.of("a2", "b2", "c")
+                        : List.of("a", "a2", "b", "b2", "c"));
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-refuses-the-largest-multipart-objects.md",
+      withExceptions = AssertionError.class)
+  void anObjectWithTheMostPartsAndLongLocationsCanBeImported() throws Exception {
+    ByteString padding = ByteString.copyFrom(new byte[700]);
+    run(
+        "source",
+        (client, cli) -> {
+          client.createBucket("parts", BucketUpdate.of().countBlobs(true));
+          Upload upload = client.uploads().begin("parts", PutOp.of("talk", 0, ""));
+          try (ExecutorService threads = Executors.newFixedThreadPool(64)) {
+            for (Part part : PARTS) {
+              Part longer =
+                  part.toBuilder().setLocation(part.getLocation().concat(padding)).build();
+              threads.execute(() -> client.uploads().putPart(upload, longer));
+            }
+          }
+          client.uploads().complete(upload, CompleteOp.of("e", PARTS));
+          cli.ok("export", dir.resolve("all.jsonl"));
+          client.delete("parts", "talk");
+
+          cli.ok("import", dir.resolve("all.jsonl"), "--revive", "--blobs-kept");
+        });
+  }
+
+  private static PutOp withBlob(String key, String location) {
+    return PutOp.of(key, 1, "e").location(ByteString.copyFromUtf8(location));
   }
 
   private static void putAndDelete(QuarryClient client, String bucket, String key) {

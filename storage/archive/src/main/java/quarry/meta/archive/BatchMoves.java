@@ -1,0 +1,98 @@
+package quarry.meta.archive;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.function.IOPredicate;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.StoredRow;
+
+/**
+ * Shows {@link Deletions} a batch that deletes a key and puts its location under another as the
+ * rename that it is. Undoing that delete would leave two records of one blob, and deleting either
+ * would then free the other's data.
+ *
+ * <p>A bucket that is marked as sharing blobs is left alone. Two records are safe there, and a copy
+ * can be in one entry with an unrelated delete of its source.
+ */
+final class BatchMoves {
+  /** An entry holds the writes of many clients, and a batch has one credential. */
+  private record Use(ByteString location, String by) {}
+
+  private final String bucket;
+  private final ByteString mark;
+  private final IOPredicate<ByteString> isInBase;
+
+  /** Null while only the base knows. */
+  private @Nullable Boolean sharesBlobs;
+
+  /**
+   * @param isInBase whether the base has another row of this key. It is asked at most once
+   */
+  BatchMoves(String bucket, IOPredicate<ByteString> isInBase) {
+    this.bucket = bucket;
+    this.mark = ByteString.copyFrom(RowKind.OBJECT_MODEL_MARK.key(ByteString.copyFromUtf8(bucket)));
+    this.isInBase = isInBase;
+  }
+
+  /** Takes every entry after the base in order, and gives such deletes their {@code moved_to}. */
+  ChangeEntry asRenames(ChangeEntry entry) throws IOException {
+    for (StoredRow row : entry.getOtherRowsList()) {
+      if (row.getKey().equals(mark)) {
+        sharesBlobs = !row.getValue().isEmpty();
+      }
+    }
+    Map<Integer, ByteString> targets = targetsIn(entry.getChangesList());
+    if (targets.isEmpty() || sharesBlobs()) {
+      return entry;
+    }
+    ChangeEntry.Builder renamed = entry.toBuilder();
+    targets.forEach((at, key) -> renamed.getChangesBuilder(at).setMovedTo(key));
+    return renamed.build();
+  }
+
+  private boolean sharesBlobs() throws IOException {
+    if (sharesBlobs == null) {
+      sharesBlobs = isInBase.test(mark);
+    }
+    return sharesBlobs;
+  }
+
+  /** Gives the key that took each delete's location, by the delete's place. Either may be first. */
+  private Map<Integer, ByteString> targetsIn(List<Change> changes) {
+    Map<Integer, ByteString> targets = new HashMap<>();
+    Map<Use, Integer> unpairedDeletes = new HashMap<>();
+    Map<Use, ByteString> unpairedPuts = new HashMap<>();
+    for (int at = 0; at < changes.size(); at++) {
+      Change change = changes.get(at);
+      Use before = new Use(change.getBefore().getLocation(), change.getBy());
+      Use after = new Use(change.getAfter().getLocation(), change.getBy());
+      if (!change.getBucket().equals(bucket) || before.equals(after)) {
+        continue;
+      }
+      unpairedPuts.remove(before, change.getKey());
+      if (!change.hasAfter()) {
+        ByteString target = unpairedPuts.remove(before);
+        if (target == null) {
+          unpairedDeletes.put(before, at);
+        } else {
+          targets.put(at, target);
+        }
+      } else if (!after.location.isEmpty()) {
+        Integer delete = unpairedDeletes.remove(after);
+        if (delete == null) {
+          unpairedPuts.put(after, change.getKey());
+        } else {
+          targets.put(delete, change.getKey());
+        }
+      }
+    }
+    targets.keySet().removeIf(at -> !changes.get(at).getMovedTo().isEmpty());
+    return targets;
+  }
+}
