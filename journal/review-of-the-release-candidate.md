@@ -66,3 +66,34 @@ For a cache of 1 GiB it took 5 to 11 ms of processor time, and 10 to 67 ms on bu
 | 31 objects with odd keys and fields, inline bodies, attributes, renames and copied parts, in a removed bucket | All were equal, as were the owner, quota and settings |
 | Deletes during a migration, and by imported delete markers | All came back |
 | 120,010 other objects in two counted buckets that share blobs and parts. The import was killed twice, and then the leader | All were equal, and an open upload survived. Deleting them again freed each of 60,007 blobs once, and none that the second bucket still used |
+
+## Three late fixes
+
+A third model-labelled review read these commits, and tried each once on three voters and a listener.
+
+**0552e9d6, `upgrade`.** It never raises the level while the directory lists a node with an old or unknown level. With a listener of 0.3.0 running, all 12 attempts failed while each voter restarted in turn, the listener's parent included. The next succeeded once that listener was upgraded.
+One window grew, by reading alone: an unknown level no longer restarts the 3 s look. So an old listener is missed if it is unlisted at the first look, attaches, and is unlisted again before it reports. The other nodes then refuse it until it is upgraded, which costs no answer. This was left.
+
+**f7b3f6f7, a stopping voter.** The notice changes only what the node reports, so its reads pass the same checks as before. Every new wait has a limit, and they add up to 9 s.
+
+| Trial, with a request whose body never comes | Stop | Result |
+|---|---|---|
+| The leader, during 1,194 writes through another node | 7.5 s | None of its 214 stats was stale, and no write failed |
+| A leader that has lost its majority | 8.2 s | It exited by itself |
+
+The chart allows 30 s, and the unit keeps systemd's default of 90 s. `up` and the manual's advice for containers allow 10 s, which leaves as little as 1 s to close the store before a kill. Two lines of the manual and changelog still named only listeners, and were corrected.
+
+**36f4bb92, `export --deleted`.** It did leave out objects that were really deleted. The trial gave all objects one location, as a data layer that stores a volume's name would, and made 500 deletes amid 500 unrelated puts on 16 threads.
+
+| What a delete and a put must share to be a move | Exported from that archive |
+|---|---|
+| Entry, bucket, credential and location | 453 of 500, with no warning |
+| Also size and etag, as now | 500 of 500 |
+
+Inline objects, and buckets that share or count blobs, are never paired. A move by two writes is within the manual, and is now [an open bug](bugs/undone-delete-guesses-moves.md).
+A wrong guess: a batch might move a location to another bucket unseen. The leader refuses that batch.
+
+**The recorder.** Neither change touches a rule for answers.
+
+- fd05af28 still allows no failed call in an upgrade, but no longer sends HTTP requests to a stopping voter of 0.3.0. That is a narrower promise, which the runbook and changelog state. That script stops no new voter, so `OnCallTest` is what covers the drain.
+- 113e1c2d tolerates an unavailable read of changes under faults, as for every other read, where the run used to end. Gaps, repeats, other errors and a stream that never catches up still fail. But its successful polls counted as reads, and could hide a pause of stats and lists in the printed report. They are now left out of the pauses, though they still count as calls.

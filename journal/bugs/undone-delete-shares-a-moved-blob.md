@@ -15,12 +15,12 @@ The export knew a move only by `moved_to`, which only a rename has. [The example
 
 ## Fix
 
-`BatchMoves` pairs a delete with a put of its location under another key, if both have the same log entry, bucket and credential. The export treats the pair as a rename.
+`BatchMoves` pairs a delete with a put of its location under another key, if both have the same log entry, bucket, credential, size and etag. The export treats the pair as a rename.
 
 The log does not show where a batch ends within an entry. So a bucket that is marked as sharing blobs is left alone: there, a copy can be in one entry with an unrelated delete of its source, which must come back.
 Setting that mark in the export would also have been safe, but it shuts out the bucket's older programs for good.
 
-A move that is made of two separate writes is not recognised, unless they share an entry. The change stream shows that delete as the blob's end too. The runbook says to remove such rows.
+A move that is made of two separate writes is not recognised, unless they share an entry. The change stream shows that delete as the blob's end too. That is [an open bug](undone-delete-guesses-moves.md).
 
 ## The runbook
 

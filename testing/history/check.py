@@ -263,7 +263,7 @@ def describe(history):
         )
     ends = defaultdict(list)
     for call in history.answered:
-        if "boundMs" not in call and call["op"] != "probe":
+        if "boundMs" not in call and call["op"] not in ("probe", "changes"):
             ends[call["via"], "writes" if "effects" in call else "reads"].append(call["end"])
     for kind, each in sorted(ends.items()):
         gaps = sorted(((b - a) / 1e9, (a - origin) / 1e9) for a, b in pairwise([*each, times[-1]]))

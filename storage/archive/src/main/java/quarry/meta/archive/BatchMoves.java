@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.StoredRow;
 
 /**
@@ -21,8 +22,15 @@ import quarry.meta.protocol.wire.StoredRow;
  * can be in one entry with an unrelated delete of its source.
  */
 final class BatchMoves {
-  /** An entry holds the writes of many clients, and a batch has one credential. */
-  private record Use(ByteString location, String by) {}
+  /**
+   * An entry holds the writes of many clients, and a batch has one credential. Unrelated objects
+   * may have one location, such as a volume, so a move must also keep the size and the etag.
+   */
+  private record Use(ByteString location, long size, ByteString etag, String by) {
+    Use(ObjectRecord object, String by) {
+      this(object.getLocation(), object.getSize(), object.getEtagBytes(), by);
+    }
+  }
 
   private final String bucket;
   private final ByteString mark;
@@ -70,8 +78,8 @@ final class BatchMoves {
     Map<Use, ByteString> unpairedPuts = new HashMap<>();
     for (int at = 0; at < changes.size(); at++) {
       Change change = changes.get(at);
-      Use before = new Use(change.getBefore().getLocation(), change.getBy());
-      Use after = new Use(change.getAfter().getLocation(), change.getBy());
+      Use before = new Use(change.getBefore(), change.getBy());
+      Use after = new Use(change.getAfter(), change.getBy());
       if (!change.getBucket().equals(bucket) || before.equals(after)) {
         continue;
       }

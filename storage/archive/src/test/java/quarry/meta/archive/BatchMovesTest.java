@@ -29,6 +29,10 @@ class BatchMovesTest {
     assertThat(deletedIn(delete("a"), delete("b"))).containsExactly("a", "b");
     assertThat(deletedIn(delete("a"), put("b").setBy("another"))).containsExactly("a");
     assertThat(deletedIn(delete("a"), put("b").setBefore(RECORD))).containsExactly("a");
+    assertThat(deletedIn(delete("a"), put("b").setAfter(RECORD.toBuilder().setSize(1))))
+        .containsExactly("a");
+    assertThat(deletedIn(delete("a"), put("b").setAfter(RECORD.toBuilder().setEtag("e"))))
+        .containsExactly("a");
     ObjectRecord inline = ObjectRecord.getDefaultInstance();
     assertThat(deletedIn(delete("a").setBefore(inline), put("b").setAfter(inline)))
         .containsExactly("a");

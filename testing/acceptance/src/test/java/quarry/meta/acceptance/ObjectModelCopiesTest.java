@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -257,6 +258,27 @@ class ObjectModelCopiesTest {
   }
 
   @Test
+  void aDeleteBesideAPutOfOtherDataAtItsLocationIsExported() throws Exception {
+    PutOp unrelated = PutOp.of("new", 2, "other").location(BLOB);
+    assertThat(
+            isExportedAfter(client -> client.batch("logs", List.of(DeleteOp.of("old"), unrelated))))
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/undone-delete-guesses-moves.md",
+      withExceptions = AssertionError.class)
+  void aKeyThatTwoWritesMovedIsNotExportedAsDeleted() throws Exception {
+    Consumer<QuarryClient> move =
+        client -> {
+          client.put("logs", withBlob("new", "blob"));
+          client.delete("logs", "old");
+        };
+    assertThat(isExportedAfter(move)).isFalse();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/import-refuses-the-largest-multipart-objects.md",
       withExceptions = AssertionError.class)
@@ -280,6 +302,28 @@ class ObjectModelCopiesTest {
 
           cli.ok("import", dir.resolve("all.jsonl"), "--revive", "--blobs-kept");
         });
+  }
+
+  /** Puts logs/old at {@link #BLOB}, and tells whether it counts as deleted after the writes. */
+  private boolean isExportedAfter(Consumer<QuarryClient> writes) throws Exception {
+    Path archive = dir.resolve("archive");
+    run(
+        "source",
+        (client, _) -> {
+          Stream.of("logs", "other").forEach(client::createBucket);
+          client.put("logs", withBlob("old", "blob"));
+          whileArchiving(
+              archive,
+              client,
+              () -> {
+                writes.accept(client);
+                client.put("logs", withBlob("gone", "elsewhere"));
+                client.delete("logs", "gone");
+              });
+        });
+    String exported = exportDeleted(archive, "logs");
+    assertThat(exported).contains("\"gone\"");
+    return exported.contains("\"old\"");
   }
 
   private static PutOp withBlob(String key, String location) {
