@@ -35,3 +35,51 @@ These runs did not check P8, P9, credentials, wrong clocks, full or stalled disk
 In a bucket with uploads, the second recorder checks a view's objects exactly, and its bytes only from below.
 
 `ledgerview rebuild --no-wait`, `--if-target-version`, `update-bucket --if-id`, `CheckOp`'s conditions and `ListQuery.escapeGlob` had no test. Each worked at the first try, and now has one.
+
+## The runs
+
+Each ran on `9455ea54`, and again on `fd05af28`, which has both fixes. They had 12 cores of a machine that CI also used, with up to four runs at once, and a load average of up to 310. No checker found a violation.
+
+| Second recorder | Calls on `9455ea54` | Failed | Calls on `fd05af28` | Failed |
+|---|---|---|---|---|
+| `faults --writes 20000 --reads 2000 --calm 12 --java-options=-Xmx1g` | 2,005,054 | 0 | 1,999,846 | 0 |
+| `upgrade` | 556,027 | **1, which fails the run** | 657,740 | 0 |
+| `upgrade-faults` | 672,578 | 0, but **`upgrade` was refused** | 798,710 | 4 |
+| `ranges --writes 3000 --reads 12000 --location-bytes 600 --memory 24MiB` | 2,586,631 | 1 | 1,359,334 | 0 |
+
+- The first run's median second had 20,042 and 20,021 acknowledged writes. Over all faults the means were 18,957 and 18,514.
+- The four failures under faults were HTTP writes in flight when two nodes were killed. At format level 2 they have no id, so the caller cannot retry them.
+- The first `ranges` run's failure was a read under a pin whose listener was killed.
+- An HTTP caller turns to another node when that is safe, as a load balancer would, and such a call has not failed. Nor has a probe, which asks one node once.
+
+| Fault rig: operations, and faults | `9455ea54` | `fd05af28` |
+|---|---|---|
+| Any fault, with `--operators`, seed 46 | 192,678, 19 | 116,013, 11 |
+| `--large --ranges`, seed 47 | 268,798, 11 | 252,104, 11 |
+| `--upgrade-from`, seed 48 | 184,441, 18 | 175,066, 16 |
+| Failovers, held writes and dead listeners, seed 49 | 281,708, 16 | 77,480, 6 |
+
+After each run, the second recorder plants 14 to 20 lies in a copy of the history's start, one at a time, and every one was caught in these runs.
+They include a stale or short listing on each interface, a lost write, a refused write that happened, part of a batch, an ignored quota, a gap, a repeat and a view that counts twice.
+
+## Changes of the recorder after a failure
+
+- **The calm upgrade takes a voter out of the HTTP callers' list 2 s before it stops,** as the corrected runbook says. The stopping voter runs 0.3.0, so no fix could help. Listeners stay in the list, and still no call may fail.
+- **The first `ranges` run on `fd05af28` ended early.** A failover took 2 s at a load average of 130, and the client [shed](../docs/guides/client.md#overload) at least 2,262 reads.
+  One was the stream's, and the recorder took that for fatal. The 1,539,918 calls before it have no violation. It now counts the failure and reads on.
+- **That change hung the second run at its end,** because the recorder now waited for the stream's calls to stop. That history was not checked. The table has the third run, which had the cores to itself but for CI.
+- In rehearsals, the recorder first dropped every change by a wrong test of its kind, which gave 64,351 false alarms and hid one planted lie. It then began uploads while 0.3.0's client read the stream, which rightly refused.
+  Five other rehearsals passed, with one write in doubt and one lost pin, both at a kill.
+
+## Pauses of over 10 s
+
+The second recorder saw none. Its longest was 9.9 s, for the proxy while every listener restarted with no Quarry behind it. Java reads paused for at most 1.5 s.
+
+The fault rig's writes paused that long 13 times, and twice more in a rehearsal.
+
+- **Thirteen pauses, of 11 to 43 s, lacked a majority,** after kills, stops, and old or wrong disks. A JVM took up to 15 s to listen on these cores. In the rehearsal, on four cores, one began 6 s before its fault, amid elections.
+- **Two, of 10.4 and 13.7 s, seemed to have no fault.** The leader logged ticks and answered checks, but decided nothing, and we first suspected the write path's locks.
+  The cause was the fault `held-writes`, which cuts clients off from the leader for over 6 s before the rig records its start.
+
+Twice the rig took about a minute to become whole, because checkpoints of 14 MB took 35 and 44 s to copy from a voter. Writes went on meanwhile.
+The likely cause is `BackgroundSendRate`, which pauses and falls to 1 MiB/s when round trips lengthen, as they do on starved cores. We did not confirm that.

@@ -309,7 +309,6 @@ public final class Clients {
     private final Map<String, Object> event = new HashMap<>();
 
     Call(String op) {
-      unfinished.incrementAndGet();
       with("op", op).with("via", name).with("start", System.nanoTime());
     }
 
@@ -347,7 +346,10 @@ public final class Clients {
     }
 
     CompletableFuture<String> after(CompletableFuture<Void> answered) {
-      return answered.handle((_, e) -> end(e instanceof CompletionException ? e.getCause() : e));
+      unfinished.incrementAndGet();
+      return answered
+          .handle((_, e) -> end(e instanceof CompletionException ? e.getCause() : e))
+          .whenComplete((_, _) -> unfinished.decrementAndGet());
     }
 
     private String end(Throwable error) {
@@ -360,7 +362,6 @@ public final class Clients {
         with("message", error.getMessage());
       }
       print(with("end", System.nanoTime()).with("outcome", outcome).event);
-      unfinished.decrementAndGet();
       return outcome;
     }
   }
