@@ -1,10 +1,10 @@
-# Undoing a mass delete has to guess which deletes were moves
+# Undoing a mass delete guessed which deletes were moves
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** [a model-labelled review](../review-of-the-release-candidate.md#three-late-fixes), on a real cluster
 
-## How it shows
+## How it showed
 
 Both cases need a bucket that is not marked as sharing blobs, and a program that puts one location under two keys.
 
@@ -18,10 +18,18 @@ A collector that frees the blob of every delete in the change stream would alrea
 
 The log has no mark for a move other than a rename, and the archive does not show where a batch ends within an entry.
 
-## A possible fix
+## Fix
 
-The export could sort deleted and live records by location, and report each location that would have two records. That takes a second external sort of the bucket, which was too large a change for the release day.
+Two rules that guessed were each wrong in one direction. Pairing by location left out 47 of 500 real deletes. Pairing by size and etag too let a resized move come back. So the export no longer guesses.
+
+`LocationClashes` sorts the deleted objects by location, together with the live objects of all buckets at the archive's end. If a location has two holders, or `BatchMoves` sees a pair in one entry, the export refuses and names both keys.
+`--shared-locations skip` then keeps only the last holder, and `keep` exports every deleted key, as 0.3.0 did.
+
+The check reads the base twice more and replays the changes once more. That has not been timed on a large archive. It is skipped with `keep`, and for buckets that are marked as sharing blobs.
+
+If two writes moved a location and its new key has since been overwritten, nothing clashes, and the old key comes back. No other record has that location then, but its data may have been freed by the overwrite.
 
 ## Tests
 
-`ObjectModelCopiesTest.aKeyThatTwoWritesMovedIsNotExportedAsDeleted` is expected to fail. The second case has no test, because its changes equal those of a real move.
+`ObjectModelCopiesTest.theOperatorDecidesOnADeletedKeyWhoseLocationAnotherHas` replaces the test that was expected to fail, and the one that required a resized move to be exported. It has five kinds of move, each with the default, `skip` and `keep`.
+The test of moves by a batch now passes `skip` for the same assertions, and also checks the refusal and `keep`.

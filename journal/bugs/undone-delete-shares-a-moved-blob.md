@@ -20,7 +20,7 @@ The export knew a move only by `moved_to`, which only a rename has. [The example
 The log does not show where a batch ends within an entry. So a bucket that is marked as sharing blobs is left alone: there, a copy can be in one entry with an unrelated delete of its source, which must come back.
 Setting that mark in the export would also have been safe, but it shuts out the bucket's older programs for good.
 
-A move that is made of two separate writes is not recognised, unless they share an entry. The change stream shows that delete as the blob's end too. That is [an open bug](undone-delete-guesses-moves.md).
+That rule alone missed moves made of two writes, and could mistake two writes for a move. [The export now refuses until the operator decides](undone-delete-guesses-moves.md).
 
 ## The runbook
 

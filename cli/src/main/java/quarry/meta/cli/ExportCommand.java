@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchivedNamespace;
+import quarry.meta.archive.SharedLocations;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.files.Presence;
 import quarry.meta.transfer.Exporter;
@@ -62,6 +63,14 @@ final class ExportCommand implements Callable<Integer> {
               + " archive.")
   private boolean acrossGaps;
 
+  @Option(
+      names = "--shared-locations",
+      paramLabel = "skip|keep",
+      description =
+          "With --deleted: what to do with an object whose location another key has too. By default"
+              + " the export refuses.")
+  private SharedLocations shared = SharedLocations.REFUSE;
+
   @Mixin private ClientOptions cluster;
   @Mixin private Output output;
 
@@ -79,6 +88,8 @@ final class ExportCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--deleted needs --bucket, and --time or --index");
     } else if (!deleted && (until != null || by != null || acrossGaps)) {
       throw new IllegalArgumentException("--until, --by and --across-gaps need --deleted");
+    } else if (!deleted && shared != SharedLocations.REFUSE) {
+      throw new IllegalArgumentException("--shared-locations needs --deleted");
     }
     Exporter.Result result;
     try (ProgressBar progress = new ProgressBar(output.err())) {
@@ -121,6 +132,6 @@ final class ExportCommand implements Callable<Integer> {
       return archive.bucketAt(index, bucket, beside);
     }
     long last = until == null ? archive.end().index() : archive.indexAtMoment(until.toEpochMilli());
-    return archive.deletedBetween(index, last, bucket, by, acrossGaps, beside);
+    return archive.deletedBetween(index, last, bucket, by, acrossGaps, shared, beside);
   }
 }

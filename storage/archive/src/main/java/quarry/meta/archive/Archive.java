@@ -266,6 +266,7 @@ public final class Archive {
       String bucket,
       @Nullable String by,
       boolean acrossGaps,
+      SharedLocations shared,
       Path scratch)
       throws IOException {
     Point base = requireBase(afterIndex);
@@ -279,8 +280,29 @@ public final class Archive {
           "the archive cannot tell which of those keys were written again: %s. If none was written then, add --across-gaps"
               .formatted(whyEndsAt(reach)));
     }
-    Deletions deletions = new Deletions(afterIndex, throughIndex, by);
-    return new ArchivedNamespace(this, base, end().index(), bucket, deletions, scratch);
+    Deletions deletions = new Deletions(afterIndex, throughIndex, by, shared);
+    long end = end().index();
+    ArchivedNamespace deleted = new ArchivedNamespace(this, base, end, bucket, deletions, scratch);
+    try (LocationClashes clashes = new LocationClashes(scratch)) {
+      if (shared != SharedLocations.KEEP && !deleted.sharesBlobs()) {
+        deleted.scan(0, clashes::addDeleted);
+      }
+      if (!clashes.isEmpty()) {
+        try (ArchivedNamespace live =
+            namespaceAt(baseFor(end).isPresent() ? end : reach, scratch)) {
+          live.scan(0, clashes::addLive);
+        }
+        clashes.forEach(
+            (key, other) -> {
+              shared.requireSkip(bucket + "/" + key.toStringUtf8(), other);
+              deleted.leaveOut(bucket, key);
+            });
+      }
+      return deleted;
+    } catch (IOException | RuntimeException e) {
+      deleted.close();
+      throw e;
+    }
   }
 
   private Point requireBase(long index) {

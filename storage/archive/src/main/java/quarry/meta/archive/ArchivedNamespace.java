@@ -133,8 +133,9 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
 
   private void replay() throws IOException {
     IOFunction<ChangeEntry, ChangeEntry> withMoves =
-        overlay instanceof Deletions
-            ? new BatchMoves(Objects.requireNonNull(onlyBucket), this::baseHasOtherRow)::asRenames
+        overlay instanceof Deletions deletions
+            ? new BatchMoves(deletions, Objects.requireNonNull(onlyBucket), this::baseHasOtherRow)
+                ::asRenames
             : IOFunction.identity();
     try (ChangeReader reader = archive.changesBetween(base.index(), index)) {
       for (ChangePage page; (page = reader.next()) != null; ) {
@@ -186,6 +187,24 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
       case BUCKET_UPDATED, UPLOAD, PARTS_FREED -> {} // The entry's other rows have it.
       case UNRECOGNIZED -> throw new IOException("a later release archived a change of a new kind");
     }
+  }
+
+  /** Whether a bucket of the result is marked as sharing blobs. */
+  boolean sharesBlobs() throws IOException {
+    AtomicBoolean marked = new AtomicBoolean();
+    scanOtherRows(
+        row -> {
+          BucketRecord part = OtherRows.asBucket(row);
+          if (part != null && part.getObjectModel()) {
+            marked.set(true);
+          }
+        });
+    return marked.get();
+  }
+
+  /** Takes a key out of a replay of {@link Deletions}. Not during a scan. */
+  void leaveOut(String bucket, ByteString key) throws IOException {
+    changed.add(Keys.object(ByteString.copyFromUtf8(bucket), key), Deletions.leftOut());
   }
 
   /** Only all buckets together can be compared with the log. */

@@ -16,7 +16,9 @@ import quarry.meta.protocol.wire.StoredRow;
 /**
  * Shows {@link Deletions} a batch that deletes a key and puts its location under another as the
  * rename that it is. Undoing that delete would leave two records of one blob, and deleting either
- * would then free the other's data.
+ * would then free the other's data. Two unrelated writes in one entry can look the same, so {@link
+ * SharedLocations} decides. Unlike {@link LocationClashes}, this also sees a move whose target has
+ * since been overwritten.
  *
  * <p>A bucket that is marked as sharing blobs is left alone. Two records are safe there, and a copy
  * can be in one entry with an unrelated delete of its source.
@@ -32,6 +34,7 @@ final class BatchMoves {
     }
   }
 
+  private final Deletions deletions;
   private final String bucket;
   private final ByteString mark;
   private final IOPredicate<ByteString> isInBase;
@@ -42,7 +45,8 @@ final class BatchMoves {
   /**
    * @param isInBase whether the base has another row of this key. It is asked at most once
    */
-  BatchMoves(String bucket, IOPredicate<ByteString> isInBase) {
+  BatchMoves(Deletions deletions, String bucket, IOPredicate<ByteString> isInBase) {
+    this.deletions = deletions;
     this.bucket = bucket;
     this.mark = ByteString.copyFrom(RowKind.OBJECT_MODEL_MARK.key(ByteString.copyFromUtf8(bucket)));
     this.isInBase = isInBase;
@@ -56,9 +60,17 @@ final class BatchMoves {
       }
     }
     Map<Integer, ByteString> targets = targetsIn(entry.getChangesList());
-    if (targets.isEmpty() || sharesBlobs()) {
+    targets.keySet().removeIf(at -> !deletions.include(entry.getIndex(), entry.getChanges(at)));
+    if (targets.isEmpty() || deletions.shared() == SharedLocations.KEEP || sharesBlobs()) {
       return entry;
     }
+    targets.forEach(
+        (at, key) ->
+            deletions
+                .shared()
+                .requireSkip(
+                    bucket + "/" + entry.getChanges(at).getKey().toStringUtf8(),
+                    bucket + "/" + key.toStringUtf8()));
     ChangeEntry.Builder renamed = entry.toBuilder();
     targets.forEach((at, key) -> renamed.getChangesBuilder(at).setMovedTo(key));
     return renamed.build();
@@ -100,7 +112,6 @@ final class BatchMoves {
         }
       }
     }
-    targets.keySet().removeIf(at -> !changes.get(at).getMovedTo().isEmpty());
     return targets;
   }
 }

@@ -15,10 +15,16 @@ import quarry.meta.protocol.wire.ObjectRecord;
  * @param throughIndex and up to this one
  * @param by the name of the credential that made them, or null for any
  */
-record Deletions(long afterIndex, long throughIndex, @Nullable String by) implements Overlay {
+record Deletions(long afterIndex, long throughIndex, @Nullable String by, SharedLocations shared)
+    implements Overlay {
   // A value is one of these, and then the last record that was written, if the replay saw one.
   private static final byte OTHER = 0;
   private static final byte CHOSEN = 1;
+
+  /** The value of a change that takes its key out of the result. */
+  static byte[] leftOut() {
+    return new byte[] {OTHER};
+  }
 
   /** Whether this change of an object is one of the deletes. */
   boolean include(long index, Change change) {

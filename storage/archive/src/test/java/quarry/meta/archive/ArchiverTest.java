@@ -165,9 +165,12 @@ class ArchiverTest extends ArchiveFixture {
       }
       assertThatThrownBy(() -> archive.indexAt(before.timeMs() + 500))
           .hasMessageContaining("a gap from index 10");
-      assertThatThrownBy(() -> archive.deletedBetween(5, 35, "logs", null, false, temp))
+      assertThatThrownBy(
+              () ->
+                  archive.deletedBetween(5, 35, "logs", null, false, SharedLocations.REFUSE, temp))
           .hasMessageContaining("a gap from index 10");
-      assertThatThrownBy(() -> archive.deletedBetween(5, 8, "logs", null, false, temp))
+      assertThatThrownBy(
+              () -> archive.deletedBetween(5, 8, "logs", null, false, SharedLocations.REFUSE, temp))
           .as("the keys may have been written again in the gap")
           .hasMessageContaining("a gap from index 10");
     }

@@ -39,11 +39,12 @@ class BatchMovesTest {
   }
 
   private static List<String> deletedIn(Change.Builder... changes) throws IOException {
-    ChangeEntry.Builder entry = ChangeEntry.newBuilder();
+    ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(1);
     List.of(changes).forEach(entry::addChanges);
-    return new BatchMoves("logs", _ -> false)
+    Deletions deletions = new Deletions(0, 1, null, SharedLocations.SKIP);
+    return new BatchMoves(deletions, "logs", _ -> false)
         .asRenames(entry.build()).getChangesList().stream()
-            .filter(change -> new Deletions(0, 1, null).include(1, change))
+            .filter(change -> deletions.include(1, change))
             .map(change -> change.getKey().toStringUtf8())
             .toList();
   }

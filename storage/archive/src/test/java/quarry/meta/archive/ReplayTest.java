@@ -168,7 +168,8 @@ class ReplayTest extends ArchiveFixture {
       assertThat(deleted(archive, from, until + 1, null))
           .isEqualTo(at(whole, "changed", "late", "new", "old", "theirs"));
       try (ArchivedNamespace gone =
-          archive.deletedBetween(from, until, "logs-2", null, false, temp)) {
+          archive.deletedBetween(
+              from, until, "logs-2", null, false, SharedLocations.REFUSE, temp)) {
         assertThat(gone.buckets()).extracting(BucketRecord::getName).containsExactly("logs-2");
         assertThat(State.of(gone).objects()).isEqualTo(at(whole, "other"));
       }
@@ -197,7 +198,8 @@ class ReplayTest extends ArchiveFixture {
   private List<BucketObjects> deletedAcrossGaps(Archive archive, long after, long until)
       throws IOException {
     assertThat(archive.gaps()).hasSize(1);
-    try (ArchivedNamespace gone = archive.deletedBetween(after, until, "logs", null, true, temp)) {
+    try (ArchivedNamespace gone =
+        archive.deletedBetween(after, until, "logs", null, true, SharedLocations.REFUSE, temp)) {
       return State.of(gone).objects();
     }
   }
@@ -266,7 +268,7 @@ class ReplayTest extends ArchiveFixture {
   private List<BucketObjects> deleted(Archive archive, long after, long until, @Nullable String by)
       throws IOException {
     try (ArchivedNamespace deleted =
-        archive.deletedBetween(after, until, "logs", by, false, temp)) {
+        archive.deletedBetween(after, until, "logs", by, false, SharedLocations.REFUSE, temp)) {
       return State.of(deleted).objects();
     }
   }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -244,7 +243,11 @@ class ObjectModelCopiesTest {
               });
 
           for (String bucket : buckets) {
-            exportDeleted(archive, bucket);
+            assertThat(exportDeleted(archive, bucket).contains("--shared-locations skip"))
+                .isEqualTo(bucket.equals("unshared"));
+            assertThat(exportDeleted(archive, bucket, "--shared-locations=keep", "--force"))
+                .contains("\"key\":\"a\"", "\"key\":\"b\"");
+            exportDeleted(archive, bucket, "--shared-locations=skip", "--force");
             cli.ok("import", dir.resolve(bucket + ".jsonl"));
             assertThat(client.list(ListQuery.of(bucket)).objects())
                 .extracting(ObjectInfo::key)
@@ -258,24 +261,48 @@ class ObjectModelCopiesTest {
   }
 
   @Test
-  void aDeleteBesideAPutOfOtherDataAtItsLocationIsExported() throws Exception {
-    PutOp unrelated = PutOp.of("new", 2, "other").location(BLOB);
-    assertThat(
-            isExportedAfter(client -> client.batch("logs", List.of(DeleteOp.of("old"), unrelated))))
-        .isTrue();
-  }
+  void theOperatorDecidesOnADeletedKeyWhoseLocationAnotherHas() throws Exception {
+    Path archive = dir.resolve("archive");
+    List<String> buckets = List.of("two-writes", "put-early", "resized", "across", "both-gone");
+    run(
+        "source",
+        (client, _) -> {
+          client.createBucket("other");
+          for (String bucket : buckets) {
+            client.createBucket(bucket);
+            client.put(bucket, withBlob("old", bucket));
+            client.put(bucket, withBlob("gone", bucket + "2"));
+          }
+          client.put("put-early", withBlob("new", "put-early"));
+          whileArchiving(
+              archive,
+              client,
+              () -> {
+                client.put("two-writes", withBlob("new", "two-writes"));
+                client.put("other", withBlob("new", "across"));
+                client.put("both-gone", withBlob("renewed", "both-gone"));
+                client.delete("both-gone", "renewed");
+                PutOp resized =
+                    PutOp.of("new", 2, "x").location(ByteString.copyFromUtf8("resized"));
+                client.batch("resized", List.of(DeleteOp.of("old"), resized));
+                for (String bucket : buckets) {
+                  client.delete(bucket, "old");
+                  client.delete(bucket, "gone");
+                }
+              });
+        });
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/undone-delete-guesses-moves.md",
-      withExceptions = AssertionError.class)
-  void aKeyThatTwoWritesMovedIsNotExportedAsDeleted() throws Exception {
-    Consumer<QuarryClient> move =
-        client -> {
-          client.put("logs", withBlob("new", "blob"));
-          client.delete("logs", "old");
-        };
-    assertThat(isExportedAfter(move)).isFalse();
+    for (String bucket : buckets) {
+      assertThat(exportDeleted(archive, bucket))
+          .contains("'" + bucket + "/old' has the same location");
+      assertThat(dir.resolve(bucket + ".jsonl")).doesNotExist();
+      assertThat(exportDeleted(archive, bucket, "--shared-locations=keep"))
+          .contains("\"old\"", "\"gone\"");
+      assertThat(exportDeleted(archive, bucket, "--shared-locations=skip", "--force"))
+          .contains("\"gone\"")
+          .doesNotContain("\"old\"");
+    }
+    assertThat(dir.resolve("both-gone.jsonl")).content().contains("\"renewed\"");
   }
 
   @Test
@@ -302,28 +329,6 @@ class ObjectModelCopiesTest {
 
           cli.ok("import", dir.resolve("all.jsonl"), "--revive", "--blobs-kept");
         });
-  }
-
-  /** Puts logs/old at {@link #BLOB}, and tells whether it counts as deleted after the writes. */
-  private boolean isExportedAfter(Consumer<QuarryClient> writes) throws Exception {
-    Path archive = dir.resolve("archive");
-    run(
-        "source",
-        (client, _) -> {
-          Stream.of("logs", "other").forEach(client::createBucket);
-          client.put("logs", withBlob("old", "blob"));
-          whileArchiving(
-              archive,
-              client,
-              () -> {
-                writes.accept(client);
-                client.put("logs", withBlob("gone", "elsewhere"));
-                client.delete("logs", "gone");
-              });
-        });
-    String exported = exportDeleted(archive, "logs");
-    assertThat(exported).contains("\"gone\"");
-    return exported.contains("\"old\"");
   }
 
   private static PutOp withBlob(String key, String location) {
