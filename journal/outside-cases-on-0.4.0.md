@@ -23,3 +23,29 @@ Eight of the adapted billing cases were run on 0.2.0, and still show there. Nobo
 
 All 157 ran again at `6d1b077f`, with the same patch and without `--control`. That commit has the routing, the small clients, the bulk load, quotas, copies and uploads.
 152 held. The other five are the assumption and the four that no longer apply, above. One of the 152 first failed to set up, because we had left it a Java 17 to compile with.
+
+## The frozen commit
+
+All 157 ran once at `9455ea54`, from a fresh clone, six at a time on eight shared cores. The machine's load average was between 45 and 306. Later fixes were not in this run.
+152 held, and the same five did not. The five newest also held with `--control`. `./quarry-meta demo` checked 524,325 answers with none wrong or failed, and the tutorial worked from `up` to the restart.
+
+| Case | Result | Cause |
+|---|---|---|
+| `trust-disk-on-old-copy-loses-writes` | Shows | The assumption. Its control holds |
+| `level-1-removed-voter-revives-old-log` | No longer applies | The cluster goes to level 2 by itself, and one voter of two then cannot remove the other |
+| `old-listener-lists-records-as-whole` | No longer applies | The voter refuses the listener of 0.1.0, which never becomes ready |
+| `level-1-revocation-lost-with-leader` | No longer applies | This release's command refuses the voters of 0.1.0 |
+| `upgrade-accepted-with-voter-down` | Did not set up, and is replaced | A voter refuses to start beside 0.1.0 |
+
+We were wrong to say that the last one no longer applies, since its promise stands. The patch now starts it on `PREVIOUS_QUARRY_META`, and fails it on any change of level.
+From 0.3.0 it holds, with `--control` too. From 0.1.0 to 0.2.0 it still shows. Nobody else has checked that change.
+
+Some cases hold without proving much, so we read why.
+
+| Case | What its verdict hides |
+|---|---|
+| `deleted-objects-fill-listener-disk` | Two of its 20 lists got no answer. That is [an open bug](bugs/list-over-deleted-keys-hangs.md) |
+| `flipped-bit-deletes-the-cold-log` | The cold log is kept and served, but the archive still has a gap where the damaged log was, [as the fix says](bugs/damaged-log-deletes-the-cold-log.md) |
+| `restored-founder-forks-log`, `removed-founder-serves-second-cluster` | They end when growth is refused. With `--no-old-images`, both controls hold |
+| `copied-voter-runs-beside-original` | The copy is refused for want of `--moved`. With that flag, the control's copy is refused as already running |
+| `bare-index-goes-on-in-restored-log` | It gets 400 for want of `trustIndex`. The control's cursor gets `WrongCluster` |
