@@ -44,7 +44,7 @@ Some cases hold without proving much, so we read why.
 
 | Case | What its verdict hides |
 |---|---|
-| `deleted-objects-fill-listener-disk` | Two of its 20 lists got no answer. That is [an open bug](bugs/list-over-deleted-keys-hangs.md) |
+| `deleted-objects-fill-listener-disk` | Two of its 20 lists got no answer. That is [an open bug](bugs/disk-read-is-never-submitted.md) |
 | `flipped-bit-deletes-the-cold-log` | The cold log is kept and served, but the archive still has a gap where the damaged log was, [as the fix says](bugs/damaged-log-deletes-the-cold-log.md) |
 | `restored-founder-forks-log`, `removed-founder-serves-second-cluster` | They end when growth is refused. With `--no-old-images`, both controls hold |
 | `copied-voter-runs-beside-original` | The copy is refused for want of `--moved`. With that flag, the control's copy is refused as already running |

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AioQueueTest implements ReadQueue.Done {
   private static final int PAGE = DiskFile.ALIGNMENT;
@@ -25,6 +26,7 @@ class AioQueueTest implements ReadQueue.Done {
   private final Deque<Runnable> forWorkers = new ArrayDeque<>();
   private final List<Object> outcomes = new ArrayList<>();
   private int readByWorkers;
+  private Runnable addNext = () -> {};
 
   /** A direct read of a page that is dirty in the cache must wait until that has been written. */
   @Test
@@ -46,10 +48,26 @@ class AioQueueTest implements ReadQueue.Done {
     assertThat(read(folder.resolve("short"), 2 * PAGE)).isInstanceOf(EOFException.class);
   }
 
-  private Object read(Path path, int length) throws IOException {
+  @Test
+  @ExpectedToFail("journal/bugs/disk-read-is-never-submitted.md")
+  void aReadThatFollowsOneByAWorkerIsStarted() throws IOException {
+    new DiskFolder(folder).write("short", new byte[PAGE]);
+
+    // A read past the end always goes to a worker.
+    assertThat(read(folder.resolve("short"), 2 * PAGE, PAGE)).isEqualTo(new byte[PAGE]);
+  }
+
+  /** Asks for each length when the one before has ended, and returns the last outcome. */
+  private Object read(Path path, int... lengths) throws IOException {
     try (DiskFile file = DiskFile.open(path, Libc.O_RDONLY, true);
         AioQueue queue = new AioQueue(new ExecutorQueue(forWorkers::add, Runnable::run))) {
-      queue.add(file, 0, length, this);
+      addNext =
+          () -> {
+            if (outcomes.size() < lengths.length) {
+              queue.add(file, 0, lengths[outcomes.size()], this);
+            }
+          };
+      addNext.run();
       queue.submit();
       await()
           .pollInSameThread()
@@ -60,20 +78,22 @@ class AioQueueTest implements ReadQueue.Done {
                 for (; !forWorkers.isEmpty(); readByWorkers++) {
                   forWorkers.remove().run();
                 }
-                return !outcomes.isEmpty();
+                return outcomes.size() >= lengths.length;
               });
     }
-    assertThat(outcomes).hasSize(1);
-    return outcomes.removeFirst();
+    assertThat(outcomes).hasSize(lengths.length);
+    return outcomes.removeLast();
   }
 
   @Override
   public void read(MemorySegment bytes) {
     outcomes.add(bytes.toArray(JAVA_BYTE));
+    addNext.run();
   }
 
   @Override
   public void failed(IOException cause) {
     outcomes.add(cause);
+    addNext.run();
   }
 }
