@@ -97,3 +97,20 @@ A wrong guess: a batch might move a location to another bucket unseen. The leade
 
 - fd05af28 still allows no failed call in an upgrade, but no longer sends HTTP requests to a stopping voter of 0.3.0. That is a narrower promise, which the runbook and changelog state. That script stops no new voter, so `OnCallTest` is what covers the drain.
 - 113e1c2d tolerates an unavailable read of changes under faults, as for every other read, where the run used to end. Gaps, repeats, other errors and a stream that never catches up still fail. But its successful polls counted as reads, and could hide a pause of stats and lists in the printed report. They are now left out of the pauses, though they still count as calls.
+
+## Shared locations
+
+A fourth model-labelled review read 97f26380, and tried `export --deleted` on one voter, a listener and an archiver. It found no regression, and changed no product code.
+
+| Trial, with the default | Result |
+|---|---|
+| A rename, a chain of renames, a rename and then a delete, a rename over another key | The right keys |
+| Copies within and between buckets, a copied multipart object, objects without a location, a removed bucket | The right keys |
+| An archive of 0.3.0 | 99 of 99 rows, the same as with `keep` |
+| A million objects | 99,999 of 99,999 rows, in [1.7 times the time of `keep`](bugs/undone-delete-guesses-moves.md#fix) |
+| A put and a delete from a marked bucket to an unmarked one, or to a key that is then overwritten | [The old key is exported without a refusal](bugs/undone-delete-guesses-moves.md#what-remains), so the bug is only narrowed |
+
+A fault run of 60 s (seed 232342411) passed. Its cores were overloaded, so it had four faults and only one export of deleted objects, which was not refused.
+`--across-gaps` was checked only by reading and by `ReplayTest`, which has no real cluster. `skip` does not say how many keys it left out.
+
+`BatchMovesTest` has the same assertions, now under `skip`. `ObjectModelCopiesTest` keeps its assertions for batches, and adds the refusal and `keep`. A resized move used to be exported by default, and must now be refused, and exported with `keep`. So neither test allows a silent loss.

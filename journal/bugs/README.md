@@ -10,7 +10,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Undoing a mass delete lost parts and the bucket's properties](undone-delete-loses-blobs.md) |
 | fixed | [Undoing a mass delete took a later bucket's rules for blobs](undone-delete-takes-later-blob-rules.md) |
 | fixed | [Undoing a mass delete brought back a key that a batch had moved](undone-delete-shares-a-moved-blob.md) |
-| fixed | [Undoing a mass delete guessed which deletes were moves](undone-delete-guesses-moves.md) |
+| narrowed | [Undoing a mass delete guessed which deletes were moves](undone-delete-guesses-moves.md) |
 | fixed | [`import` dropped parts that had no count](import-drops-uncounted-parts.md) |
 | fixed | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
 | fixed | [A backup finished a half-written backup of any age](resumed-backup-has-any-age.md) |

@@ -331,6 +331,30 @@ class ObjectModelCopiesTest {
         });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/undone-delete-guesses-moves.md",
+      withExceptions = AssertionError.class)
+  void aMoveFromAMarkedBucketToAnUnmarkedOneIsNoticed() throws Exception {
+    Path archive = dir.resolve("archive");
+    run(
+        "source",
+        (client, _) -> {
+          Stream.of("marked", "plain").forEach(client::createBucket);
+          client.updateBucket("marked", BucketUpdate.of().usesObjectModel());
+          client.put("marked", withBlob("old", "blob"));
+          whileArchiving(
+              archive,
+              client,
+              () -> {
+                client.put("plain", withBlob("new", "blob"));
+                client.delete("marked", "old");
+              });
+        });
+
+    assertThat(exportDeleted(archive, "marked")).contains("has the same location");
+  }
+
   private static PutOp withBlob(String key, String location) {
     return PutOp.of(key, 1, "e").location(ByteString.copyFromUtf8(location));
   }
