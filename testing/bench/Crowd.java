@@ -18,17 +18,17 @@ import quarry.meta.client.QuarryException;
 
 /**
  * Starts many default clients within SPREAD seconds of START. Until END, each stats a key of its
- * own once a second, and checks its version. The exit code is 1 unless every stat was right.
+ * own every GAP seconds, and checks its version. The exit code is 1 unless every stat was right.
  *
  * <p>Until WARM, other clients come and go, because a cold JVM is too slow to start a crowd. The
  * three times are in epoch seconds. Each stat prints a line of CSV at the end.
  *
  * <p>{@code java -cp CLIENT_JAR Crowd.java VOTER,VOTER... CREDENTIALS CLIENTS WARM START SPREAD
- * END}
+ * END GAP}
  */
 public final class Crowd {
   private static final int WARMING_THREADS = 2;
-  private static final long STAT_GAP_MILLIS = 1000;
+  private static final long LINGER_MILLIS = 1000;
   private static final String RIGHT = "right";
 
   private record Stored(String bucket, String key, long version) {
@@ -50,6 +50,7 @@ public final class Crowd {
     long start = millis(args[4]);
     long spread = millis(args[5]);
     long end = millis(args[6]);
+    long gap = millis(args[7]);
     List<Stored> keys = store(clients, Integer.parseInt(args[2]));
     warm(clients, keys.getFirst(), millis(args[3]));
 
@@ -59,7 +60,7 @@ public final class Crowd {
       for (Stored key : keys) {
         QuarryClient client = clients.get(); // It connects only for its first call.
         long first = start + ThreadLocalRandom.current().nextLong(spread);
-        callers.add(threads.submit(() -> lines.addAll(read(client, key, first, end))));
+        callers.add(threads.submit(() -> lines.addAll(read(client, key, first, end, gap))));
       }
     }
     for (Future<?> caller : callers) {
@@ -114,7 +115,7 @@ public final class Crowd {
     }
   }
 
-  private static List<String> read(QuarryClient client, Stored key, long first, long end)
+  private static List<String> read(QuarryClient client, Stored key, long first, long end, long gap)
       throws InterruptedException {
     List<String> lines = new ArrayList<>();
     try (client) {
@@ -124,9 +125,9 @@ public final class Crowd {
         String outcome = key.statWith(client);
         long took = System.currentTimeMillis() - began;
         lines.add(lines.size() + "," + began + "," + took + "," + outcome);
-        due = began + Math.max(took, STAT_GAP_MILLIS);
+        due = began + Math.max(took, gap);
       }
-      sleepUntil(end + STAT_GAP_MILLIS); // Or its closing would slow the others' last stats.
+      sleepUntil(end + LINGER_MILLIS); // Or its closing would slow the others' last stats.
     }
     return lines;
   }
