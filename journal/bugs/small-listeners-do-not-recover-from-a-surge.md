@@ -21,6 +21,7 @@ A one-core listener with its store in memory was normal again a second after a s
 What remains: callers that keep thousands of reads in flight on each of 200 connections waited 6 s for those to drain. When all listeners restart under load, voters now limit their reads for the sake of writes, and clients ease listeners in. In [one small run](../many-clients.md#losing-and-restarting-every-listener), writes suffered less, but reads were slow for 15 s and some failed.
 [On separate machines](../twenty-listeners.md#every-listener-is-killed), followers bore 150,000 reads/s with no listener, and 515,000 reads failed once the first listeners were back: clients left the followers as soon as any listener could serve.
 [Followers now keep what returning listeners have no room for](../listener-outage.md), which took one small run from 23,291 failed reads to none. Reads beyond the followers' capacity still fail in a long outage.
+[On the separate machines](../twenty-listeners-at-the-release.md#every-listener-is-killed), none then failed at 150,000 reads/s, and 2.3 million at 400,000.
 
 ## Tests
 

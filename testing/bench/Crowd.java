@@ -23,8 +23,8 @@ import quarry.meta.client.QuarryException;
  * <p>Until WARM, other clients come and go, because a cold JVM is too slow to start a crowd. The
  * three times are in epoch seconds. Each stat prints a line of CSV at the end.
  *
- * <p>{@code java -cp CLIENT_JAR Crowd.java VOTER,VOTER... CREDENTIALS CLIENTS WARM START SPREAD
- * END GAP}
+ * <p>{@code java -cp CLIENT_JAR Crowd.java VOTER,VOTER... CREDENTIALS CLIENTS WARM START SPREAD END
+ * GAP}
  */
 public final class Crowd {
   private static final int WARMING_THREADS = 2;
