@@ -25,7 +25,8 @@ Two rules that guessed were each wrong in one direction. Pairing by location lef
 `LocationClashes` sorts the deleted objects by location, together with the live objects of all buckets at the archive's end. If a location has two holders, or `BatchMoves` sees a pair in one entry, the export refuses and names both keys.
 `--shared-locations skip` then keeps only the last holder, and `keep` exports every deleted key, as 0.3.0 did.
 
-The check reads the base twice more and replays the changes once more. It is skipped with `keep`, and for buckets that are marked as sharing blobs.
+The check reads the base twice more and replays the changes once more. It is skipped with `keep`.
+At first it was also skipped for a bucket that is marked as sharing blobs, and a review showed a move from there to an unmarked bucket. Such a bucket is now compared with the live objects of unmarked buckets.
 
 The export was timed on a base of 1,000,000 objects, of which 99,999 were deleted. The two modes took turns on four cores of a busy machine, and gave the same rows.
 
@@ -36,8 +37,6 @@ The export was timed on a base of 1,000,000 objects, of which 99,999 were delete
 
 ## What remains
 
-If a put and a delete moved a location from a marked bucket to an unmarked one, the check is skipped and the old key comes back. Deleting the new key can then free the data of both. The fix is to compare a marked bucket's deleted objects with the live objects of unmarked buckets.
-
 With `--across-gaps`, until the base after the gap is complete, the check uses the live objects from before the gap. It misses a location that was put after that. This was found by reading, and has no test.
 
 If two writes moved a location and its new key has since been overwritten, nothing clashes, and the old key comes back. No other record has that location then, but its data may have been freed by the overwrite.
@@ -46,4 +45,4 @@ If two writes moved a location and its new key has since been overwritten, nothi
 
 `ObjectModelCopiesTest.theOperatorDecidesOnADeletedKeyWhoseLocationAnotherHas` replaces the test that was expected to fail, and the one that required a resized move to be exported. It has five kinds of move, each with the default, `skip` and `keep`.
 The test of moves by a batch now passes `skip` for the same assertions, and also checks the refusal and `keep`.
-`aMoveFromAMarkedBucketToAnUnmarkedOneIsNoticed` is expected to fail.
+`aMoveFromAMarkedBucketToAnUnmarkedOneIsNoticed` failed before that correction.

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -284,15 +285,25 @@ public final class Archive {
     long end = end().index();
     ArchivedNamespace deleted = new ArchivedNamespace(this, base, end, bucket, deletions, scratch);
     try (LocationClashes clashes = new LocationClashes(scratch)) {
-      if (shared != SharedLocations.KEEP && !deleted.sharesBlobs()) {
+      if (shared != SharedLocations.KEEP) {
         deleted.scan(0, clashes::addDeleted);
       }
       if (!clashes.isEmpty()) {
+        // Two records of one blob are safe only if both their buckets are marked.
+        boolean marked = deleted.bucketsThatShareBlobs().contains(bucket);
         try (ArchivedNamespace live =
             namespaceAt(baseFor(end).isPresent() ? end : reach, scratch)) {
-          live.scan(0, clashes::addLive);
+          Set<String> safe = marked ? live.bucketsThatShareBlobs() : Set.of();
+          live.scan(
+              0,
+              run -> {
+                if (!safe.contains(run.getBucket())) {
+                  clashes.addLive(run);
+                }
+              });
         }
         clashes.forEach(
+            !marked,
             (key, other) -> {
               shared.requireSkip(bucket + "/" + key.toStringUtf8(), other);
               deleted.leaveOut(bucket, key);

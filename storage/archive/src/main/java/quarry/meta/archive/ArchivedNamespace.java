@@ -5,10 +5,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -189,17 +191,17 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
     }
   }
 
-  /** Whether a bucket of the result is marked as sharing blobs. */
-  boolean sharesBlobs() throws IOException {
-    AtomicBoolean marked = new AtomicBoolean();
+  /** The buckets of the result that are marked as sharing blobs. */
+  Set<String> bucketsThatShareBlobs() throws IOException {
+    Set<String> marked = new HashSet<>();
     scanOtherRows(
         row -> {
           BucketRecord part = OtherRows.asBucket(row);
           if (part != null && part.getObjectModel()) {
-            marked.set(true);
+            marked.add(part.getName());
           }
         });
-    return marked.get();
+    return marked;
   }
 
   /** Takes a key out of a replay of {@link Deletions}. Not during a scan. */

@@ -53,18 +53,24 @@ final class LocationClashes implements Closeable {
     }
   }
 
-  /** Gives each such deleted key, with the BUCKET/KEY that has its location. */
-  void forEach(IOBiConsumer<ByteString, String> clash) throws IOException {
+  /**
+   * Gives each such deleted key, with the BUCKET/KEY that has its location.
+   *
+   * @param amongDeleted whether a location that only deleted objects share counts too
+   */
+  void forEach(boolean amongDeleted, IOBiConsumer<ByteString, String> clash) throws IOException {
     RowSorter.Rows rows = holders.sorted();
     ByteString location = ByteString.EMPTY;
     String lastHolder = "";
+    boolean counts = false;
     for (RowSorter.Item row; (row = rows.next()) != null; ) {
       Change holder = Change.parseFrom(row.value());
       ByteString held = (holder.hasAfter() ? holder.getAfter() : holder.getBefore()).getLocation();
       if (!held.equals(location)) {
         location = held;
+        counts = amongDeleted || holder.hasAfter();
         lastHolder = holder.getBucket() + "/" + holder.getKey().toStringUtf8();
-      } else if (!holder.hasAfter()) {
+      } else if (counts && !holder.hasAfter()) {
         clash.accept(holder.getKey(), lastHolder);
       }
     }

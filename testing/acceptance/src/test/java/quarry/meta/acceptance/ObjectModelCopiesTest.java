@@ -332,15 +332,12 @@ class ObjectModelCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/undone-delete-guesses-moves.md",
-      withExceptions = AssertionError.class)
   void aMoveFromAMarkedBucketToAnUnmarkedOneIsNoticed() throws Exception {
     Path archive = dir.resolve("archive");
     run(
         "source",
         (client, _) -> {
-          Stream.of("marked", "plain").forEach(client::createBucket);
+          Stream.of("marked", "plain", "copied", "copies").forEach(client::createBucket);
           client.updateBucket("marked", BucketUpdate.of().usesObjectModel());
           client.put("marked", withBlob("old", "blob"));
           whileArchiving(
@@ -349,10 +346,14 @@ class ObjectModelCopiesTest {
               () -> {
                 client.put("plain", withBlob("new", "blob"));
                 client.delete("marked", "old");
+                client.put("copied", withBlob("old", "another"));
+                client.copy("copies", CopyOp.of("old", "copy").from("copied"));
+                client.delete("copied", "old");
               });
         });
 
     assertThat(exportDeleted(archive, "marked")).contains("has the same location");
+    assertThat(exportDeleted(archive, "copied")).contains("\"old\"");
   }
 
   private static PutOp withBlob(String key, String location) {
