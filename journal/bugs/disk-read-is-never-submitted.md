@@ -1,7 +1,7 @@
 # A quiet listener leaves a read unanswered
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** reading the output of a model-written case that held
 - **Cases:** lstore/deleted-objects-fill-listener-disk, whose last line says `answered 18 of 20 lists`
 
@@ -23,7 +23,7 @@ Our wrong guesses were the machine's load, and a slow walk over deleted keys. Th
 
 ## Fix
 
-Not yet made. `AioQueue` must submit after it reports a worker's read.
+`AioQueue` submits after it reports a worker's read.
 
 ## Tests
 

@@ -38,7 +38,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
   private static final long EVENT_RES = 16;
   private static final long TIMESPEC_BYTES = 16;
 
-  private record Read(DiskFile file, long offset, int length, Done done) {}
+  private record Read(Folder.Reader file, long offset, int length, Done done) {}
 
   private final Arena arena = Arena.ofAuto();
   private final MemorySegment buffers =
@@ -95,7 +95,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
     if (file instanceof DiskFile disk && disk.direct && !closed) {
       waiting.add(new Read(disk, offset, length, done));
     } else {
-      fallback.add(file, offset, length, done);
+      fallBack(new Read(file, offset, length, done));
     }
   }
 
@@ -109,11 +109,11 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
     int sent = count == 0 ? 0 : send(count);
     for (int i = sent; i < count; i++) {
       Read read = take((int) ((pointers.getAtIndex(JAVA_LONG, i) - blocks.address()) / IOCB_BYTES));
-      fallback.add(read.file, read.offset, read.length, read.done);
+      fallBack(read);
     }
     if (sent < count) {
       // No signal may come to start the rest.
-      waiting.forEach(read -> fallback.add(read.file, read.offset, read.length, read.done));
+      waiting.forEach(this::fallBack);
       waiting.clear();
     }
     fallback.submit();
@@ -163,12 +163,33 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
     }
   }
 
+  /** Its caller may add another read when this one ends, and no signal would start that. */
+  private void fallBack(Read read) {
+    fallback.add(
+        read.file,
+        read.offset,
+        read.length,
+        new Done() {
+          @Override
+          public void read(MemorySegment bytes) {
+            read.done.read(bytes);
+            submit();
+          }
+
+          @Override
+          public void failed(IOException cause) {
+            read.done.failed(cause);
+            submit();
+          }
+        });
+  }
+
   private long describe(int slot, Read read) {
     started[slot] = read;
     long at = slot * IOCB_BYTES;
     blocks.set(JAVA_LONG, at + IOCB_DATA, slot);
     blocks.set(JAVA_INT, at + IOCB_RW_FLAGS, readFlags);
-    blocks.set(JAVA_INT, at + IOCB_FILDES, read.file.fd);
+    blocks.set(JAVA_INT, at + IOCB_FILDES, ((DiskFile) read.file).fd);
     blocks.set(JAVA_LONG, at + IOCB_BUF, buffers.address() + (long) slot * MAX_BYTES);
     blocks.set(JAVA_LONG, at + IOCB_NBYTES, read.length);
     blocks.set(JAVA_LONG, at + IOCB_OFFSET, read.offset);
@@ -198,7 +219,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
         read.done.read(buffers.asSlice((long) slot * MAX_BYTES, read.length));
       } else if (result >= 0 || result == -Libc.EAGAIN) {
         // A read that may not wait can also stop short. The fallback tells that from a file's end.
-        fallback.add(read.file, read.offset, read.length, read.done);
+        fallBack(read);
       } else {
         read.done.failed(new Libc.ErrnoException("read", (int) -result));
       }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AioQueueTest implements ReadQueue.Done {
   private static final int PAGE = DiskFile.ALIGNMENT;
@@ -49,7 +48,6 @@ class AioQueueTest implements ReadQueue.Done {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/disk-read-is-never-submitted.md")
   void aReadThatFollowsOneByAWorkerIsStarted() throws IOException {
     new DiskFolder(folder).write("short", new byte[PAGE]);
 
