@@ -46,3 +46,4 @@ If two writes moved a location and its new key has since been overwritten, nothi
 `ObjectModelCopiesTest.theOperatorDecidesOnADeletedKeyWhoseLocationAnotherHas` replaces the test that was expected to fail, and the one that required a resized move to be exported. It has five kinds of move, each with the default, `skip` and `keep`.
 The test of moves by a batch now passes `skip` for the same assertions, and also checks the refusal and `keep`.
 `aMoveFromAMarkedBucketToAnUnmarkedOneIsNoticed` failed before that correction.
+The test of moves by a batch then failed, because its three buckets used the same locations, which is now rightly refused. Each bucket has its own now, and the assertions are unchanged.

@@ -234,10 +234,12 @@ class ObjectModelCopiesTest {
               () -> {
                 client.updateBucket("shared-late", BucketUpdate.of().usesObjectModel());
                 for (String bucket : buckets) {
-                  Stream.of("a", "b", "c").forEach(key -> client.put(bucket, withBlob(key, key)));
-                  client.batch(bucket, List.of(DeleteOp.of("a"), withBlob("a2", "a")));
+                  Stream.of("a", "b", "c")
+                      .forEach(key -> client.put(bucket, withBlob(key, bucket + key)));
+                  client.batch(bucket, List.of(DeleteOp.of("a"), withBlob("a2", bucket + "a")));
                   client.batch(
-                      bucket, List.of(withBlob("b2", "b"), DeleteOp.of("b"), DeleteOp.of("c")));
+                      bucket,
+                      List.of(withBlob("b2", bucket + "b"), DeleteOp.of("b"), DeleteOp.of("c")));
                   client.delete(bucket, "b2");
                 }
               });
