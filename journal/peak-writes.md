@@ -51,7 +51,7 @@ These are shares of profiles, with all nodes on four cores of a busy machine. Ea
 | Change | Before | After |
 |---|---|---|
 | Changes pass by a row cache that holds nothing | 13% of a follower's `apply`. Half of that was prefetching, on followers whose caches had been filled | No sample, on followers that make up no writes |
-| A reply gets its era and is timed on its request loop. **Left out**, as it came too late for the release | Answering took 21% of `decide` | 15%. The work has only moved |
+| A reply gets its era and is timed on its request loop. **Left out**, as it came too late for the release. Commit `22ff14cd` has it | Answering took 21% of `decide` | 15%. The work has only moved |
 | An empty table of locks is not probed | 2.5% of `decide` | Not measured |
 | One decoded entry supplies many rounds of made-up writes, which have a lower priority. Their last reads end before the cache is emptied | Their own thread took 8% of a core | Not measured |
 
