@@ -1,6 +1,5 @@
 package quarry.meta.requests;
 
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.history.Lineage;
@@ -47,8 +46,8 @@ public final class HistoryGuard {
   }
 
   /** Has the reply name this node's history and its own era, if the caller has asked. */
-  public static Consumer<Reply> telling(Request request, ReadGate gate, Consumer<Reply> done) {
-    return isAsked(request, gate) ? reply -> done.accept(told(request, gate, reply)) : done;
+  public static Reply toldIfAsked(Request request, ReadGate gate, Reply reply) {
+    return isAsked(request, gate) ? told(request, gate, reply) : reply;
   }
 
   static boolean isAsked(Request request, ReadGate gate) {

@@ -2,7 +2,6 @@ package quarry.meta.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,8 +58,6 @@ class HistoryGuardTest {
   }
 
   private Reply told(Request request, long index) {
-    List<Reply> replies = new ArrayList<>();
-    HistoryGuard.telling(request, replica.gate, replies::add).accept(Replies.ok(index));
-    return replies.getFirst();
+    return HistoryGuard.toldIfAsked(request, replica.gate, Replies.ok(index));
   }
 }

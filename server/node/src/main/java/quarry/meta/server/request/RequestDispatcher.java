@@ -6,7 +6,6 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.listenerstore.page.PagePool;
@@ -160,9 +159,11 @@ public final class RequestDispatcher implements RequestHandler {
     } else if (request.hasAdmin()) {
       parts.control().handle(call);
     } else {
-      Consumer<Reply> telling = HistoryGuard.telling(request, parts.gate(), call::finish);
       long start = System.nanoTime();
-      parts.writes().write(request, reply -> telling.accept(finishWrite(reply, start)));
+      // A filter runs on the call's loop. That spares the one thread which decides all writes.
+      call.addFilter(
+          (_, reply) -> HistoryGuard.toldIfAsked(request, parts.gate(), finishWrite(reply, start)));
+      parts.writes().write(request, call::finish);
     }
   }
 
