@@ -3,6 +3,7 @@
 This check is model-labelled, by a model that wrote none of the code under test. It recorded what clients sent and got back while nodes failed, and compared the record with each promise.
 It found no lost write and no wrong answer. It found two faults of the rolling upgrade, and both are fixed:
 [a stopping voter dropped HTTP requests](bugs/stopping-voter-drops-requests.md), and [`upgrade` called a listener old that had just moved](bugs/upgrade-calls-moved-listener-old.md).
+[A repeat after the last fixes](#after-the-last-fixes) found an open fault of the client, and one of the fault rig.
 
 ## The promises, and what checked them
 
@@ -83,3 +84,37 @@ The fault rig's writes paused that long 13 times, and twice more in a rehearsal.
 
 Twice the rig took about a minute to become whole, because checkpoints of 14 MB took 35 and 44 s to copy from a voter. Writes went on meanwhile.
 The likely cause is `BackgroundSendRate`, which pauses and falls to 1 MiB/s when round trips lengthen, as they do on starved cores. We did not confirm that.
+
+## After the last fixes
+
+All eight runs were repeated once on `9efc0823`, on the same 12 cores, beside CI and the outside cases. Seven passed, and one failed. None showed a lost write or a wrong answer.
+
+| Second recorder | Calls | Failed | Violations | Planted lies caught |
+|---|---|---|---|---|
+| `faults`, with a median of 20,000 writes/s and a mean of 18,783 | 2,057,888 | 0 | 0 | 19 of 19 |
+| `upgrade` | 639,972 | 0 | 0 | 14 of 14 |
+| `upgrade-faults` | 781,752 | 3 | 0 | 14 of 14 |
+| `ranges` | 2,573,730 | **15,029** | 0 | 19 of 19 |
+
+The three were JSON writes in flight at a kill. All 15,029 followed the kill of every listener, and 2,764 of them were writes: [queued reads took the client's room for writes](bugs/queued-reads-shut-out-writes.md).
+The recorder allows failed calls under faults, so that run passed, though P1 says that a listener's failure blocks no write.
+The proxy paused for 10.0 and 10.7 s while every listener was down. No other interface paused for over 3.6 s.
+
+| Fault rig | Operations | Faults | Result |
+|---|---|---|---|
+| Any fault, with `--operators`, seed 46 | 170,273 | 17 | Passed |
+| `--large --ranges`, seed 47 | 157,335 | 6 | Passed |
+| `--upgrade-from`, seed 48 | 210,288 | 19 | **Failed, with two violations of exact exports** |
+| Failovers, held writes and dead listeners, seed 49 | 87,170 | 6 | Passed, but drew no kill of listeners |
+
+Its writes paused six times for 10 to 44 s. Five pauses overlap faults of most voters. The other began 8 s before `held-writes` was recorded, like the two above. We did not read the nodes' logs for them.
+
+### The failed run
+
+After the upgrade, both tries of `export --deleted` were refused, because a deleted key had the location of a live key in another bucket.
+The refusals were right. The rig runs one workload before the upgrade and one after, and both draw their locations from the same seed.
+Of the second's 32,091 locations, 27,970 were also the first's, and the histories have acknowledged puts for both named pairs. The export's check is newer than the earlier runs.
+
+"Give each of the fault rig's workloads its own locations" starts each location with a hash of the workload's first bucket. It changes no seed, random draw or checker.
+With it, seed 48 ran once and passed, with 345,202 operations and 37 faults, and no other recording beside it. All three exports of deleted objects after the upgrade were exact.
+Passing `--shared-locations keep` would also have worked, but the rig would then no longer test the default.

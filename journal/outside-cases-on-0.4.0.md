@@ -38,14 +38,29 @@ All 157 ran once at `9455ea54`, from a fresh clone, six at a time on eight share
 | `upgrade-accepted-with-voter-down` | Did not set up, and is replaced | A voter refuses to start beside 0.1.0 |
 
 We were wrong to say that the last one no longer applies, since its promise stands. The patch now starts it on `PREVIOUS_QUARRY_META`, and fails it on any change of level.
-From 0.3.0 it holds, with `--control` too. From 0.1.0 to 0.2.0 it still shows. Nobody else has checked that change.
+From 0.3.0 it holds, with `--control` too. From 0.1.0 to 0.2.0 it still shows. [A later review](review-of-the-release-candidate.md#the-last-two-fixes) found it as strict.
 
 Some cases hold without proving much, so we read why.
 
 | Case | What its verdict hides |
 |---|---|
-| `deleted-objects-fill-listener-disk` | Two of its 20 lists got no answer. That is [an open bug](bugs/disk-read-is-never-submitted.md) |
+| `deleted-objects-fill-listener-disk` | Two of its 20 lists got no answer. That was [a bug, since fixed](bugs/disk-read-is-never-submitted.md) |
 | `flipped-bit-deletes-the-cold-log` | The cold log is kept and served, but the archive still has a gap where the damaged log was, [as the fix says](bugs/damaged-log-deletes-the-cold-log.md) |
 | `restored-founder-forks-log`, `removed-founder-serves-second-cluster` | They end when growth is refused. With `--no-old-images`, both controls hold |
 | `copied-voter-runs-beside-original` | The copy is refused for want of `--moved`. With that flag, the control's copy is refused as already running |
 | `bare-index-goes-on-in-restored-log` | It gets 400 for want of `trustIndex`. The control's cursor gets `WrongCluster` |
+
+## After the last fixes
+
+All 157 ran once at `cf80fb55`, which has the code of `9efc0823`, from a fresh clone and six at a time on eight shared cores. 152 held.
+`deleted-objects-fill-listener-disk` now answers 20 of 20 lists, and the replaced `upgrade-accepted-with-voter-down` holds.
+The five newest also held with `--control`. `./quarry-meta demo` checked 525,263 answers, with none wrong or failed.
+
+| The other five | Result |
+|---|---|
+| `trust-disk-on-old-copy-loses-writes` | Still shows, and is the assumption |
+| `level-1-removed-voter-revives-old-log`, `old-listener-lists-records-as-whole`, `level-1-revocation-lost-with-leader` | Did not set up, and no longer apply |
+| `client-hangs-up-on-reply-that-is-arriving` | Did not set up, which is new |
+
+That case's first write, to a new cluster, got 503 with `the write reached the leader too late`. This is the refusal of an HTTP write that misses [its deadline of 3.5 s](../docs/concepts/retries.md#writes-whose-outcome-is-unknown), and the case does not retry.
+The likely cause is starved cores, since we had just added the controls and the demo to them. We did not confirm that from the node's log. We ran the case once more so that it reached its check, and it held.

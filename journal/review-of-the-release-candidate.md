@@ -114,3 +114,28 @@ A fault run of 60 s (seed 232342411) passed. Its cores were overloaded, so it ha
 `--across-gaps` was checked only by reading and by `ReplayTest`, which has no real cluster. `skip` does not say how many keys it left out.
 
 `BatchMovesTest` has the same assertions, now under `skip`. `ObjectModelCopiesTest` keeps its assertions for batches, and adds the refusal and `keep`. A resized move used to be exported by default, and must now be refused, and exported with `keep`. So neither test allows a silent loss.
+
+## The last two fixes
+
+A fifth model-labelled review read these commits and tried to break them. It found no regression, and changed no product code.
+
+**da6df224, `AioQueue`.** A turn, a resumed pause, a reaped read and now a worker's read each end with a submit. A worker's result reaches the loop as its own task, so no submit runs inside another. After `close`, nothing waits to be submitted.
+
+The trial ran 1, 2, 127, 129 and 1,000 chains of 50 dependent reads on a real event loop, with no polling. A fifth of the reads went to workers, and half of those failed at the file's end.
+All 62,950 reads ended rightly, on a disk and again on tmpfs. Without the fix, the first chain hung on both.
+
+**ff8dfdcb, `export --deleted`.** It refused no ordinary export on a real cluster.
+
+| Trial, with the default | Result |
+|---|---|
+| A copy to another bucket, before or after the base, or a copy and a delete in one batch | The right keys |
+| Two buckets with `countBlobs` that share a blob | The right keys |
+| A source that is removed and created again, a bucket that is marked after the delete, a copy without a location | The right keys |
+| A marked and an unmarked bucket use one location | Refused, and exported with `keep`. The runbook said that a marked bucket needs no flag, and is corrected |
+| A put and a delete move a location to another bucket, and the new key is deleted too | [Both keys come back with one blob](bugs/undone-delete-guesses-moves.md#what-remains), which is a further case of the open bug |
+
+| Changed test | Judgement |
+|---|---|
+| 9efc0823, moves by a batch | As strict. It fails if any of three checks ignores the mark, or if no move is detected. Like its old form, it passes with only `BatchMoves` off, which `BatchMovesTest` covers |
+| 9406e15f, the recorder | As strict, by reading. It now counts only asynchronous calls as unfinished. Every blocking write runs on a thread that is joined before the last index is read, and the stream must still reach that index |
+| `upgrade-accepted-with-voter-down` | As strict, since any change of level fails it. It still shows from 0.1.0 to 0.2.0. From 0.3.0 the refusal names the dead voter, and without the kill the level rises |

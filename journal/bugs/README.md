@@ -151,6 +151,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A client's queued reads shut out its writes](queued-reads-shut-out-writes.md) |
 | fixed | [A quiet listener leaves a read unanswered](disk-read-is-never-submitted.md) |
 | fixed | [The smallest listener ran out of heap](smallest-listener-runs-out-of-heap.md) |
 | narrowed | [After many starts without a leader, `--trust-disk` has no effect](many-restarts-defeat-trust-disk.md) |

@@ -41,6 +41,9 @@ With `--across-gaps`, until the base after the gap is complete, the check uses t
 
 If two writes moved a location and its new key has since been overwritten, nothing clashes, and the old key comes back. No other record has that location then, but its data may have been freed by the overwrite.
 
+If two writes moved a location to another bucket, and the new key was deleted too, neither bucket's export sees a clash. After both imports, two records name one blob.
+[A review](../review-of-the-release-candidate.md#the-last-two-fixes) showed this on a real cluster, and it has no test. The check would have to include the deleted objects of other buckets.
+
 ## Tests
 
 `ObjectModelCopiesTest.theOperatorDecidesOnADeletedKeyWhoseLocationAnotherHas` replaces the test that was expected to fail, and the one that required a resized move to be exported. It has five kinds of move, each with the default, `skip` and `keep`.
