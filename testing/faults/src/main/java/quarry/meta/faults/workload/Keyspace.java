@@ -1,5 +1,6 @@
 package quarry.meta.faults.workload;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -143,6 +144,8 @@ sealed class Keyspace permits WideKeyspace {
   final Step put(String key, RandomGenerator random) {
     byte[] location = new byte[LOCATION_BYTES];
     random.nextBytes(location);
+    // Two workloads on one cluster may have one seed, but their objects must share no blob.
+    ByteBuffer.wrap(location).putInt(buckets.getFirst().hashCode());
     return Step.put(
         new Item(
             key,
