@@ -50,3 +50,4 @@ If two writes moved a location to another bucket, and the new key was deleted to
 The test of moves by a batch now passes `skip` for the same assertions, and also checks the refusal and `keep`.
 `aMoveFromAMarkedBucketToAnUnmarkedOneIsNoticed` failed before that correction.
 The test of moves by a batch then failed, because its three buckets used the same locations, which is now rightly refused. Each bucket has its own now, and the assertions are unchanged.
+`ArchiveTest` gave 900 objects one location, and the fault rig's upgrade run repeated its locations in each phase. Both were refused too, and now use distinct locations. We had not run either before the change landed.

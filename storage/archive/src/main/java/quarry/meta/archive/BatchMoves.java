@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.function.IOPredicate;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -48,7 +48,7 @@ final class BatchMoves {
   BatchMoves(Deletions deletions, String bucket, IOPredicate<ByteString> isInBase) {
     this.deletions = deletions;
     this.bucket = bucket;
-    this.mark = ByteString.copyFrom(RowKind.OBJECT_MODEL_MARK.key(ByteString.copyFromUtf8(bucket)));
+    this.mark = OtherRows.keyOfMark(bucket);
     this.isInBase = isInBase;
   }
 

@@ -48,7 +48,8 @@ class ArchiveTest {
     String bucket = cluster.newBucket();
     String other = cluster.newBucket();
     List<String> keys = IntStream.range(0, 900).mapToObj(i -> "part-" + i).toList();
-    client.batch(bucket, keys.stream().map(key -> PutOp.of(key, 1, "e").location(BODY)).toList());
+    client.batch(
+        bucket, keys.stream().map(key -> PutOp.of(key, 1, "e").location(locationOf(key))).toList());
     archive(cluster.dir());
     awaitArchived(client);
     client.put(bucket, PutOp.of("_SUCCESS", 4, "x").body(BODY).metadata("a", "b"));
@@ -95,7 +96,8 @@ class ArchiveTest {
         .hasSize(900)
         .isEqualTo(lessVersions(before, untouched));
     assertThat(client.stat(bucket, "_SUCCESS").object().orElseThrow().body()).contains(BODY);
-    assertThat(client.stat(bucket, "part-0").object().orElseThrow().location()).isEqualTo(BODY);
+    assertThat(client.stat(bucket, "part-0").object().orElseThrow().location())
+        .isEqualTo(locationOf("part-0"));
     assertThat(client.stat(bucket, "part-7").object().orElseThrow().size()).isEqualTo(77);
     assertThat(client.stat(bucket, "renamed").object()).isEmpty();
     assertThat(client.stat(bucket, "expired").object()).isEmpty();
@@ -216,6 +218,10 @@ class ArchiveTest {
     } finally {
       cluster.discard();
     }
+  }
+
+  private static ByteString locationOf(String key) {
+    return ByteString.copyFromUtf8("archived/" + key);
   }
 
   private Path folder() {

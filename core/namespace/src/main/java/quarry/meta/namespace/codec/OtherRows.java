@@ -1,5 +1,6 @@
 package quarry.meta.namespace.codec;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
@@ -47,6 +48,11 @@ public final class OtherRows {
       return null;
     }
     return bucket.setNameBytes(Keys.bucketOf(key)).build();
+  }
+
+  /** The key of the row that marks a bucket as sharing blobs. */
+  public static ByteString keyOfMark(String bucket) {
+    return ByteString.copyFrom(RowKind.OBJECT_MODEL_MARK.key(ByteString.copyFromUtf8(bucket)));
   }
 
   /** Returns an open upload with its bucket and key. Null for a row of any other kind. */
