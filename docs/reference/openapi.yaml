@@ -752,6 +752,7 @@ components:
               error: {type: string}
               message: {type: string}
               index: {$ref: "#/components/schemas/Count"}
+              session: {$ref: "#/components/schemas/Token"}
     Done:
       description: The index that a read reflects, or at which a write took effect
       content:

@@ -43,7 +43,7 @@ public final class Forwarder implements RequestHandler {
   private final Client client;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
-  /** Once a write has succeeded, the client has a session that means nothing in another history. */
+  /** Once a write is decided, the client has a session that means nothing in another history. */
   private volatile long writtenHistoryId;
 
   // Guarded by this.
@@ -118,7 +118,7 @@ public final class Forwarder implements RequestHandler {
         timeout,
         hasGone,
         reply -> {
-          if (reply.getError() == ErrorCode.OK) {
+          if (reply.getError() == ErrorCode.OK || reply.getIndex() != 0) {
             writtenHistoryId = own;
             done.accept(reply.toBuilder().setHistoryId(own).build());
           } else {

@@ -62,6 +62,7 @@ public final class Exchange {
   private final HttpRequest head;
   private Rights rights = request -> false;
   private long index;
+  private Request asked = Request.getDefaultInstance();
   private Reply current = Reply.getDefaultInstance();
   private @Nullable Upload upload;
   private boolean isAnonymous = true;
@@ -88,7 +89,12 @@ public final class Exchange {
     return index;
   }
 
-  /** The whole reply, while its {@link Continuation} runs. */
+  /** What the node was asked, while its reply is being answered. */
+  public Request request() {
+    return asked;
+  }
+
+  /** The whole reply, success or error, while it is being answered. */
   public Reply reply() {
     return current;
   }
@@ -307,17 +313,20 @@ public final class Exchange {
     @Override
     protected void send(Reply reply) {
       index = reply.getIndex();
+      asked = request();
+      current = reply;
       try {
         if (reply.getError() == ErrorCode.OK) {
           charge(Costs.ofParsing(request(), reply.getBody()), budget::refusalOfParsing);
-          current = reply;
           then.accept(reply.getBody());
-          current = Reply.getDefaultInstance();
         } else if (!onError.test(reply)) {
           fail(ReplyErrors.toRefusal(request(), reply));
         }
       } catch (IOException | RuntimeException e) {
         fail(e);
+      } finally {
+        asked = Request.getDefaultInstance();
+        current = Reply.getDefaultInstance();
       }
     }
   }

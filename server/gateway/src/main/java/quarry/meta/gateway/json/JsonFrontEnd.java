@@ -1,5 +1,6 @@
 package quarry.meta.gateway.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -9,6 +10,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -84,13 +86,18 @@ public final class JsonFrontEnd implements FrontEnd {
                     // A write has happened, so its outcome cannot give way to a refusal.
                     request.hasWrite() ? Integer.MAX_VALUE : exchange.maxResponseBytes(),
                     out -> {
-                      out.writeNumberField("index", exchange.index());
-                      if (SessionField.isIn(request)) {
-                        out.writeStringField(
-                            SessionField.NAME, SessionField.next(request, exchange.reply()));
-                      }
+                      writePosition(exchange, out);
                       new JsonReplyWriter(out).write(request, body);
                     })));
+  }
+
+  /** Whatever tells an index also carries the caller's session on to it. */
+  private static void writePosition(Exchange exchange, JsonGenerator out) throws IOException {
+    out.writeNumberField("index", exchange.index());
+    if (SessionField.isIn(exchange.request())) {
+      out.writeStringField(
+          SessionField.NAME, SessionField.next(exchange.request(), exchange.reply()));
+    }
   }
 
   private static Request withIdempotencyKey(Request write, HttpRequest head) {
@@ -131,7 +138,7 @@ public final class JsonFrontEnd implements FrontEnd {
               out.writeStringField("error", refusal.code());
               out.writeStringField("message", refusal.getMessage());
               if (exchange.index() != 0) {
-                out.writeNumberField("index", exchange.index());
+                writePosition(exchange, out);
               }
             });
     if (refusal.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
