@@ -39,6 +39,7 @@ class LauncherTest {
           SCRIPT.toString());
 
   private final List<Process> started = new ArrayList<>();
+  private String javaOptions = "-Xmx32m";
   @TempDir private Path dir;
 
   @AfterEach
@@ -92,6 +93,55 @@ class LauncherTest {
     }
   }
 
+  /** The first command of an installation also archives its classes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstCommandEndsWithItsProcess(boolean forcibly) throws Exception {
+    List<String> script = List.of(install().toString());
+    try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      String seeds = "--seeds=127.0.0.1:" + silent.getLocalPort();
+      Process command = start(script, "rm", "-r", "bucket", seeds, "--timeout=600");
+      silent.setSoTimeout((int) PATIENCE.toMillis());
+      silent.accept().close();
+      List<ProcessHandle> children = command.descendants().toList();
+      try {
+        assertThat(forcibly ? command.toHandle().destroyForcibly() : command.toHandle().destroy())
+            .isTrue();
+        assertThat(exitCode(command)).isEqualTo(forcibly ? 137 : 143);
+        assertThat(children).noneMatch(ProcessHandle::isAlive);
+      } finally {
+        children.forEach(ProcessHandle::destroyForcibly);
+      }
+    }
+  }
+
+  /** The JDK would run that code on any processor, whichever instructions it lacks. */
+  @Test
+  void aNodeTakesNoMachineCodeFromATrainedCache() throws Exception {
+    javaOptions = "-XX:+UnlockDiagnosticVMOptions -XX:+PrintFlagsFinal -Xmx64m";
+    assertThat(exitCode(start(List.of(install().toString()), "node", "--help"))).isZero();
+    assertThat(output().lines().filter(line -> line.matches(" *bool AOT\\w+Caching .*")))
+        .isNotEmpty()
+        .allMatch(line -> line.matches(".*= false .*command line.*"));
+  }
+
+  /** Lays out a release that has never run, and returns its script. */
+  private Path install() throws IOException {
+    Path home = Files.createDirectory(dir.resolve("release"));
+    Path lib = Files.createDirectory(home.resolve("lib"));
+    try (var built = Files.newDirectoryStream(SCRIPT.resolveSibling("cli/target/lib"))) {
+      for (Path file : built) {
+        if (!file.getFileName().toString().startsWith("commands.jsa")) {
+          Files.createSymbolicLink(lib.resolve(file.getFileName()), file);
+        }
+      }
+    }
+    Files.createSymbolicLink(
+        home.resolve("flags"),
+        SCRIPT.resolveSibling("tools/launcher/src/main/resources/quarry/meta/launcher"));
+    return Files.copy(SCRIPT, home.resolve("quarry-meta"), StandardCopyOption.COPY_ATTRIBUTES);
+  }
+
   private static void signalFirstProcess(Process unshare, int signal) throws Exception {
     long first = unshare.children().findFirst().orElseThrow().pid();
     new ProcessBuilder("sh", "-c", "kill -" + signal + " " + first).start().waitFor();
@@ -106,7 +156,7 @@ class LauncherTest {
             .redirectErrorStream(true)
             .redirectOutput(dir.resolve("out").toFile());
     builder.environment().put("QUARRY_META_NO_BUILD", "1");
-    builder.environment().put("QUARRY_META_JAVA_OPTS", "-Xmx32m");
+    builder.environment().put("QUARRY_META_JAVA_OPTS", javaOptions);
     started.add(builder.start());
     return started.getLast();
   }
