@@ -13,7 +13,28 @@ import quarry.meta.protocol.wire.Request;
 public interface Credentials {
   /** Accepts the requests that a caller may make. */
   interface Rights extends Predicate<Request> {
-    Rights ALL = request -> true;
+    /** The rights of a key that is never revoked. */
+    static Rights of(@Nullable String keyId, Predicate<Request> allowed) {
+      return new Rights() {
+        @Override
+        public @Nullable String keyId() {
+          return keyId;
+        }
+
+        @Override
+        public boolean test(Request request) {
+          return allowed.test(request);
+        }
+      };
+    }
+
+    /** Whom requests are charged to, however the key was shown. Null if none was needed. */
+    @Nullable String keyId();
+
+    /** Whether that key id has been revoked since. Any thread may ask. */
+    default boolean isRevoked() {
+      return false;
+    }
 
     /** Returns the request as the node is to get it, or throws the caller's refusal. */
     default Request admit(Request request) {
@@ -51,7 +72,8 @@ public interface Credentials {
 
   /** For a local cluster: the JSON API is open on loopback, and one S3 key pair has all rights. */
   static Credentials loopback(String s3AccessKey, String s3Secret) {
-    S3Key key = new S3Key(s3Secret, Rights.ALL);
+    S3Key key = new S3Key(s3Secret, Rights.of(s3AccessKey, _ -> true));
+    Rights local = Rights.of("loopback", _ -> true);
     return new Credentials() {
       @Override
       public @Nullable S3Key s3Key(String accessKey) {
@@ -65,7 +87,7 @@ public interface Credentials {
 
       @Override
       public Rights loopbackRights() {
-        return Rights.ALL;
+        return local;
       }
     };
   }

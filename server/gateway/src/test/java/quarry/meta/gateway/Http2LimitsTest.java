@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.gateway.http.Drain;
 import quarry.meta.protocol.ChannelBudgets;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.budget.Account;
 import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.protocol.call.Call;
@@ -30,11 +31,13 @@ class Http2LimitsTest {
   private final ArrayDeque<Call> unanswered = new ArrayDeque<>();
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final Http2Frames frames = new Http2Frames();
+  private final StallingSocket socket = new StallingSocket();
   private int lastStream = -1;
 
   @BeforeEach
   void connect() {
     channel.freezeTime();
+    channel.pipeline().addFirst(socket);
     new JsonApi(unanswered::add, new TestCredentials(), new PrometheusRegistry())
         .install(channel.pipeline(), ChannelBudgets.open(budget, channel));
   }
@@ -83,7 +86,8 @@ class Http2LimitsTest {
     for (int i = 0; i < 101; i++) {
       ask("stat", "writer");
     }
-    assertThat(exchange()).contains("201: REFUSED_STREAM");
+    assertThat(exchange()).containsExactly("201: REFUSED_STREAM");
+    assertThat(channel.isOpen()).isTrue();
     assertThat(unanswered).hasSize(100);
   }
 
@@ -126,7 +130,7 @@ class Http2LimitsTest {
   void uploadsShareTheNodesMemoryAndAResetGivesItBack() {
     frames.head(1, post("batch", "writer").setInt("content-length", LARGE), END_HEADERS);
     frames.head(3, post("batch", "writer").setInt("content-length", LARGE), END_HEADERS);
-    assertThat(exchange()).containsExactly("3: 503", "3: body");
+    assertThat(exchange()).containsExactly("3: 503", "3: body", "3: NO_ERROR");
 
     frames.reset(1);
     exchange();
@@ -139,6 +143,7 @@ class Http2LimitsTest {
     frames.head(1, post("batch", "writer"), END_HEADERS).data(1, "{", false);
 
     assertThat(secondsOfOtherReads()).isBetween(60, 61);
+    assertOnlyThatStreamHasEnded();
   }
 
   @Test
@@ -147,6 +152,7 @@ class Http2LimitsTest {
     ask("stat", "writer");
 
     assertThat(secondsOfOtherReads()).isBetween(60, 61);
+    assertOnlyThatStreamHasEnded();
   }
 
   @Test
@@ -189,6 +195,93 @@ class Http2LimitsTest {
   }
 
   @Test
+  void theBodyOfAMalformedHeadIsDropped() {
+    frames.request(1, post("stat", "writer").add("Note", "a"), KEY);
+    frames.request(3, post("stat", "writer"), KEY);
+
+    assertThat(exchange()).containsExactly("1: PROTOCOL_ERROR");
+    assertThat(unanswered).hasSize(1);
+  }
+
+  @Test
+  void aHeadMayBeNoLongerThanInHttp1() {
+    frames.request(1, post("stat", "writer").method("GET").path("/?" + "a".repeat(16_400)), "");
+    frames.request(3, post("stat", "writer").add("note", "a".repeat(16_400)), KEY);
+    frames.request(5, post("stat", "writer").add("note", "a".repeat(16_000)), KEY);
+
+    assertThat(exchange()).containsExactlyInAnyOrder("1: 400", "1: body", "3: 400", "3: body");
+    assertThat(unanswered).hasSize(1);
+  }
+
+  @Test
+  void aRequestThatIsRefusedBeforeItsBodyGivesUpItsStream() {
+    for (int id = 1; id < 1000; id += 2) {
+      frames.head(id, post("put", "wrong").add("expect", "100-continue"), END_HEADERS);
+      assertThat(exchange()).containsExactly(id + ": 401", id + ": body", id + ": NO_ERROR");
+    }
+    frames.data(999, KEY, true).request(1001, post("stat", "writer"), KEY);
+
+    assertThat(exchange()).isEmpty();
+    assertThat(unanswered).hasSize(1);
+  }
+
+  @Test
+  void anyNumberOfResponsesMayBeCancelled() {
+    frames.closeWindows();
+    for (int i = 0; i < 500; i++) {
+      ask("stat", "writer");
+      exchange();
+      answerAll();
+      assertThat(exchange()).containsExactly(lastStream + ": 200");
+      frames.reset(lastStream);
+    }
+  }
+
+  @Test
+  void unreadContinuesArePaidForAndHaveAMinute() {
+    exchange();
+    socket.stall();
+    for (int id = 1; id < 300; id += 2) {
+      frames.head(id, post("put", "writer").add("expect", "100-continue"), END_HEADERS).reset(id);
+    }
+    exchange();
+    assertThat(budget.usedBytes()).isPositive();
+
+    pass(61);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void unreadWindowUpdatesDoNotPileUp() {
+    frames.head(1, post("batch", "writer"), END_HEADERS);
+    exchange();
+    socket.stall();
+    for (int i = 0; i < 900; i++) {
+      frames.data(1, " ".repeat(16_000), false);
+      exchange();
+    }
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aRefusalThatFindsNoRoomEndsOnlyItsStream() {
+    Account strangers = ChannelBudgets.open(budget, new EmbeddedChannel()).anonymous;
+    long all = budget.limits().anonymousBytes() + BudgetLimits.ALLOWANCE_BYTES;
+    assertThat(strangers.takeEssential(all)).isTrue();
+    for (int i = 0; i < 10; i++) {
+      ask("stat", "wrong");
+    }
+    assertThat(exchange()).contains("1: 401", "19: CANCEL");
+
+    for (int i = 0; i < 10; i++) {
+      lastStream += 2;
+      frames.request(lastStream, post("stat", "writer").set("content-type", "text/plain"), KEY);
+    }
+    assertThat(exchange()).filteredOn(frame -> frame.endsWith(": 415")).hasSize(10);
+    strangers.give(all);
+  }
+
+  @Test
   void aFrameThatIsTooLongEndsTheConnection() {
     frames.request(1, post("stat", "writer"), " ".repeat(20_000));
 
@@ -210,10 +303,10 @@ class Http2LimitsTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
-  /** Makes a read every second, until the connection closes or 100 seconds have passed. */
+  /** Makes a read every second, until the first stream is reset or 100 seconds have passed. */
   private int secondsOfOtherReads() {
     int seconds = 0;
-    for (; seconds < 100 && channel.isOpen(); seconds++) {
+    for (; seconds < 100 && !exchange().contains("1: CANCEL"); seconds++) {
       ask("stat", "writer");
       frames.openWindow(lastStream);
       exchange();
@@ -222,6 +315,15 @@ class Http2LimitsTest {
       pass(1);
     }
     return seconds;
+  }
+
+  private void assertOnlyThatStreamHasEnded() {
+    assertThat(secondsOfOtherReads()).isEqualTo(100);
+    for (int i = 0; i < 100; i++) {
+      ask("stat", "writer");
+    }
+    assertThat(exchange()).isEmpty();
+    assertThat(unanswered).hasSize(100);
   }
 
   private void ask(String operation, String token) {

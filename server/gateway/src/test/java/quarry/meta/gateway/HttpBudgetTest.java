@@ -31,9 +31,9 @@ class HttpBudgetTest {
 
   private final Budget budget = new Budget(BudgetLimits.of(256 << 20, 64));
   private final ArrayDeque<Consumer<Reply>> unanswered = new ArrayDeque<>();
+  private final TestCredentials credentials = new TestCredentials();
   private final JsonApi api =
-      new JsonApi(
-          call -> unanswered.add(call::finish), new TestCredentials(), new PrometheusRegistry());
+      new JsonApi(call -> unanswered.add(call::finish), credentials, new PrometheusRegistry());
 
   @Test
   void aCallerWithoutACredentialIsRefusedAtItsHeadAndItsBodyIsNotKept() {
@@ -117,6 +117,32 @@ class HttpBudgetTest {
         .startsWith("HTTP/1.1 503")
         .contains("too many connections");
     assertThat(extra.isOpen()).isFalse();
+  }
+
+  @Test
+  void aTokenIsOneCallerHoweverItIsSpelt() {
+    for (int i = 0; i < budget.limits().clientConnections(); i++) {
+      send(connect(), head("stat", " ".repeat(i) + "writer", STAT.length()) + STAT);
+    }
+    assertThat(send(connect(), head("stat", "reader", STAT.length()) + STAT)).isEmpty();
+    assertThat(unanswered).hasSize(budget.limits().clientConnections() + 1);
+  }
+
+  @Test
+  void revokedKeysKeepNoPlacesButTheirConnectionsMayServeOthers() {
+    EmbeddedChannel shared = connect();
+    for (int i = 0; i < budget.limits().clientConnections(); i++) {
+      credentials.holders.put("key" + i, _ -> true);
+      send(i == 0 ? shared : connect(), head("stat", "key" + i, STAT.length()) + STAT);
+      unanswered.remove().accept(Replies.ok(1));
+    }
+    assertThat(send(connect(), post("stat", STAT))).startsWith("HTTP/1.1 503");
+
+    credentials.holders.keySet().removeAll(List.of("key0", "key1"));
+    send(connect(), post("stat", STAT));
+    send(shared, head("stat", "reader", STAT.length()) + STAT);
+    assertThat(unanswered).hasSize(2);
+    assertThat(send(connect(), post("stat", STAT))).startsWith("HTTP/1.1 503");
   }
 
   @Test

@@ -26,6 +26,8 @@ class S3SignatureTest extends S3Fixture {
     "PLAIN, PUT, DELETE, SignatureDoesNotMatch",
     "PLAIN, Connection:, 'x-amz-meta-a: b\r\nConnection:', AccessDenied",
     "PLAIN, Credential=, Cred=, AuthorizationHeaderMalformed",
+    "PLAIN, SignedHeaders=, SignedHeaders=a;b;a;, AuthorizationHeaderMalformed",
+    "PLAIN, SignedHeaders=, SignedHeaders=HOST;, AuthorizationHeaderMalformed",
     "PLAIN, Authorization:, X-Other:, AccessDenied",
     "PLAIN, hello, jello, XAmzContentSHA256Mismatch",
     "PLAIN, /logs/k, /logs/%ff, InvalidArgument",

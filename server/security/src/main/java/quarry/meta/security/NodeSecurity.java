@@ -18,13 +18,17 @@ import quarry.meta.protocol.Revocations;
 
 /** A running node's credentials: its TLS contexts, and what it knows of others'. Thread-safe. */
 public final class NodeSecurity {
+  /**
+   * A caller that offers both gets HTTP/1.1. Some clients, such as the JDK's, keep to one HTTP/2
+   * connection, and fail the requests that exceed its streams.
+   */
   private static final ApplicationProtocolConfig HTTP_VERSIONS =
       new ApplicationProtocolConfig(
           ApplicationProtocolConfig.Protocol.ALPN,
           ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
           ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-          ApplicationProtocolNames.HTTP_2,
-          ApplicationProtocolNames.HTTP_1_1);
+          ApplicationProtocolNames.HTTP_1_1,
+          ApplicationProtocolNames.HTTP_2);
 
   private final CredentialFolder folder;
   private final Holder self;

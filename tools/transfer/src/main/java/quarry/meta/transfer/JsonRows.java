@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -18,7 +19,10 @@ import quarry.meta.protocol.Texts;
 /** The rows of a JSON Lines file. An export must also be whole: see {@link ExportFormat}. */
 final class JsonRows implements RowReader {
   static final JsonMapper JSON =
-      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      JsonMapper.builder(
+              JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build())
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
 
   /** Bounds what is remembered of a file whose field names never repeat. */
   private static final int MAX_NAMES = 100;

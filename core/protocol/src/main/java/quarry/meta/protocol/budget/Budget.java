@@ -52,7 +52,7 @@ public final class Budget {
     return refusals.sum();
   }
 
-  /** Connections that were closed for being slow, or to make room. */
+  /** Connections and streams that were closed for being slow, or to make room. */
   public long evictions() {
     return evictions.sum();
   }

@@ -1,7 +1,9 @@
 package quarry.meta.protocol.budget;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -35,8 +37,12 @@ public final class ConnectionBudget {
   public final Account replies;
   public final Account anonymous;
 
+  final String address;
+
+  /** Written only by the {@link ConnectionTable}, under its lock. */
+  volatile boolean isClient;
+
   private final Budget node;
-  private final String address;
   private final Host host;
   private final Reservations reservations;
   private final Transfers incoming = new Transfers();
@@ -44,7 +50,8 @@ public final class ConnectionBudget {
   private final Set<StreamTransfer> streams = new HashSet<>(0);
   private long receivedBytes;
   private long handedOverBytes;
-  private boolean isClient;
+  private long unsentAtTick;
+  private BooleanSupplier isRevoked = () -> false;
   private String credential = "";
   private volatile int clientTicks;
   private boolean ticking;
@@ -60,24 +67,49 @@ public final class ConnectionBudget {
     this.reservations = new Reservations(node.replies, replies, () -> host.execute(this::grant));
   }
 
-  /** The caller has shown a credential. Returns false if it must be refused, and closed. */
+  /** As the next, for a connection that is closed when its credential is revoked. */
   public boolean admitClient(String credential) {
+    return admitClient(credential, () -> false);
+  }
+
+  /**
+   * The caller has shown a credential. Returns false if it must be refused, and closed.
+   *
+   * @param credential its key id, which is the same on every port
+   * @param isRevoked may be asked on any thread
+   */
+  public boolean admitClient(String credential, BooleanSupplier isRevoked) {
     this.credential = credential;
-    isClient = isClient || counted(node.table.promoteToClient(this, credential, address));
-    if (isClient && isNewcomer()) {
+    if (!isClient) {
+      this.isRevoked = isRevoked;
+      if (!counted(node.table.promoteToClient(this, credential, address))) {
+        return false;
+      }
+    }
+    if (isNewcomer()) {
       keepTicking();
     }
-    return isClient;
+    return true;
   }
 
   /** As {@link #admitClient}, but a few of these get in however many clients there are. */
   public boolean admitAdmin(String credential) {
-    isClient = isClient || node.table.promoteToAdmin(this);
+    node.table.promoteToAdmin(this);
     return admitClient(credential);
   }
 
   public String credential() {
     return credential;
+  }
+
+  /** Whether it has a client's place. */
+  public boolean isClient() {
+    return isClient;
+  }
+
+  /** Whether the credential that got it that place has been revoked. */
+  boolean isRevoked() {
+    return isRevoked.getAsBoolean();
   }
 
   /** Any thread may call it. */
@@ -117,12 +149,20 @@ public final class ConnectionBudget {
     onSentAtOnce(account, bytes);
   }
 
-  /** Starts to time a body that shares the connection with others, and may be overtaken by them. */
-  public StreamTransfer beginStreamTransfer() {
-    StreamTransfer transfer = new StreamTransfer(streams);
+  /**
+   * Starts to time a body that shares the connection with others, and may be overtaken by them.
+   *
+   * @param abort ends its stream, if it takes too long
+   */
+  public StreamTransfer beginStreamTransfer(Runnable abort) {
+    StreamTransfer transfer = new StreamTransfer(streams, abort);
     streams.add(transfer);
     keepTicking();
     return transfer;
+  }
+
+  public long unsentBytes() {
+    return host.unsentBytes();
   }
 
   public boolean hasUnsent() {
@@ -234,11 +274,18 @@ public final class ConnectionBudget {
       clientTicks = counted + 1;
     }
     boolean isInTheWay = requests.isInTheWay() || replies.isInTheWay() || anonymous.isInTheWay();
+    List<StreamTransfer> late = streams.stream().filter(stream -> stream.tick(isInTheWay)).toList();
+    long unsent = host.unsentBytes();
+    // A reset frees nothing that is queued at a socket which has stopped.
+    boolean isSocketStuck = unsent > 0 && unsent == unsentAtTick;
+    unsentAtTick = unsent;
     if (incoming.tick(receivedBytes, isInTheWay)
-        || outgoing.tick(handedOverBytes - host.unsentBytes(), isInTheWay)
-        || streams.stream().anyMatch(stream -> stream.tick(isInTheWay))) {
+        || outgoing.tick(handedOverBytes - unsent, isInTheWay)
+        || (isSocketStuck && !late.isEmpty())) {
       evict();
     } else {
+      node.evictions.add(late.size());
+      late.forEach(StreamTransfer::abort);
       if (reservations.tick()) {
         reservations.refuseAll();
       }

@@ -6,13 +6,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * Decides which connections stay once there are too many. Whoever has the most loses its oldest:
- * among strangers, which have shown no credential yet, by address; and among clients by credential,
- * and within one by address. Thread-safe.
+ * among strangers, which have shown no credential or a revoked one, by address; and among clients
+ * by credential, and within one by address. Thread-safe.
  */
 final class ConnectionTable {
   /** A command opens one or two to each node. */
@@ -43,12 +44,25 @@ final class ConnectionTable {
     if (!strangers.contains(connection)) {
       return false;
     }
+    if (isFullForClients()) {
+      demoteRevoked();
+    }
     if (isFullForClients() && !clients.makeRoomFor(credential, address)) {
       return false;
     }
     strangers.remove(connection);
     clients.add(connection, credential, address);
+    connection.isClient = true;
     return true;
+  }
+
+  /** Such a connection is not closed, since a proxy may send other callers' requests on it. */
+  private void demoteRevoked() {
+    for (ConnectionBudget connection : clients.revoked()) {
+      clients.remove(connection);
+      strangers.add(connection, connection.address);
+      connection.isClient = false;
+    }
   }
 
   synchronized boolean promoteToPeer(ConnectionBudget connection) {
@@ -66,11 +80,11 @@ final class ConnectionTable {
   }
 
   /** Only where clients have all of their places, so that idle admins do not hold these. */
-  synchronized boolean promoteToAdmin(ConnectionBudget connection) {
-    return isFullForClients()
-        && admins.size() < PLACES_FOR_ADMINS
-        && promoteToPeer(connection)
-        && admins.add(connection);
+  synchronized void promoteToAdmin(ConnectionBudget connection) {
+    if (isFullForClients() && admins.size() < PLACES_FOR_ADMINS && promoteToPeer(connection)) {
+      admins.add(connection);
+      connection.isClient = true;
+    }
   }
 
   synchronized void remove(ConnectionBudget connection) {
@@ -119,6 +133,15 @@ final class ConnectionTable {
       }
     }
 
+    /** One connection answers for all of its credential's. */
+    List<ConnectionBudget> revoked() {
+      return byCredential.values().stream()
+          .map(Groups::all)
+          .filter(own -> own.iterator().next().isRevoked())
+          .flatMap(Set::stream)
+          .toList();
+    }
+
     /** Between equals, taking one away would only have them take turns at reconnecting. */
     boolean makeRoomFor(String credential, String address) {
       Groups own = byCredential.getOrDefault(credential, new Groups());
@@ -164,7 +187,7 @@ final class ConnectionTable {
   /** Connections by whose they are, the oldest first. */
   private static final class Groups {
     private final Map<String, Set<ConnectionBudget>> members = new LinkedHashMap<>();
-    private final Map<ConnectionBudget, String> owners = new HashMap<>();
+    private final Map<ConnectionBudget, String> owners = new LinkedHashMap<>();
 
     void add(ConnectionBudget connection, String owner) {
       owners.put(connection, owner);
@@ -177,6 +200,10 @@ final class ConnectionTable {
         members.computeIfPresent(
             owner, (same, group) -> group.remove(connection) && group.isEmpty() ? null : group);
       }
+    }
+
+    Set<ConnectionBudget> all() {
+      return owners.keySet();
     }
 
     boolean contains(ConnectionBudget connection) {

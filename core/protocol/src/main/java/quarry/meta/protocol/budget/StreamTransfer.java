@@ -8,10 +8,12 @@ import java.util.Set;
  */
 public final class StreamTransfer {
   private final Set<StreamTransfer> unfinished;
+  private final Runnable abort;
   private final Transfers timer = new Transfers();
   private long movedBytes;
 
-  StreamTransfer(Set<StreamTransfer> unfinished) {
+  StreamTransfer(Set<StreamTransfer> unfinished, Runnable abort) {
+    this.abort = abort;
     this.unfinished = unfinished;
     timer.begin();
   }
@@ -23,6 +25,11 @@ public final class StreamTransfer {
   /** May be called more than once. */
   public void finish() {
     unfinished.remove(this);
+  }
+
+  void abort() {
+    finish();
+    abort.run();
   }
 
   /** Returns whether the other end has taken too long. */

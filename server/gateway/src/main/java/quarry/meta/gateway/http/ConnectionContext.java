@@ -2,6 +2,7 @@ package quarry.meta.gateway.http;
 
 import io.netty.channel.Channel;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.budget.Account;
 import quarry.meta.protocol.budget.ConnectionBudget;
 
 /** What the requests of one connection share, in either version of HTTP. Event loop only. */
@@ -19,24 +20,32 @@ final class ConnectionContext {
   boolean draining;
 
   private long inputBytes;
+  private Account inputAccount;
 
   ConnectionContext(
       Channel channel, ConnectionBudget budget, RequestHandler handler, FrontEnd frontEnd) {
     this.channel = channel;
     this.budget = budget;
+    this.inputAccount = budget.anonymous;
     this.handler = handler;
     this.frontEnd = frontEnd;
     this.age = new WriteAge(channel);
   }
 
-  /** Sets the memory that undecoded input takes. Closes the connection if there is no room. */
+  /**
+   * Sets the memory that undecoded input takes. Closes the connection if there is no room. A client
+   * may use the memory for requests too, so that strangers cannot have it closed.
+   */
   void holdInput(long bytes) {
-    if (bytes <= inputBytes) {
-      budget.anonymous.give(inputBytes - bytes);
-    } else if (!budget.anonymous.grow(bytes - inputBytes)) {
-      budget.evict();
-      return;
-    }
+    inputAccount.give(inputBytes);
     inputBytes = bytes;
+    if (budget.anonymous.grow(bytes)) {
+      inputAccount = budget.anonymous;
+    } else if (budget.isClient() && budget.requests.grow(bytes)) {
+      inputAccount = budget.requests;
+    } else {
+      inputBytes = 0;
+      budget.evict();
+    }
   }
 }

@@ -34,9 +34,7 @@ import quarry.meta.protocol.wire.Request;
 public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final AsciiString INDEX_HEADER = AsciiString.cached("x-quarry-index");
-
-  /** Its status line and headers, user metadata among them. */
-  private static final int RESPONSE_HEAD_BYTES = 4096;
+  private static final Rights NO_RIGHTS = Rights.of(null, _ -> false);
 
   /** Goes on with the body of a successful reply: responds, calls again, or throws a refusal. */
   public interface Continuation {
@@ -47,6 +45,9 @@ public final class Exchange {
   interface Sender {
     /** Writes a response for which these bytes have been taken from the account. */
     void send(Exchange answered, Response response, Account account, long bytes);
+
+    /** Ends a request for whose response there is no room, in a way that tells of no outcome. */
+    void abandon();
   }
 
   /** When the request's time began, as {@link WriteAge#onDecoded} gave it for its last part. */
@@ -60,13 +61,11 @@ public final class Exchange {
   private final Channel channel;
   private final ConnectionBudget budget;
   private final HttpRequest head;
-  private Rights rights = request -> false;
+  private Rights rights = NO_RIGHTS;
   private long index;
   private Request asked = Request.getDefaultInstance();
   private Reply current = Reply.getDefaultInstance();
   private @Nullable Upload upload;
-  private boolean isAnonymous = true;
-  private String caller = "";
   private boolean mayHaveWritten;
   private long charged;
   private boolean endsConnection;
@@ -104,9 +103,12 @@ public final class Exchange {
         && remote.getAddress().isLoopbackAddress();
   }
 
-  /** Sets the caller's rights. Until then it has none. */
+  /** Says who the caller is. Until then it has no rights, and is charged as a stranger. */
   public void grant(Rights rights) {
+    long held = charged;
+    refund(held);
     this.rights = rights;
+    charge(held);
   }
 
   /** Has the connection close once this request, and any beside it, has been answered. */
@@ -138,8 +140,8 @@ public final class Exchange {
     if (index != 0) {
       response.add(INDEX_HEADER, index);
     }
-    Account account = isAnonymous ? budget.anonymous : budget.replies;
-    long bytes = RESPONSE_HEAD_BYTES + (long) response.body.readableBytes();
+    Account account = replyAccount();
+    long bytes = response.cost();
     boolean essential = mayHaveWritten || response.status.codeClass() != HttpStatusClass.SUCCESS;
     release();
     if (essential ? account.takeEssential(bytes) : account.take(bytes)) {
@@ -148,7 +150,7 @@ public final class Exchange {
     }
     response.body.release();
     if (essential) {
-      budget.evict();
+      sender.abandon();
     } else {
       index = 0;
       fail(ReplyErrors.toRefusal(budget.refusalOfReply(bytes)));
@@ -168,10 +170,8 @@ public final class Exchange {
         throw new Refusal(417, "InvalidRequest", "only 100-continue can be expected");
       }
       Admission admission = connection.frontEnd.admit(this);
-      String credential = admission.credential();
-      isAnonymous = credential == null;
-      caller = Objects.requireNonNullElse(credential, "");
-      if (credential != null && !budget.admitClient(credential)) {
+      String keyId = rights.keyId();
+      if (keyId != null && !budget.admitClient(keyId, rights::isRevoked)) {
         endConnection();
         throw new Refusal(503, "Unavailable", ConnectionBudget.TOO_MANY_CONNECTIONS);
       }
@@ -268,7 +268,11 @@ public final class Exchange {
   }
 
   private Account account() {
-    return isAnonymous ? budget.anonymous : budget.requests;
+    return rights.keyId() == null ? budget.anonymous : budget.requests;
+  }
+
+  Account replyAccount() {
+    return rights.keyId() == null ? budget.anonymous : budget.replies;
   }
 
   private long costOfHead() {
@@ -292,7 +296,7 @@ public final class Exchange {
 
     @Override
     public String credential() {
-      return caller;
+      return Objects.requireNonNullElse(rights.keyId(), "");
     }
 
     @Override

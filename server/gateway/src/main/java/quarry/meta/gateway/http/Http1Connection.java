@@ -119,8 +119,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
       return;
     }
     current.bodyFollows = false;
-    String detail = "malformed HTTP: " + message.decoderResult().cause().getMessage();
-    current.fail(new Refusal(400, "InvalidRequest", detail));
+    current.fail(Refusal.malformedHttp(message.decoderResult().cause().getMessage()));
   }
 
   @Override
@@ -158,6 +157,11 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
                 closeAfterResponses();
               }
             });
+  }
+
+  @Override
+  public void abandon() {
+    budget.evict();
   }
 
   private void closeAfterResponses() {

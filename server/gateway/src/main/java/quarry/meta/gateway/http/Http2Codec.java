@@ -48,11 +48,14 @@ final class Http2Codec extends Http2ConnectionHandler {
   private static final int TYPE_OFFSET = 3;
   private static final int FLAGS_OFFSET = 4;
 
-  /** HTTP/2 adds 32 bytes for each header, and a put can have a thousand of user metadata. */
+  /** HTTP/2 counts 32 bytes more for each header. {@link Http2Requests} limits their text. */
   private static final int MAX_HEAD_BYTES = 64 << 10;
 
   /** Answers to pings and settings, for a caller that does not read them. */
   private static final int MAX_UNSENT_CONTROL_FRAMES = 2 * MAX_STREAMS;
+
+  /** Queued frames of any kind that no request has paid for. Netty counts about 110 for each. */
+  private static final int MAX_UNPAID_BYTES = 32 << 10;
 
   private final ConnectionContext caller;
   private final Http2Streams streams;
@@ -132,6 +135,9 @@ final class Http2Codec extends Http2ConnectionHandler {
     caller.holdInput(held);
     streams.serveDeferred();
     super.channelReadComplete(context);
+    if (caller.budget.unsentBytes() > streams.paidBytes() + MAX_UNPAID_BYTES) {
+      caller.budget.evict();
+    }
   }
 
   ChannelFuture writeHead(Http2Stream stream, Response response, boolean isLast) {
@@ -146,11 +152,55 @@ final class Http2Codec extends Http2ConnectionHandler {
     return written;
   }
 
+  /** Completes once the socket has taken, or dropped, all that is queued at it now. */
+  ChannelFuture afterQueuedWrites() {
+    ChannelFuture written = context().write(Unpooled.EMPTY_BUFFER);
+    flushSoon();
+    return written;
+  }
+
+  void reset(Http2Stream stream, Http2Error why) {
+    if (stream.state() != Http2Stream.State.CLOSED && caller.channel.isActive()) {
+      resetStream(context(), stream.id(), why.code(), context().newPromise());
+      flushSoon();
+    }
+  }
+
+  /** Netty would keep the stream until the socket has taken the reset. */
   @Override
   public ChannelFuture resetStream(
       ChannelHandlerContext context, int stream, long error, ChannelPromise promise) {
     heads.handOver(context);
-    return super.resetStream(context, stream, error, promise);
+    ChannelFuture written = super.resetStream(context, stream, error, promise);
+    Http2Stream state = connection().stream(stream);
+    if (state != null) {
+      state.close();
+    }
+    return written;
+  }
+
+  @Override
+  protected void onStreamError(
+      ChannelHandlerContext context,
+      boolean outbound,
+      Throwable cause,
+      Http2Exception.StreamException error) {
+    int id = error.streamId();
+    if (connection().streamMayHaveExisted(id)) {
+      Http2Stream stream = connection().stream(id);
+      if (stream == null || stream.state() == Http2Stream.State.CLOSED) {
+        // What was on its way when either side reset the stream is dropped (RFC 9113, 5.1).
+        return;
+      }
+    } else {
+      try {
+        // Otherwise the body of a malformed head would end the connection.
+        connection().remote().createStream(id, /* halfClosed= */ false);
+      } catch (Http2Exception e) {
+        LOG.debug("The stream {} cannot be opened, and is only reset", id, e);
+      }
+    }
+    super.onStreamError(context, outbound, cause, error);
   }
 
   /** Sends what has been written, once the loop has finished the tasks that it already has. */
@@ -263,6 +313,8 @@ final class Http2Codec extends Http2ConnectionHandler {
       // Netty itself answers a head that is too long, and must then use no table either.
       headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE);
       encoderEnforceMaxQueuedControlFrames(MAX_UNSENT_CONTROL_FRAMES);
+      // That bounds the memory of resets. A limit on their rate would end other callers' streams.
+      encoderEnforceMaxRstFramesPerWindow(0, 0);
       return build();
     }
 

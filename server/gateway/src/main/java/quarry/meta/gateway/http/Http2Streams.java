@@ -19,7 +19,11 @@ import quarry.meta.protocol.budget.Account;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.budget.StreamTransfer;
 
-/** The requests of one HTTP/2 connection, each an {@link Exchange}. Event loop only. */
+/**
+ * The requests of one HTTP/2 connection, each an {@link Exchange}. A request counts, and is paid
+ * for, until the node and the socket have both finished with it, whatever becomes of its stream.
+ * Its failure resets only that stream. Event loop only.
+ */
 final class Http2Streams extends Http2EventAdapter {
   /** A request whose stream was reset counts until the node has finished with it. */
   private static final int MAX_UNFINISHED = 2 * Http2Codec.MAX_STREAMS;
@@ -31,14 +35,31 @@ final class Http2Streams extends Http2EventAdapter {
   private final ConnectionContext caller;
   private final ConnectionBudget budget;
   private final Http2Connection.PropertyKey key;
-  private final ArrayDeque<Exchange> deferred = new ArrayDeque<>(0);
+  private final ArrayDeque<Stream> deferred = new ArrayDeque<>(0);
   private int unfinished;
+  private long paidBytes;
 
   Http2Streams(Http2Codec codec, ConnectionContext caller) {
     this.codec = codec;
     this.caller = caller;
     this.budget = caller.budget;
     this.key = codec.connection().newKey();
+    takeOverStreamLimit();
+  }
+
+  /** Netty forgets a stream that it refuses, and then ends the connection at that stream's body. */
+  private void takeOverStreamLimit() {
+    codec.connection().remote().maxActiveStreams(Integer.MAX_VALUE);
+  }
+
+  @Override
+  public void onSettingsAckRead(ChannelHandlerContext context) {
+    takeOverStreamLimit();
+  }
+
+  /** What has been paid for the responses that the socket has yet to take. */
+  long paidBytes() {
+    return paidBytes;
   }
 
   @Override
@@ -55,13 +76,15 @@ final class Http2Streams extends Http2EventAdapter {
     Http2Stream state = codec.connection().stream(id);
     Stream stream = state.getProperty(key);
     if (stream == null) {
-      if (unfinished == MAX_UNFINISHED) {
+      if (unfinished == MAX_UNFINISHED
+          || codec.connection().numActiveStreams() > Http2Codec.MAX_STREAMS) {
         throw Http2Exception.streamError(id, Http2Error.REFUSED_STREAM, "too many requests");
       }
-      stream = new Stream(state, Http2Requests.toRequest(id, headers));
+      HttpRequest head = Http2Requests.toRequest(id, headers);
+      stream = new Stream(state);
       state.setProperty(key, stream);
       unfinished++;
-      stream.begin(!isLast);
+      stream.begin(head, !isLast);
     }
     stream.onFrame(isLast);
   }
@@ -89,30 +112,49 @@ final class Http2Streams extends Http2EventAdapter {
   public void onStreamClosed(Http2Stream state) {
     Stream stream = state.getProperty(key);
     if (stream != null) {
-      stream.finishReceiving();
-      if (stream.exchange.cancel()) {
-        unfinished--;
-      }
+      stream.onClosed();
     }
     codec.closeIfDone();
   }
 
   private final class Stream implements Exchange.Sender {
-    final Exchange exchange;
     private final Http2Stream state;
+
+    /** Null once its memory has been given back, so that the stream does not keep its head. */
+    private @Nullable Exchange exchange;
+
     private @Nullable StreamTransfer receiving;
 
-    Stream(Http2Stream state, HttpRequest head) {
+    /** One for the exchange, and one for each response that the socket has yet to take. */
+    private int holders = 1;
+
+    Stream(Http2Stream state) {
       this.state = state;
-      this.exchange = new Exchange(caller, this, head);
     }
 
-    void begin(boolean hasBody) {
+    void begin(HttpRequest head, boolean hasBody) {
+      Exchange begun = new Exchange(caller, this, head);
+      exchange = begun;
       if (hasBody) {
-        receiving = budget.beginStreamTransfer();
+        receiving = budget.beginStreamTransfer(this::abort);
       }
-      if (exchange.admit() && hasBody && HttpUtil.is100ContinueExpected(exchange.head())) {
-        codec.writeHead(state, Response.empty(HttpResponseStatus.CONTINUE), false);
+      Refusal tooLong = Http2Requests.objectionToLength(head);
+      if (tooLong != null) {
+        begun.fail(tooLong);
+      } else if (begun.admit() && hasBody && HttpUtil.is100ContinueExpected(head)) {
+        askForBody(begun);
+      }
+    }
+
+    private void askForBody(Exchange admitted) {
+      Response interim = Response.empty(HttpResponseStatus.CONTINUE);
+      Account account = admitted.replyAccount();
+      long bytes = interim.cost();
+      if (account.take(bytes)) {
+        hold(bytes);
+        releaseAfter(codec.writeHead(state, interim, false), account, bytes);
+      } else {
+        admitted.fail(ReplyErrors.toRefusal(budget.refusal()));
       }
     }
 
@@ -120,23 +162,42 @@ final class Http2Streams extends Http2EventAdapter {
       if (receiving != null) {
         receiving.onMoved(piece.readableBytes());
       }
-      exchange.receive(piece);
+      if (exchange != null) {
+        exchange.receive(piece);
+      }
     }
 
     void onFrame(boolean isLast) {
-      exchange.startedAt = caller.age.onDecoded();
-      if (isLast) {
-        finishReceiving();
+      long startedAt = caller.age.onDecoded();
+      if (!isLast) {
+        return;
+      }
+      finishReceiving();
+      if (exchange != null) {
+        exchange.startedAt = startedAt;
         HttpMethod method = exchange.head().method();
         if (method.equals(HttpMethod.HEAD) || method.equals(HttpMethod.GET)) {
-          exchange.serve();
+          serve();
         } else {
-          deferred.add(exchange);
+          deferred.add(this);
         }
       }
     }
 
-    void finishReceiving() {
+    void serve() {
+      if (exchange != null) {
+        exchange.serve();
+      }
+    }
+
+    void onClosed() {
+      finishReceiving();
+      if (exchange != null && exchange.cancel()) {
+        dropExchange();
+      }
+    }
+
+    private void finishReceiving() {
       if (receiving != null) {
         receiving.finish();
       }
@@ -144,29 +205,33 @@ final class Http2Streams extends Http2EventAdapter {
 
     @Override
     public void send(Exchange answered, Response response, Account account, long bytes) {
-      if (exchange.isCancelled()) {
-        unfinished--;
-        budget.onSentAtOnce(account, bytes);
-      } else if (response.body.isReadable() && !exchange.head().method().equals(HttpMethod.HEAD)) {
+      hold(bytes);
+      if (answered.isCancelled()) {
+        release(account, bytes);
+      } else if (response.body.isReadable() && !answered.head().method().equals(HttpMethod.HEAD)) {
         sendWithBody(response, account, bytes);
       } else {
-        budget.beginSending(0);
-        codec
-            .writeHead(state, response, true)
-            .addListener(
-                _ -> {
-                  unfinished--;
-                  budget.finishSending(account, bytes);
-                });
+        releaseAfter(codec.writeHead(state, response, true), account, bytes);
       }
       response.body.release();
-      if (exchange.endsConnection()) {
+      dropExchange();
+      if (answered.endsConnection()) {
         codec.beginGoingAway();
       }
     }
 
+    @Override
+    public void abandon() {
+      abort();
+      dropExchange();
+    }
+
+    private void abort() {
+      codec.reset(state, Http2Error.CANCEL);
+    }
+
     private void sendWithBody(Response response, Account account, long bytes) {
-      StreamTransfer sending = budget.beginStreamTransfer();
+      StreamTransfer sending = budget.beginStreamTransfer(this::abort);
       ChannelHandlerContext context = codec.context();
       ChannelFuture written = codec.writeHead(state, response, false);
       for (ByteBuf body = response.body; body.isReadable(); ) {
@@ -179,11 +244,52 @@ final class Http2Streams extends Http2EventAdapter {
         }
       }
       written.addListener(
-          _ -> {
-            unfinished--;
+          outcome -> {
             sending.finish();
-            budget.onSentAtOnce(account, bytes);
+            if (outcome.isSuccess() || !caller.channel.isActive()) {
+              release(account, bytes);
+            } else {
+              // The stream was reset, but any piece that is queued at the socket keeps the body.
+              releaseAfter(codec.afterQueuedWrites(), account, bytes);
+            }
           });
+    }
+
+    private void hold(long bytes) {
+      holders++;
+      paidBytes += bytes;
+    }
+
+    private void releaseAfter(ChannelFuture written, Account account, long bytes) {
+      budget.beginSending(0);
+      written.addListener(
+          _ -> {
+            budget.finishSending(account, bytes);
+            letGo(bytes);
+          });
+    }
+
+    private void release(Account account, long bytes) {
+      budget.onSentAtOnce(account, bytes);
+      letGo(bytes);
+    }
+
+    private void dropExchange() {
+      if (exchange != null) {
+        exchange = null;
+        letGo(0);
+      }
+    }
+
+    /** Every request ends here. A caller that has its answer may never send the rest. */
+    private void letGo(long bytes) {
+      paidBytes -= bytes;
+      if (--holders == 0) {
+        unfinished--;
+        if (state.state().remoteSideOpen()) {
+          codec.reset(state, Http2Error.NO_ERROR);
+        }
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package quarry.meta.gateway.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Ends a request with an error, which each front end writes in its own format. */
 public final class Refusal extends RuntimeException {
@@ -19,6 +20,10 @@ public final class Refusal extends RuntimeException {
 
   public static Refusal invalidArgument(String detail) {
     return new Refusal(400, "InvalidArgument", detail);
+  }
+
+  static Refusal malformedHttp(@Nullable String detail) {
+    return new Refusal(400, "InvalidRequest", "malformed HTTP: " + detail);
   }
 
   public static Refusal accessDenied(String detail) {

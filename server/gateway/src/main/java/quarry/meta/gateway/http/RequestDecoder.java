@@ -14,9 +14,9 @@ import java.util.List;
  */
 final class RequestDecoder extends HttpRequestDecoder {
   /** Fits a listing's prefix, cursor and token, each a longest key with every byte escaped. */
-  private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
+  static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
 
-  private static final int MAX_HEADER_BYTES = 16 * 1024;
+  static final int MAX_HEADER_BYTES = 16 * 1024;
 
   /** A header of four bytes becomes three objects. */
   private static final int HEADER_GROWTH = 32;

@@ -17,6 +17,12 @@ public final class Response {
   private static final int USUAL_HEADERS = 12;
   private static final AsciiString ZERO = AsciiString.cached("0");
 
+  /** The least that a head takes, with its buffer and its stream. */
+  private static final int MIN_HEAD_BYTES = 4096;
+
+  /** What either version of HTTP adds to a name or a value, at most. */
+  private static final int FIELD_FRAMING_BYTES = 4;
+
   final HttpResponseStatus status;
   final ByteBuf body;
 
@@ -79,6 +85,15 @@ public final class Response {
       }
     }
     return add(name, value);
+  }
+
+  /** The memory that it takes until it has been sent. */
+  long cost() {
+    long headBytes = 0;
+    for (int i = 0; i < fieldCount; i++) {
+      headBytes += FIELD_FRAMING_BYTES + fields[i].length();
+    }
+    return Math.max(headBytes, MIN_HEAD_BYTES) + body.readableBytes();
   }
 
   private static AsciiString checkedName(CharSequence name) {

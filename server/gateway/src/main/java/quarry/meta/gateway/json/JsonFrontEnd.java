@@ -48,7 +48,7 @@ public final class JsonFrontEnd implements FrontEnd {
     Consumer<Exchange> page = pages.get(path);
     if (page != null) {
       require(method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD), "GET");
-      return new Admission(null, 0, () -> tooLarge(0), body -> page.accept(exchange));
+      return new Admission(0, () -> tooLarge(0), body -> page.accept(exchange));
     }
     Function<Fields, Request> reader =
         Operations.reader(path.startsWith(PREFIX) ? path.substring(PREFIX.length()) : "");
@@ -58,10 +58,7 @@ public final class JsonFrontEnd implements FrontEnd {
     }
     exchange.grant(BearerAuth.rights(exchange, credentials));
     requireJson(exchange.head());
-    // The token tells callers apart, but is not kept.
-    String token = exchange.head().headers().get(HttpHeaderNames.AUTHORIZATION, "");
     return new Admission(
-        Integer.toString(token.hashCode()),
         Limits.REQUEST_BYTES,
         () -> tooLarge(Limits.REQUEST_BYTES),
         body -> call(exchange, Fields.read(Json.parse(body), reader)));

@@ -25,6 +25,7 @@ public final class Monitoring {
   private static final String READINESS = "/readyz";
   private static final Request OWN_STATUS = statusRequest(false);
   private static final Request TREE_STATUS = statusRequest(true);
+  private static final Credentials.Rights PROBE = Credentials.Rights.of(null, OWN_STATUS::equals);
 
   private final Credentials credentials;
   private final PrometheusRegistry registry;
@@ -97,7 +98,7 @@ public final class Monitoring {
 
   /** Load balancers show no token, so a probe needs none and tells nothing but yes or no. */
   private static void probe(Exchange exchange, boolean mustBeReady) {
-    exchange.grant(OWN_STATUS::equals);
+    exchange.grant(PROBE);
     exchange.call(
         OWN_STATUS,
         body -> {

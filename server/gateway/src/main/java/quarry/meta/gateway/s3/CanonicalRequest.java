@@ -5,11 +5,12 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import quarry.meta.gateway.http.ByteBuilder;
 import quarry.meta.gateway.http.Refusal;
 
@@ -23,14 +24,14 @@ final class CanonicalRequest {
   private final ByteBuilder out = new ByteBuilder();
 
   /** A caller signs the same headers in request after request, so their names are kept. */
-  private final TextCache<AsciiString[]> names = new TextCache<>();
+  private final TextCache<Set<AsciiString>> names = new TextCache<>();
 
   /**
    * Returns the bytes to hash, which last until the next call. Refuses a request that has unsigned
    * headers which matter.
    */
   ByteBuilder of(HttpRequest request, Target target, Signature signature) {
-    AsciiString[] signed = namesIn(signature.signedHeaders());
+    Set<AsciiString> signed = namesIn(signature.signedHeaders());
     requireSigned(request.headers(), signed);
     out.clear().add(request.method().asciiName()).add('\n');
     PercentCoding.encodePath(target.path(), 0, target.path().length, out);
@@ -43,38 +44,34 @@ final class CanonicalRequest {
     return out.add('\n').add(signature.signedHeaders()).add('\n').add(signature.payloadHash());
   }
 
-  private AsciiString[] namesIn(String signedHeaders) {
-    AsciiString[] signed = names.get(signedHeaders);
+  /** A name may come only once, so that the form is no longer than a few times the head. */
+  private Set<AsciiString> namesIn(String signedHeaders) {
+    Set<AsciiString> signed = names.get(signedHeaders);
     if (signed == null) {
-      String[] split = signedHeaders.toLowerCase(Locale.ROOT).split(";", -1);
-      signed = Stream.of(split).map(AsciiString::new).toArray(AsciiString[]::new);
-      if (!isAmong(HttpHeaderNames.HOST, signed)) {
+      signed = new LinkedHashSet<>();
+      for (String name : signedHeaders.toLowerCase(Locale.ROOT).split(";", -1)) {
+        if (!signed.add(new AsciiString(name))) {
+          throw Signature.malformed("SignedHeaders names a header twice");
+        }
+      }
+      if (!signed.contains(HttpHeaderNames.HOST)) {
         throw Refusal.accessDenied("the host header must be signed");
-      } else if (signed.length <= MAX_KEPT_NAMES) {
+      } else if (signed.size() <= MAX_KEPT_NAMES) {
         names.put(signedHeaders, signed);
       }
     }
     return signed;
   }
 
-  private static void requireSigned(HttpHeaders headers, AsciiString[] signed) {
+  private static void requireSigned(HttpHeaders headers, Set<AsciiString> signed) {
     for (var all = headers.iteratorCharSequence(); all.hasNext(); ) {
       CharSequence name = all.next().getKey();
       if (RequestField.isS3Header(name)
-          && !isAmong(name, signed)
+          && !signed.contains(AsciiString.of(name).toLowerCase())
           && !AsciiString.contentEqualsIgnoreCase(name, Signature.PAYLOAD_HEADER)) {
         throw Refusal.accessDenied("the header " + name + " must be signed");
       }
     }
-  }
-
-  private static boolean isAmong(CharSequence name, AsciiString[] names) {
-    for (AsciiString each : names) {
-      if (each.contentEqualsIgnoreCase(name)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void appendQuery(Map<String, String> query) {

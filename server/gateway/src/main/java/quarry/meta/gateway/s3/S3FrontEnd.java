@@ -50,7 +50,6 @@ public final class S3FrontEnd implements FrontEnd {
     exchange.grant(signer.rights());
     S3Request request = new S3Request(head, target);
     return new Admission(
-        signature.accessKey(),
         request.operation().maxSentBytes(),
         request.operation()::tooLarge,
         body ->

@@ -170,7 +170,7 @@ record Signature(
     return malformed("x-amz-date must look like 20270105T114641Z");
   }
 
-  private static Refusal malformed(String detail) {
+  static Refusal malformed(String detail) {
     return new Refusal(400, "AuthorizationHeaderMalformed", detail);
   }
 

@@ -61,6 +61,16 @@ record KeyCredentials(NodeSecurity security, Gatekeeper gatekeeper) implements C
 
   private record KeyRights(Grant grant, Gatekeeper gatekeeper) implements Rights {
     @Override
+    public String keyId() {
+      return grant.keyId();
+    }
+
+    @Override
+    public boolean isRevoked() {
+      return gatekeeper.isRevoked(grant.keyId());
+    }
+
+    @Override
     public boolean test(Request request) {
       return grant.permits(request);
     }

@@ -13,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.protocol.wire.Welcome;
+import quarry.meta.security.Holder;
 import quarry.meta.server.access.Access;
 
 /** Greets each new connection on the native port, and hands it on as a client's or a peer's. */
@@ -154,7 +156,9 @@ public final class NativePort {
   private static String credentialOf(Channel channel) {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     try {
-      return tls == null ? "" : tls.engine().getSession().getPeerPrincipal().getName();
+      return tls == null
+          ? ""
+          : Holder.of((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]).keyId();
     } catch (SSLPeerUnverifiedException e) {
       throw new IllegalStateException("a caller was admitted without a certificate", e);
     }
