@@ -32,6 +32,8 @@ The sketch was to log the id with the outcome, keep it for 30 minutes, lock it a
 No lock is needed. One thread decides, and it keeps each answer until every read that could have missed it is decided, as it does for rows.
 The window is 15 minutes, which is how long a signature with the right date lasts. A window of 30 would double the rows to cover only clients whose clocks are ahead.
 
+Two of these designs have since been replaced. [An SDK's id proves no retry](bugs/forked-workers-writes-are-dropped.md), and [the leader judges lists of etags](bugs/s3-port-judges-writes-by-a-stat.md).
+
 ## Cost
 
 `wrk` kept 512 puts in flight through a listener, under one credential. Every process shared four cores of a busy machine, and turns of 4 to 8 s with and without ids

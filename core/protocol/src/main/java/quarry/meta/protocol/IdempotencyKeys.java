@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import quarry.meta.protocol.wire.Idempotency;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.SdkAttempt;
 import quarry.meta.protocol.wire.Write;
 
 /**
@@ -23,13 +25,19 @@ public final class IdempotencyKeys {
   }
 
   /**
-   * For the id of an SDK's call. Nobody has promised that it is unique, so the same id with other
-   * content is simply another write.
+   * For the id of an SDK's call. Forked processes draw the same ids, so the same id with other
+   * content is simply another write, and with the same content it may be.
    */
-  public static Idempotency ofInvocation(String id, Write write, String condition) {
+  public static Idempotency ofInvocation(
+      String id, SdkAttempt attempt, Write write, String condition) {
     ByteBuffer key =
         hash(ByteString.copyFromUtf8(id), write.toByteString(), ByteString.copyFromUtf8(condition));
-    return Idempotency.newBuilder().setKey(ByteString.copyFrom(key)).build();
+    return Idempotency.newBuilder().setKey(ByteString.copyFrom(key)).setAttempt(attempt).build();
+  }
+
+  /** Whether the request has a key from {@link #ofInvocation}. */
+  public static boolean isOfSdk(Request request) {
+    return request.hasIdempotency() && request.getIdempotency().getContentHash() == 0;
   }
 
   /** Returns the SHA-256 of the parts, each after its length. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -85,6 +86,13 @@ public final class NewFields {
             field.getJsonName() + " needs format level 3; run 'quarry-meta upgrade'");
   }
 
+  /** Returns the refusal of a request that release 0.4.0 cannot carry out, or null. */
+  public static @Nullable Reply refusalByFourthRelease(Request request) {
+    return request.getWrite().hasTest()
+        ? Replies.error(ErrorCode.UPGRADE_REQUIRED, "test needs a leader of release 0.5.0")
+        : null;
+  }
+
   private static @Nullable FieldDescriptor find(Message message) {
     for (FieldDescriptor field : WATCHED.getOrDefault(message.getDescriptorForType(), List.of())) {
       int values =
@@ -124,6 +132,20 @@ public final class NewFields {
     String message = field.getContainingType().getName();
     return field.getNumber() > SECOND_LEVEL.getOrDefault(message, 0)
         && !SECOND_LEVEL_SPARSE.getOrDefault(message, Set.of()).contains(field.getNumber());
+  }
+
+  /**
+   * Leaves out the fields that release 0.4.0 would refuse. It takes every known id of an SDK for a
+   * retry, and says so only to a tentative write. The sender must not trust such an answer.
+   */
+  public static Request forFourthRelease(Request request) {
+    if (!request.hasIdempotency()) {
+      return request;
+    }
+    Idempotency.Builder key = request.getIdempotency().toBuilder().clearAttempt().clearSortedHash();
+    return request.toBuilder()
+        .setIdempotency(key.setTentative(IdempotencyKeys.isOfSdk(request)))
+        .build();
   }
 
   /**

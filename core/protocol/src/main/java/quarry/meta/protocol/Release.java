@@ -20,4 +20,9 @@ public final class Release {
   public static boolean isSupported(Welcome welcome) {
     return welcome.getKnowsEras();
   }
+
+  /** Whether a node runs 0.4.0, which has format level 3 but lacks some of that level's fields. */
+  public static boolean isFourth(Welcome welcome) {
+    return welcome.getRelease().equals("0.4.0");
+  }
 }

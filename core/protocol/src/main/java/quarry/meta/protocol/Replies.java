@@ -7,6 +7,17 @@ import quarry.meta.protocol.wire.Reply;
 
 /** Builds replies. */
 public final class Replies {
+  /** For an S3 write whose id has an answer that may be meant for another call. */
+  public static final Reply AMBIGUOUS_RETRY =
+      error(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "an equal write with this amz-sdk-invocation-id came before, from this call or from"
+                  + " another process; this attempt changed nothing, so read the key to see what it"
+                  + " holds")
+          .toBuilder()
+          .setCause(Cause.REPEATED)
+          .build();
+
   private Replies() {}
 
   public static Reply ok(long index) {

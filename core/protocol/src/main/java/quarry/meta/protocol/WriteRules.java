@@ -41,6 +41,13 @@ final class WriteRules {
   }
 
   static void write(Write write) throws InvalidRequest {
+    if (write.hasTest()) {
+      known(known(write.getTest()).getEtagIn());
+      known(write.getTest().getEtagNotIn());
+      require(
+          write.hasPut() || write.hasDelete() || write.hasCopy(),
+          "Only a put, delete or copy takes a test");
+    }
     require(write.getKindCase() != Write.KindCase.KIND_NOT_SET, "The write is of no known kind");
     if (!write.hasOpenSession() && !write.hasCloseSession()) {
       FieldRules.bucket(write.getBucket());

@@ -9,6 +9,7 @@ import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.call.Call;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
@@ -74,7 +75,7 @@ public final class Forwarder implements RequestHandler {
           call::hasCallerGone,
           reply -> {
             try {
-              call.finish(reply);
+              call.finish(reply.getCause() == Cause.REPEATED ? Replies.AMBIGUOUS_RETRY : reply);
             } finally {
               onAnswered();
             }

@@ -23,6 +23,9 @@ class S3IfMatchTest extends S3Fixture {
   private static final Request STAT = request("stat {bucket:'logs' key:'k'}");
   private static final Request DELETE_IF_EXISTS =
       request("write {bucket:'logs' delete {key:'k' if_exists:true}}");
+  private static final Request DELETE_IF_A_OR_B =
+      request(
+          "write {bucket:'logs' delete {key:'k' if_exists:true} test {etag_in {etags:['a','b']}}}");
 
   /**
    * The object takes the next of these etags just after each stat, until it has the last. The
@@ -74,24 +77,30 @@ class S3IfMatchTest extends S3Fixture {
   void aConditionThatHoldsThroughoutSurvivesARace(String ifMatch) {
     changesThrough("a", "b");
     delete(ifMatch);
-    int refused = ifMatch.equals("*") ? 1 : 0;
     assertThat(node.requests)
-        .hasSize(refused + 4)
-        .startsWith(refused == 1 ? DELETE_IF_EXISTS : STAT)
+        .hasSize(5)
+        .startsWith(ifMatch.equals("*") ? DELETE_IF_EXISTS : DELETE_IF_A_OR_B)
         .endsWith(STAT, deleteOf("a"), STAT, deleteOf("b"));
     assertThat(node.ageNanos)
         .as("the time that the rounds have used up")
-        .hasSize(refused + 2)
+        .hasSize(3)
         .isSorted()
         .doesNotHaveDuplicates()
         .allMatch(nanos -> nanos > 0);
   }
 
   @Test
+  void aCurrentLeaderJudgesTheWholeList() {
+    node.refuse(ErrorCode.PRECONDITION_FAILED);
+    assertError(() -> delete("\"a\", W/\"c\", \"b\""), 412, "PreconditionFailed");
+    assertThat(node.requests).containsExactly(DELETE_IF_A_OR_B);
+  }
+
+  @Test
   void aConditionThatStopsHoldingFails() throws IOException {
     changesThrough("a", "c");
     assertRefusedWithoutId(SdkHttpMethod.DELETE, "\"a\", \"b\"", 412, "PreconditionFailed");
-    assertThat(node.requests).containsExactly(STAT, deleteOf("a"), STAT);
+    assertThat(node.requests).containsExactly(DELETE_IF_A_OR_B, STAT, deleteOf("a"), STAT);
   }
 
   @Test
@@ -108,7 +117,7 @@ class S3IfMatchTest extends S3Fixture {
   void aPutWhoseConditionFailsWritesNothing(String ifMatch) throws IOException {
     changesThrough("c");
     assertRefusedWithoutId(SdkHttpMethod.PUT, ifMatch, 412, "PreconditionFailed");
-    assertThat(node.requests).containsExactly(STAT);
+    assertThat(node.requests).hasSize(2).endsWith(STAT);
   }
 
   @Test
@@ -117,7 +126,12 @@ class S3IfMatchTest extends S3Fixture {
     assertError(() -> delete("W/\"a\""), 412, "PreconditionFailed");
     node.refuse(ErrorCode.NO_SUCH_KEY);
     assertRefusedWithoutId(SdkHttpMethod.DELETE, "*", 404, "NoSuchKey");
-    assertThat(node.requests).containsExactly(STAT, DELETE_IF_EXISTS);
+    assertThat(node.requests)
+        .containsExactly(
+            request("write {bucket:'logs' delete {key:'k' if_exists:true} test {etag_in {}}}"),
+            STAT,
+            request("write {bucket:'logs' delete {key:'k' if_version:" + Long.MAX_VALUE + "}}"),
+            DELETE_IF_EXISTS);
   }
 
   @Test

@@ -3,7 +3,6 @@ package quarry.meta.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.time.Instant;
 import java.util.List;
@@ -153,7 +152,7 @@ class AwsSdkTest {
   }
 
   @Test
-  void aConditionalPutWhoseFirstAnswerIsLostDoesNotFailOnItself() {
+  void aConditionalPutWhoseFirstAnswerIsLostIsCalledUnknownAndNotRefused() {
     AtomicInteger attempts = new AtomicInteger();
     ExecutionInterceptor timingOut =
         new ExecutionInterceptor() {
@@ -174,9 +173,12 @@ class AwsSdkTest {
                   retrying.putObject(
                       r -> r.bucket(bucket).key("k").ifNoneMatch("*"), RequestBody.empty()));
 
-      assumeThat(attempts.get()).isGreaterThan(1);
-      assumeThat(client.stat(bucket, "k").object()).isPresent();
-      assertThat(failure).isNull();
+      assertThat(attempts.get()).isGreaterThan(1);
+      assertThat(client.stat(bucket, "k").object()).isPresent();
+      assertThat(failure)
+          .isInstanceOfSatisfying(
+              S3Exception.class,
+              e -> assertThat(e.awsErrorDetails().errorCode()).isEqualTo("OutcomeUnknown"));
     }
   }
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.client.DeleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ChildProcess;
@@ -63,7 +65,8 @@ class HiddenRetriesTest {
   void aRepeatedDeleteSparesALaterObject(String ifMatch) {
     put("deleted", "old");
 
-    losingTheFirstAnswer(
+    assertRetryGets(
+        504,
         s3 -> s3.deleteObject(r -> r.bucket(BUCKET).key("deleted").ifMatch(ifMatch)),
         () -> put("deleted", "later"));
 
@@ -74,7 +77,8 @@ class HiddenRetriesTest {
   void aRepeatedCopySparesALaterObject() {
     client.put(BUCKET, PutOp.of("source", 0, "copied"));
 
-    losingTheFirstAnswer(
+    assertRetryGets(
+        504,
         s3 ->
             s3.copyObject(
                 r ->
@@ -86,6 +90,35 @@ class HiddenRetriesTest {
         () -> put("copy", "later"));
 
     assertThat(etagOf("copy")).isEqualTo("later");
+  }
+
+  @Test
+  void aRetrySucceedsWhileItsEffectIsInPlace() {
+    AtomicLong version = new AtomicLong();
+    losingTheFirstAnswer(
+        s3 -> s3.putObject(r -> r.bucket(BUCKET).key("kept"), RequestBody.fromString("data")),
+        () -> version.set(client.stat(BUCKET, "kept").object().orElseThrow().version()));
+    assertThat(client.stat(BUCKET, "kept").object().orElseThrow().version())
+        .isEqualTo(version.get());
+
+    losingTheFirstAnswer(
+        s3 -> assertThat(copy(s3, "kept", "kept-too")).contains(etagOf("kept")), () -> {});
+    losingTheFirstAnswer(s3 -> s3.deleteObject(r -> r.bucket(BUCKET).key("kept")), () -> {});
+  }
+
+  @Test
+  void aCopyIsNeitherRepeatedNorDeniedAfterItsSourceHasChanged() {
+    client.put(BUCKET, PutOp.of("draft", 0, "first"));
+
+    assertRetryGets(
+        504,
+        s3 -> copy(s3, "draft", "final"),
+        () -> client.put(BUCKET, PutOp.of("draft", 0, "second")));
+    assertThat(etagOf("final")).isEqualTo("first");
+
+    assertRetryGets(
+        504, s3 -> copy(s3, "draft", "final"), () -> client.delete(BUCKET, DeleteOp.of("draft")));
+    assertThat(etagOf("final")).isEqualTo("second");
   }
 
   @Test
@@ -101,29 +134,29 @@ class HiddenRetriesTest {
             s3 -> s3.createBucket(r -> r.bucket("passing")),
             s3 -> s3.deleteBucket(r -> r.bucket("passing")));
 
-    calls.forEach(call -> losingTheFirstAnswer(call, () -> {}));
+    calls.forEach(call -> assertRetryGets(504, call, () -> {}));
 
     assertThat(client.stat(BUCKET, "own").object()).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({"missing, *, 404", "other, '\"x\", \"later\"', 412"})
-  void aRefusalStandsThoughTheConditionHoldsLater(String key, String ifMatch, int status) {
+  void aRefusalIsRepeatedWhileItIsTrueAndNeverBecomesAWrite(
+      String key, String ifMatch, int status) {
     put("other", "old");
+    Consumer<S3Client> delete =
+        s3 -> s3.deleteObject(r -> r.bucket(BUCKET).key(key).ifMatch(ifMatch));
 
-    assertThatThrownBy(
-            () ->
-                losingTheFirstAnswer(
-                    s3 -> s3.deleteObject(r -> r.bucket(BUCKET).key(key).ifMatch(ifMatch)),
-                    () -> put(key, "later")))
-        .isInstanceOfSatisfying(
-            S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(status));
+    assertRetryGets(status, delete, () -> {});
+    assertRetryGets(504, delete, () -> put(key, "later"));
+
     assertThat(etagOf(key)).isEqualTo("later");
   }
 
   @Test
   void aRetryThatMeetsANewLeaderDoesNotOverwriteALaterPut() {
-    losingTheFirstAnswer(
+    assertRetryGets(
+        504,
         s3 -> s3.putObject(r -> r.bucket(BUCKET).key("failover"), RequestBody.fromString("first")),
         () -> {
           ChildProcess leader = cluster.awaitLeader();
@@ -168,6 +201,20 @@ class HiddenRetriesTest {
         .allSatisfy(
             answer -> assertThat(answer.join()).startsWith("400").contains("Idempotency-Key"));
     assertThat(etagOf("reused")).isEqualTo("first");
+  }
+
+  private static String copy(S3Client s3, String from, String to) {
+    return s3.copyObject(
+            r ->
+                r.sourceBucket(BUCKET).sourceKey(from).destinationBucket(BUCKET).destinationKey(to))
+        .copyObjectResult()
+        .eTag();
+  }
+
+  private static void assertRetryGets(int status, Consumer<S3Client> call, Executable meanwhile) {
+    assertThatThrownBy(() -> losingTheFirstAnswer(call, meanwhile))
+        .isInstanceOfSatisfying(
+            S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(status));
   }
 
   /** Turns the first answer into a 504, on which the SDK tries again by itself. */

@@ -67,7 +67,10 @@ enum ReplyOutcome {
           INVALID_PART,
           PRECONDITION_FAILED ->
           true;
-      default -> reply.getCause() == Cause.QUOTA_EXCEEDED;
+      default ->
+          reply.getDecided()
+              || reply.getCause() == Cause.QUOTA_EXCEEDED
+              || reply.getCause() == Cause.REPEATED;
     };
   }
 

@@ -59,6 +59,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
 
   private boolean welcomed;
   private int nodesNewestLevel;
+  private boolean isFourthRelease;
   private boolean closed;
 
   NettyConnection(
@@ -197,6 +198,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     } else {
       welcomed = true;
       nodesNewestLevel = welcome.getNewestLevel();
+      isFourthRelease = Release.isFourth(welcome);
       firstGreetings.onGreeted(this, () -> open(welcome));
     }
   }
@@ -228,8 +230,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     if (pending == null) {
       pending = Objects.requireNonNull(channel).alloc().ioBuffer(GATHERED_BYTES);
     }
-    boolean isOldNode = !Feature.REMEMBERED_ANSWERS.isOnAt(nodesNewestLevel);
-    Frames.writeWithId(pending, isOldNode ? NewFields.forOldNode(request) : request, id);
+    Frames.writeWithId(pending, inNodesTerms(request), id);
     if (nanos > 0 && pending.readableBytes() < GATHERED_BYTES) {
       if (first) {
         timer = bootstrap.config().group().schedule(this::flush, nanos, TimeUnit.NANOSECONDS);
@@ -240,9 +241,18 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     }
   }
 
+  private Request inNodesTerms(Request request) {
+    if (!Feature.REMEMBERED_ANSWERS.isOnAt(nodesNewestLevel)) {
+      return NewFields.forOldNode(request);
+    }
+    return isFourthRelease ? NewFields.forFourthRelease(request) : request;
+  }
+
   private @Nullable Reply refusalOf(Request request) {
     if (node != null && !node.isVoter() && (request.hasWrite() || request.hasAdmin())) {
       return NO_VOTER;
+    } else if (isFourthRelease) {
+      return NewFields.refusalByFourthRelease(request);
     }
     // Release 0.3.0 would call a new field an invalid argument, and not ask for the upgrade.
     return nodesNewestLevel < FormatLevel.THIRD ? NewFields.refusalOf(request) : null;

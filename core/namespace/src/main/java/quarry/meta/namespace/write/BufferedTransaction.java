@@ -2,6 +2,7 @@ package quarry.meta.namespace.write;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +13,7 @@ import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PayloadExtension;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowScope;
 import quarry.meta.namespace.state.Settings;
@@ -91,6 +93,21 @@ final class BufferedTransaction implements Transaction {
       byte[] key = changes.get(blobs.firstShared()).key().bytes();
       throw new WriteRefusal(Replies.needsObjectModel(Keys.bucketOf(key).toStringUtf8()));
     }
+  }
+
+  /** Whether it would only give new versions and times to records that have this version. */
+  boolean onlyRepeats(long version) {
+    for (Effect change : changes) {
+      byte[] before = change.before();
+      byte[] after = change.after();
+      if (before == null
+          || after == null
+          || change.key().bytes()[0] != Keys.OBJECT
+          || !Arrays.equals(before, Records.restamp(after, version, Records.modifiedMs(before)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Adds the changes to the open draft, and returns how many effects that gained. */

@@ -7,9 +7,12 @@ import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.namespace.state.Settings;
+import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.WriteId;
 
@@ -59,10 +62,10 @@ final class Decider {
   private Draft.Result settle(PendingWrite attempt) throws WriteRefusal {
     Request request = attempt.request;
     if (attempt.op.managesSession()) {
-      BufferedTransaction txn = new BufferedTransaction(host, decided, attempt.reads);
-      Outcome outcome = run(attempt, txn);
-      commit(attempt, txn, outcome);
-      return WriteReplies.of(attempt.op, new LoggedOutcome(0, outcome, 0));
+      Decision decision = judge(attempt);
+      requireResources(attempt, decision);
+      commit(attempt, decision.txn(), decision.outcome());
+      return decision.reply(attempt, new LoggedOutcome(0, decision.outcome(), 0));
     }
     // A retry is answered even if it is late: the first attempt was not.
     LoggedOutcome earlier = request.hasWriteId() ? screen(request) : null;
@@ -70,12 +73,15 @@ final class Decider {
       return repeat(attempt, earlier);
     }
     AnswerRead read = attempt.answerRead;
-    LoggedOutcome remembered = read == null ? null : answers.find(read, request.getIdempotency());
-    if (remembered != null) {
-      Draft.Result again = repeat(attempt, remembered);
-      return request.getIdempotency().getTentative()
-          ? index -> again.at(index).setCause(Cause.REPEATED)
-          : again;
+    Idempotency key = request.getIdempotency();
+    LoggedOutcome remembered = read == null ? null : answers.find(read, key);
+    if (read != null && remembered != null) {
+      if (!IdempotencyKeys.isOfSdk(request)) {
+        return repeat(attempt, remembered);
+      } else if (!answers.isNewCall(read, key)) {
+        answers.noteIfRetry(read, key, drafts.open());
+        return repeatIfStillTrue(attempt, remembered);
+      }
     }
     if (isRevoked(request)) {
       throw new WriteRefusal(
@@ -85,10 +91,36 @@ final class Decider {
       throw new WriteRefusal(
           ErrorCode.UNAVAILABLE, Cause.TOO_LATE, "the write reached the leader too late");
     }
-    return decideNew(attempt);
+    return decideNew(attempt, remembered);
   }
 
-  private static Draft.Result repeat(PendingWrite attempt, LoggedOutcome earlier) {
+  /**
+   * The attempt may be a retry, or the call of a forked process that drew the same id. It changes
+   * nothing, and gets only an answer that is right for both: the earlier one, if deciding it now
+   * would come to the same outcome and the same data. So no condition is won twice.
+   */
+  private Draft.Result repeatIfStillTrue(PendingWrite attempt, LoggedOutcome earlier)
+      throws WriteRefusal {
+    Decision now = judge(attempt);
+    Outcome then = earlier.outcome();
+    boolean isStillTrue =
+        then.error() == ErrorCode.OK
+            ? now.succeeds() && now.txn().onlyRepeats(then.number())
+            : then.equals(now.outcome());
+    if (!isStillTrue) {
+      return WriteReplies.of(Replies.AMBIGUOUS_RETRY);
+    }
+    Draft.Result again = now.reply(attempt, earlier);
+    return attempt.request.getIdempotency().getTentative()
+        ? index -> again.at(index).setCause(Cause.REPEATED)
+        : again;
+  }
+
+  private Draft.Result repeat(PendingWrite attempt, LoggedOutcome earlier) throws WriteRefusal {
+    if (WriteRefusal.made(earlier.outcome())) {
+      // It is judged again only for the words, which are not logged.
+      return judge(attempt).reply(attempt, earlier);
+    }
     Draft.Result again = WriteReplies.of(attempt.op, earlier);
     return attempt.request.getWrite().getReturnPrevious()
         ? index -> DisplacedRecords.gone(again.at(index).build()).toBuilder()
@@ -109,14 +141,21 @@ final class Decider {
     return sessions.screen(request.getWriteId(), request.getSender());
   }
 
-  private Draft.Result decideNew(PendingWrite attempt) throws WriteRefusal {
+  /** Takes the answer that another call with the same id of an SDK has left, if any. */
+  private Draft.Result decideNew(PendingWrite attempt, @Nullable LoggedOutcome ofTwin)
+      throws WriteRefusal {
     Request request = attempt.request;
     WriteId id = request.getWriteId();
-    BufferedTransaction txn = new BufferedTransaction(host, decided, attempt.reads);
-    Outcome outcome = run(attempt, txn);
+    Decision decision = judge(attempt);
+    requireResources(attempt, decision);
+    BufferedTransaction txn = decision.txn();
+    Outcome outcome = decision.outcome();
     boolean goesOn =
         outcome.error() == ErrorCode.PRECONDITION_FAILED && request.getIdempotency().getTentative();
-    AnswerRead toRemember = goesOn ? null : attempt.answerRead;
+    // The twin may yet retry, and must not be told that its write was refused.
+    boolean hidesSuccess =
+        !decision.succeeds() && ofTwin != null && ofTwin.outcome().error() == ErrorCode.OK;
+    AnswerRead toRemember = goesOn || hidesSuccess ? null : attempt.answerRead;
     if (toRemember != null && (outcome.error() != ErrorCode.OK || !txn.footprint().freesData())) {
       answers.requireRoom();
     }
@@ -127,9 +166,9 @@ final class Decider {
       sessions.remember(id, request.getSender(), answer, draft);
     }
     if (toRemember != null) {
-      answers.remember(toRemember.id, request.getIdempotency(), answer, draft);
+      answers.remember(toRemember, request.getIdempotency(), answer, draft);
     }
-    Draft.Result result = WriteReplies.of(attempt.op, answer);
+    Draft.Result result = decision.reply(attempt, answer);
     if (!request.getWrite().getReturnPrevious() || outcome.error() != ErrorCode.OK) {
       return result;
     }
@@ -139,25 +178,41 @@ final class Decider {
         DisplacedRecords.with(result.at(index).build(), request.getWrite(), own).toBuilder();
   }
 
-  /** Has the write decide, and checks its changes against the limits. They stay buffered. */
-  private Outcome run(PendingWrite attempt, BufferedTransaction txn) throws WriteRefusal {
+  /** Has the write decide against the stored data. Its changes stay buffered. */
+  private Decision judge(PendingWrite attempt) throws WriteRefusal {
+    BufferedTransaction txn = new BufferedTransaction(host, decided, attempt.reads);
+    try {
+      return new Decision(txn, run(attempt, txn), null);
+    } catch (WriteRefusal refusal) {
+      if (refusal.isTemporary() || !attempt.request.hasWrite()) {
+        throw refusal;
+      }
+      return new Decision(txn, refusal.toOutcome(), refusal.getMessage());
+    }
+  }
+
+  private static Outcome run(PendingWrite attempt, BufferedTransaction txn) throws WriteRefusal {
     Outcome outcome = attempt.op.decide(txn);
-    Footprint footprint = txn.footprint();
     if (outcome.error() != ErrorCode.OK) {
       return outcome;
     } else if (!txn.isWithinQuotas()) {
       return WriteReplies.OVER_QUOTA;
     }
     txn.countBlobs(attempt.request);
-    if (footprint.weight() > Limits.WRITE_WEIGHT) {
-      return WriteReplies.TOO_HEAVY;
+    return txn.footprint().weight() > Limits.WRITE_WEIGHT ? WriteReplies.TOO_HEAVY : outcome;
+  }
+
+  /** Refuses the attempt if the disks or the heap have no room for its changes now. */
+  private void requireResources(PendingWrite attempt, Decision decision) throws WriteRefusal {
+    if (!decision.succeeds()) {
+      return;
     }
+    Footprint footprint = decision.txn().footprint();
     String noSpace = footprint.addsData() ? host.spaceProblem() : "";
     if (!noSpace.isEmpty()) {
       throw new WriteRefusal(ErrorCode.UNAVAILABLE, Cause.NO_SPACE, noSpace);
     }
     chargeCopies(attempt, footprint.valueBytes() - attempt.bytes() - attempt.oldBytes);
-    return outcome;
   }
 
   /**

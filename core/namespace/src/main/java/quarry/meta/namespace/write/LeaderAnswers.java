@@ -1,9 +1,12 @@
 package quarry.meta.namespace.write;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RememberedAnswer;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.LoggedOutcome;
@@ -11,6 +14,7 @@ import quarry.meta.namespace.state.StoredAnswers.Earlier;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
+import quarry.meta.protocol.wire.SdkAttempt;
 
 /**
  * Remembers the answers to writes with idempotency keys, for one epoch. An answer stays in memory
@@ -21,9 +25,13 @@ final class LeaderAnswers {
   /** About 4 MB. Deletes must work on a full disk, and their callers also delete missing keys. */
   private static final int SPARE_ANSWERS_PER_GENERATION = 100_000;
 
+  private static final Outcome NO_OUTCOME = Outcome.refused(ErrorCode.OUTCOME_UNKNOWN);
+
+  private record Pending(long draft, Earlier row) {}
+
   private final PipelineHost host;
   private final LeaderSettings settings;
-  private final Map<UUID, Earlier> pending = new HashMap<>();
+  private final Map<UUID, Pending> pending = new HashMap<>();
   private AnswerClock clock;
   private long lastStepNanos;
   private int spareAnswers = SPARE_ANSWERS_PER_GENERATION;
@@ -47,16 +55,37 @@ final class LeaderAnswers {
     }
   }
 
-  /** Returns the answer to an earlier attempt, or null if the write is new. */
+  /** Returns the newest answer under the key, or null if there is none. */
   @Nullable LoggedOutcome find(AnswerRead read, Idempotency key) throws WriteRefusal {
-    Earlier earlier = read.stored != null ? read.stored : pending.get(read.id);
-    if (earlier != null && earlier.contentHash() != key.getContentHash()) {
+    Earlier earlier = newest(read.id, read.stored);
+    if (earlier == null) {
+      return null;
+    }
+    long sortedHash = key.getSortedHash() != 0 ? key.getSortedHash() : key.getContentHash();
+    if (earlier.contentHash() != key.getContentHash()
+        && requireNonNullElse(noteOf(read), earlier).contentHash() != sortedHash) {
       throw new WriteRefusal(
           ErrorCode.INVALID_ARGUMENT,
           Cause.IDEMPOTENCY_KEY_REUSED,
           "this idempotency key was used for a different write; give each write a new key");
     }
-    return earlier == null ? null : earlier.answer();
+    return earlier.answer();
+  }
+
+  /**
+   * Whether no answer under this SDK's id can belong to the attempt's own call. Once a retry has
+   * come, a first attempt may be its late original.
+   */
+  boolean isNewCall(AnswerRead read, Idempotency key) {
+    return key.getAttempt() == SdkAttempt.FIRST_ATTEMPT && noteOf(read) == null;
+  }
+
+  /** Call it before an SDK's attempt is judged by an earlier answer. */
+  void noteIfRetry(AnswerRead read, Idempotency key, Draft draft) throws WriteRefusal {
+    if (key.getAttempt() == SdkAttempt.LATER_ATTEMPT && noteOf(read) == null) {
+      requireRoom();
+      addNote(read, key, draft);
+    }
   }
 
   /** For a write that frees no room for its answer. */
@@ -70,14 +99,39 @@ final class LeaderAnswers {
     }
   }
 
-  void remember(UUID id, Idempotency key, LoggedOutcome answer, Draft draft) {
-    setClock(clock.withNewAnswer(), draft);
-    pending.put(id, new Earlier(key.getContentHash(), answer));
-    draft.add(new RememberedAnswer(id, clock.generation(), key.getContentHash(), answer.outcome()));
+  void remember(AnswerRead read, Idempotency key, LoggedOutcome answer, Draft draft) {
+    add(read.id, new Earlier(key.getContentHash(), answer), draft);
+    if (key.getAttempt() == SdkAttempt.LATER_ATTEMPT || key.getSortedHash() != 0) {
+      addNote(read, key, draft);
+    }
   }
 
+  /** Spares the answers that a later entry has replaced. */
   void retire(Draft draft) {
-    draft.answers().forEach(answer -> pending.remove(answer.id()));
+    for (RememberedAnswer answer : draft.answers()) {
+      pending.computeIfPresent(
+          answer.id(), (_, newest) -> newest.draft() == draft.number() ? null : newest);
+    }
+  }
+
+  private @Nullable Earlier noteOf(AnswerRead read) {
+    return newest(read.noteId, read.storedNote);
+  }
+
+  private @Nullable Earlier newest(UUID id, @Nullable Earlier stored) {
+    Pending unretired = pending.get(id);
+    return unretired == null ? stored : unretired.row();
+  }
+
+  private void addNote(AnswerRead read, Idempotency key, Draft draft) {
+    add(read.noteId, new Earlier(key.getSortedHash(), new LoggedOutcome(0, NO_OUTCOME, 0)), draft);
+  }
+
+  private void add(UUID id, Earlier row, Draft draft) {
+    setClock(clock.withNewAnswer(), draft);
+    pending.put(id, new Pending(draft.number(), row));
+    draft.add(
+        new RememberedAnswer(id, clock.generation(), row.contentHash(), row.answer().outcome()));
   }
 
   private void setClock(AnswerClock next, Draft draft) {

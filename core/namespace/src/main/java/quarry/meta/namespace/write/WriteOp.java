@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import com.google.protobuf.ByteString;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -23,13 +24,19 @@ public interface WriteOp {
    * <p>Asking for a row or range that has not been read abandons the call. It is made again, on a
    * fresh transaction, once that has been read. So it must change nothing but the transaction.
    *
-   * @throws WriteRefusal to change nothing, and leave a retry to be decided anew
+   * @throws WriteRefusal to refuse in words of its own. Only UNAVAILABLE leaves a retry to be
+   *     decided anew
    */
   Outcome decide(Transaction txn) throws WriteRefusal;
 
   /** Makes the reply from the outcome alone, since a retry is answered without being decided. */
   default Reply.Builder reply(Outcome outcome) {
     return WriteReplies.to(outcome);
+  }
+
+  /** Returns more fields of the {@code WriteResult}, from the transaction in which it succeeded. */
+  default ByteString unloggedResult(Transaction txn) {
+    return ByteString.EMPTY;
   }
 
   /**

@@ -49,10 +49,14 @@ public final class WriteReplies {
 
   /** Returns the usual reply: a version and a time, or an error with its usual message. */
   static Reply.Builder to(Outcome outcome) {
+    if (WriteRefusal.made(outcome)) {
+      return WriteRefusal.replyTo(outcome);
+    }
     Reply.Builder reply = Reply.newBuilder();
     if (outcome.error() != ErrorCode.OK) {
       String where = outcome.number() == 0 ? "" : "ops[" + (outcome.number() - 1) + "]: ";
       reply.setCause(outcome.equals(OVER_QUOTA) ? Cause.QUOTA_EXCEEDED : Cause.NO_CAUSE);
+      reply.setDecided(outcome.equals(TOO_HEAVY));
       return reply.setError(outcome.error()).setMessage(where + explain(outcome.error()));
     }
     return reply.setBody(

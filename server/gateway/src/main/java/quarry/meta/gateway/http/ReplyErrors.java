@@ -1,6 +1,7 @@
 package quarry.meta.gateway.http;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import quarry.meta.protocol.RecordTests;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.protocol.wire.Reply;
@@ -24,6 +25,7 @@ public final class ReplyErrors {
           case UNKNOWN_STORAGE_CLASS ->
               new Refusal(400, "InvalidStorageClass", "the storage class is not known");
           case BUCKET_NOT_COMPLETE -> notComplete();
+          case DATA_ELSEWHERE -> dataIsElsewhere();
           case QUOTA_EXCEEDED -> new Refusal(403, "QuotaExceeded", "the bucket is at its quota");
           case NEEDS_OBJECT_MODEL -> new Refusal(400, "NeedsObjectModel", "set objectModel");
           case IDEMPOTENCY_KEY_REUSED ->
@@ -71,7 +73,11 @@ public final class ReplyErrors {
     return new Refusal(421, "Unavailable", "the bucket is not marked complete");
   }
 
-  private static Refusal outcomeUnknown() {
+  public static Refusal dataIsElsewhere() {
+    return new Refusal(403, "InvalidObjectState", RecordTests.DATA_ELSEWHERE);
+  }
+
+  public static Refusal outcomeUnknown() {
     return new Refusal(504, "OutcomeUnknown", "the write may or may not have happened");
   }
 

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.EtagList;
 
 /** Records hold bare etags; S3 shows them in double quotes, and takes them with or without. */
 final class Etags {
@@ -28,11 +30,6 @@ final class Etags {
     return header.equals(ANY) || parse(header).contains(new Tag(etag, false));
   }
 
-  /** The comparison of {@code If-None-Match}. Proxies that compress make etags weak. */
-  static boolean matchesWeakly(String header, String etag) {
-    return header.equals(ANY) || parse(header).stream().anyMatch(tag -> tag.etag.equals(etag));
-  }
-
   /** Returns the one etag that passes an {@code If-Match}, or null unless exactly one does. */
   static @Nullable String single(String header) {
     List<Tag> tags = parse(header);
@@ -41,9 +38,20 @@ final class Etags {
         : tags.getFirst().etag;
   }
 
-  /** Returns some etag that passes an {@code If-Match}, or null if none can. */
-  static @Nullable String anyPassing(String header) {
-    return parse(header).stream().filter(tag -> !tag.weak).map(Tag::etag).findFirst().orElse(null);
+  /** Returns the etags that pass an {@code If-Match} other than {@link #ANY}. */
+  static EtagList strong(String header) {
+    return listOf(parse(header).stream().filter(tag -> !tag.weak));
+  }
+
+  /**
+   * Returns the etags that fail an {@code If-None-Match}. Proxies that compress make etags weak.
+   */
+  static EtagList strongAndWeak(String header) {
+    return listOf(parse(header).stream());
+  }
+
+  private static EtagList listOf(Stream<Tag> tags) {
+    return EtagList.newBuilder().addAllEtags(tags.map(Tag::etag).toList()).build();
   }
 
   private static List<Tag> parse(String header) {

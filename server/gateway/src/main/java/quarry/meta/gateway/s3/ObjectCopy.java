@@ -6,27 +6,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Set;
 import quarry.meta.gateway.http.Refusal;
-import quarry.meta.protocol.IdempotencyKeys;
+import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.protocol.StorageClasses;
-import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Copy;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.RecordTest;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
-/**
- * CopyObject, for inline objects. A stat judges the source, and the copy then requires the version
- * that was judged. One instance serves one request.
- */
+/** CopyObject, for inline objects. One instance serves one request. */
 final class ObjectCopy {
   private final S3Call call;
   private final S3Request request;
   private final Copy asked;
-  private int attempts;
-  private long triedVersion;
 
   ObjectCopy(S3Call call) {
     this.call = call;
@@ -77,57 +71,44 @@ final class ObjectCopy {
   }
 
   void start() {
-    Stat.Builder stat = Stat.newBuilder().setBucket(asked.getFromBucket()).setKey(asked.getKey());
-    call.ask(Request.newBuilder().setStat(stat), body -> copy(ObjectRecord.parseFrom(body)));
+    // Sharing a blob would shut out a collector that knows nothing of copies.
+    RecordTest.Builder test = ReadConditions.OF_COPY_SOURCE.forWrite(request).setHoldsData(true);
+    Write.Builder write =
+        Write.newBuilder().setBucket(request.bucket()).setCopy(asked).setTest(test);
+    call.write(
+        write,
+        SdkCalls.identify(request, write.build(), ""),
+        body -> onCopied(WriteResult.parseFrom(body)));
   }
 
-  private void copy(ObjectRecord source) {
-    // If the source is as it was, the last attempt failed for its condition on the target.
-    if (source.getVersion() == triedVersion
-        || !ReadConditions.OF_COPY_SOURCE.isUnchanged(request, source)
-        || ReadConditions.OF_COPY_SOURCE.isCurrentAtCaller(request, source)) {
-      throw Refusal.preconditionFailed();
-    } else if (source.getBody().size() != source.getSize()
-        || !source.getLocation().isEmpty()
-        || source.getPartCount() > 0) {
-      // Sharing the blob would shut out a collector that knows nothing of copies.
-      throw ObjectReads.dataIsElsewhere();
-    } else if (++attempts > S3Writes.MAX_ATTEMPTS) {
-      throw S3Writes.conflict();
+  /** The result has no etag if this node had to send the write again. */
+  private void onCopied(WriteResult result) {
+    if (result.hasEtag()) {
+      respond(result, result.getEtag());
+      return;
     }
-    triedVersion = source.getVersion();
     call.ask(
-        toRequest(source),
-        body ->
-            call.respond(
-                Xml.result("CopyObjectResult")
-                    .markup("<LastModified>")
-                    .time(WriteResult.parseFrom(body).getModifiedMs())
-                    .markup("</LastModified>")
-                    .element("ETag", '"' + source.getEtag() + '"')
-                    .finish(OK)),
-        refusal -> {
-          if (refusal.getError() != ErrorCode.PRECONDITION_FAILED
-              || refusal.getCause() == Cause.REPEATED) {
-            return false;
+        Request.newBuilder()
+            .setStat(Stat.newBuilder().setBucket(request.bucket()).setKey(request.key())),
+        body -> {
+          ObjectRecord target = ObjectRecord.parseFrom(body);
+          if (target.getVersion() != result.getVersion()) {
+            throw ReplyErrors.outcomeUnknown();
           }
-          start();
-          return true;
+          respond(result, target.getEtag());
+        },
+        _ -> {
+          throw ReplyErrors.outcomeUnknown();
         });
   }
 
-  private Request.Builder toRequest(ObjectRecord source) {
-    Write.Builder write = Write.newBuilder().setBucket(request.bucket()).setCopy(asked);
-    Request.Builder out = Request.newBuilder();
-    String id = request.getOrEmpty(RequestField.INVOCATION_ID);
-    if (!id.isEmpty()) {
-      // The key has the etag, which the reply gives and the leader does not remember. It lacks the
-      // version, which a copy onto itself changes.
-      out.setIdempotency(
-          IdempotencyKeys.ofInvocation(id, write.build(), source.getEtag()).toBuilder()
-              .setTentative(true));
-    }
-    write.getCopyBuilder().setIfVersion(source.getVersion());
-    return out.setWrite(write);
+  private void respond(WriteResult result, String etag) {
+    call.respond(
+        Xml.result("CopyObjectResult")
+            .markup("<LastModified>")
+            .time(result.getModifiedMs())
+            .markup("</LastModified>")
+            .element("ETag", '"' + etag + '"')
+            .finish(OK));
   }
 }

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
@@ -129,16 +130,9 @@ final class ObjectReads {
   private static byte[] data(ObjectRecord record, @Nullable ByteRange range) {
     ByteString body = record.getBody();
     if (body.size() != record.getSize()) {
-      throw dataIsElsewhere();
+      throw ReplyErrors.dataIsElsewhere();
     }
     return (range == null ? body : body.substring((int) range.first(), (int) range.last() + 1))
         .toByteArray();
-  }
-
-  static Refusal dataIsElsewhere() {
-    return new Refusal(
-        403,
-        "InvalidObjectState",
-        "this object's data is in Quarry; quarry-meta holds only its metadata");
   }
 }

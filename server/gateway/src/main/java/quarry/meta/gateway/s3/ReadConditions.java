@@ -1,7 +1,11 @@
 package quarry.meta.gateway.s3;
 
-import java.util.OptionalLong;
+import java.util.List;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.RecordTests;
+import quarry.meta.protocol.wire.EtagList;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.RecordTest;
 
 /** HTTP's four conditions on an object that is read. A condition on the etag outranks its time. */
 record ReadConditions(
@@ -24,22 +28,52 @@ record ReadConditions(
           RequestField.SOURCE_IF_MODIFIED_SINCE);
 
   boolean isUnchanged(S3Request request, ObjectRecord record) {
-    String etags = request.get(ifMatch);
-    OptionalLong since = Dates.parseHttp(request.get(ifUnmodifiedSince));
-    return etags != null
-        ? Etags.matchesStrongly(etags, record.getEtag())
-        : since.isEmpty() || !isModifiedAfter(record, since.getAsLong());
+    return (!request.has(ifMatch) && !request.has(ifUnmodifiedSince))
+        || RecordTests.meetsConditions(unchanged(request, RecordTest.newBuilder()).build(), record);
   }
 
   boolean isCurrentAtCaller(S3Request request, ObjectRecord record) {
-    String etags = request.get(ifNoneMatch);
-    OptionalLong since = Dates.parseHttp(request.get(ifModifiedSince));
-    return etags != null
-        ? Etags.matchesWeakly(etags, record.getEtag())
-        : since.isPresent() && !isModifiedAfter(record, since.getAsLong());
+    return (request.has(ifNoneMatch) || request.has(ifModifiedSince))
+        && !RecordTests.meetsConditions(
+            newToCaller(request, RecordTest.newBuilder()).build(), record);
   }
 
-  private static boolean isModifiedAfter(ObjectRecord record, long epochSecond) {
-    return Dates.seconds(record.getModifiedMs()) > epochSecond;
+  /** Returns all four as one test. A read ignores a malformed date, but a write must not. */
+  RecordTest.Builder forWrite(S3Request request) {
+    for (RequestField date : List.of(ifUnmodifiedSince, ifModifiedSince)) {
+      if (request.has(date) && Dates.parseHttp(request.get(date)).isEmpty()) {
+        throw Refusal.invalidArgument(
+            date + " must be a date such as Tue, 05 Jan 2027 11:46:41 GMT");
+      }
+    }
+    return newToCaller(request, unchanged(request, RecordTest.newBuilder()));
+  }
+
+  private RecordTest.Builder unchanged(S3Request request, RecordTest.Builder test) {
+    String etags = request.get(ifMatch);
+    if (etags == null) {
+      Dates.parseHttp(request.get(ifUnmodifiedSince))
+          .ifPresent(at -> test.setModifiedBeforeMs(endMs(at)));
+    } else if (!etags.equals(Etags.ANY)) {
+      test.setEtagIn(Etags.strong(etags));
+    }
+    return test;
+  }
+
+  private RecordTest.Builder newToCaller(S3Request request, RecordTest.Builder test) {
+    String etags = request.get(ifNoneMatch);
+    if (etags == null) {
+      Dates.parseHttp(request.get(ifModifiedSince))
+          .ifPresent(at -> test.setModifiedFromMs(endMs(at)));
+    } else if (etags.equals(Etags.ANY)) {
+      test.setEtagIn(EtagList.getDefaultInstance());
+    } else {
+      test.setEtagNotIn(Etags.strongAndWeak(etags));
+    }
+    return test;
+  }
+
+  private static long endMs(long epochSecond) {
+    return (epochSecond + 1) * 1000;
   }
 }

@@ -150,6 +150,9 @@ enum RequestField {
   /** An SDK gives every attempt at one call the same id. */
   INVOCATION_ID(header("amz-sdk-invocation-id", Operation.values())),
 
+  /** Numbers those attempts, as in {@code attempt=2; max=3}. */
+  SDK_REQUEST(header("amz-sdk-request", Operation.values())),
+
   // What clients say about themselves. The date is the signature's.
   DATE(header("x-amz-date", Operation.values())),
   API_VERSION(header("x-amz-api-version", Operation.values())),

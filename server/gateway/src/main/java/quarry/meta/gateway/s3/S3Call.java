@@ -3,12 +3,15 @@ package quarry.meta.gateway.s3;
 import io.netty.util.AsciiString;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Write;
 
 /**
  * All that an operation has to work with. It hides the raw request, so that nothing can be read
@@ -43,6 +46,25 @@ final class S3Call {
     exchange.call(build(question), then, onError);
   }
 
+  /**
+   * Has the leader decide a write. An error ends the call.
+   *
+   * @param key null if the caller has sent no id
+   */
+  void write(Write.Builder write, @Nullable Idempotency key, Exchange.Continuation then) {
+    Request.Builder asked = Request.newBuilder().setWrite(write);
+    ask(
+        key == null ? asked : asked.setIdempotency(key),
+        then,
+        refusal -> {
+          if (!OldLeaderWrite.canAnswer(asked.getWrite(), refusal)) {
+            return false;
+          }
+          new OldLeaderWrite(this, asked.build(), then).start();
+          return true;
+        });
+  }
+
   private Request build(Request.Builder question) {
     return question
         .setRequireComplete(exchange.head().headers().contains(REQUIRE_COMPLETE))
@@ -51,16 +73,8 @@ final class S3Call {
 
   /** Looks up the request's object. A missing one ends the call. */
   void stat(Consumer<ObjectRecord> then) {
-    stat(then, _ -> false);
-  }
-
-  /** The same, but an error first goes to {@code onError}, which returns whether it went on. */
-  void stat(Consumer<ObjectRecord> then, Predicate<Reply> onError) {
     Stat.Builder stat = Stat.newBuilder().setBucket(request.bucket()).setKey(request.key());
-    ask(
-        Request.newBuilder().setStat(stat),
-        body -> then.accept(ObjectRecord.parseFrom(body)),
-        onError);
+    ask(Request.newBuilder().setStat(stat), body -> then.accept(ObjectRecord.parseFrom(body)));
   }
 
   void respond(Response response) {

@@ -15,7 +15,7 @@ import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
 
 /**
- * One call of an SDK that loses answers and patience. It sends several attempts with one
+ * One call of a JSON client that loses answers and patience. It sends several attempts with one
  * idempotency key through any nodes, and some of them overlap.
  */
 final class RetriedWrite {

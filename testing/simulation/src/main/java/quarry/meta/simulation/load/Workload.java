@@ -99,6 +99,9 @@ public final class Workload {
       writeThrough(http, front, request, this::afterWrite);
     } else if (http != null && http.takesRetries() && dice.chance(0.3)) {
       new RetriedWrite(cluster, http, request, checked(request, this::afterWrite)).start();
+      if (dice.chance(0.3)) {
+        new ForkedWorkers(cluster, http).start();
+      }
     } else if (client != null && dice.chance(0.6)) {
       writeThrough(client, request, this::afterWrite);
     } else if (!leaders.isEmpty()) {

@@ -14,7 +14,9 @@ public final class WriteOps {
 
   /** Readies a validated request for the pipeline. Any thread. */
   public static PendingWrite prepare(Request request, Consumer<Reply> done) {
-    return new PendingWrite(request, of(request), done);
+    Write write = request.getWrite();
+    return new PendingWrite(
+        request, write.hasTest() ? new TestedOp(write, of(request)) : of(request), done);
   }
 
   private static WriteOp of(Request request) {

@@ -1,0 +1,72 @@
+package quarry.meta.namespace.write.op;
+
+import com.google.protobuf.ByteString;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.Outcome;
+import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.write.ReadSet;
+import quarry.meta.namespace.write.Transaction;
+import quarry.meta.namespace.write.WriteOp;
+import quarry.meta.namespace.write.WriteRefusal;
+import quarry.meta.protocol.RecordTests;
+import quarry.meta.protocol.Writes;
+import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.Copy;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.RecordTest;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+
+/** A put, delete or copy that first tests the record which it would displace or copy. */
+final class TestedOp implements WriteOp {
+  private final WriteOp op;
+  private final RecordTest test;
+  private final RowKey tested;
+  private final RowKey target;
+
+  TestedOp(Write write, WriteOp op) {
+    this.op = op;
+    this.test = write.getTest();
+    this.target =
+        new RowKey(
+            Keys.object(write.getBucket(), Writes.target(Writes.operations(write).getFirst())));
+    Copy copy = write.getCopy();
+    String fromBucket = copy.hasFromBucket() ? copy.getFromBucket() : write.getBucket();
+    this.tested = write.hasCopy() ? new RowKey(Keys.object(fromBucket, copy.getKey())) : target;
+  }
+
+  @Override
+  public void declare(ReadSet reads) {
+    op.declare(reads);
+  }
+
+  @Override
+  public Outcome decide(Transaction txn) throws WriteRefusal {
+    byte[] stored = txn.get(tested);
+    if (stored != null) {
+      ObjectRecord record = Records.decode(stored);
+      if (!RecordTests.meetsConditions(test, record)) {
+        return Outcome.refused(ErrorCode.PRECONDITION_FAILED);
+      } else if (RecordTests.lacksRequiredData(test, record)) {
+        throw new WriteRefusal(
+            ErrorCode.INVALID_ARGUMENT, Cause.DATA_ELSEWHERE, RecordTests.DATA_ELSEWHERE);
+      }
+    }
+    return op.decide(txn);
+  }
+
+  @Override
+  public ByteString unloggedResult(Transaction txn) {
+    byte[] stored = txn.get(target);
+    return stored == null
+        ? ByteString.EMPTY
+        : WriteResult.newBuilder().setEtag(Records.decode(stored).getEtag()).build().toByteString();
+  }
+
+  @Override
+  public boolean isSingle() {
+    return true;
+  }
+}

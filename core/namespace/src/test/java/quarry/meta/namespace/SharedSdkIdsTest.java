@@ -1,0 +1,182 @@
+package quarry.meta.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.namespace.Requests.createBucket;
+import static quarry.meta.namespace.Requests.delete;
+import static quarry.meta.namespace.Requests.deleteBucket;
+import static quarry.meta.namespace.Requests.put;
+import static quarry.meta.namespace.Requests.putIfAbsent;
+import static quarry.meta.namespace.Requests.utf8;
+import static quarry.meta.protocol.wire.SdkAttempt.FIRST_ATTEMPT;
+import static quarry.meta.protocol.wire.SdkAttempt.LATER_ATTEMPT;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.protocol.IdempotencyKeys;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.BeginMigration;
+import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.Copy;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.RecordTest;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.SdkAttempt;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+
+/**
+ * Forked processes give different calls one id. A write with such an id succeeds only if it is
+ * applied now or its effect is in place, and no call takes effect twice.
+ */
+class SharedSdkIdsTest {
+  private final TestNode node = TestNode.with("k", "source");
+
+  static Stream<Write.Builder> unconditionalWrites() {
+    Batch.Builder deletes =
+        Batch.newBuilder().addOps(BatchOp.newBuilder().setDelete(delete("k").getDelete()));
+    return Stream.of(put("k", "mine"), delete("k"), copy(), Requests.write().setBatch(deletes));
+  }
+
+  @ParameterizedTest
+  @MethodSource("unconditionalWrites")
+  void everyFirstAttemptIsApplied(Write.Builder write) {
+    for (int worker = 0; worker < 3; worker++) {
+      node.write(put("k", "between"));
+
+      assertThat(send(write, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
+      assertThat(held()).isNotEqualTo("between");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("unconditionalWrites")
+  void aRetryGetsTheAnswerOnlyWhileItsEffectIsInPlace(Write.Builder write) {
+    Reply first = send(write, FIRST_ATTEMPT);
+    assertThat(send(write, LATER_ATTEMPT)).isEqualTo(first);
+    assertThat(send(write, LATER_ATTEMPT)).isEqualTo(first);
+
+    node.write(put("k", "later"));
+
+    assertUnknown(send(write, LATER_ATTEMPT));
+    assertUnknown(send(write, SdkAttempt.UNNUMBERED_ATTEMPT));
+    assertThat(held()).isEqualTo("later");
+  }
+
+  @ParameterizedTest
+  @MethodSource("unconditionalWrites")
+  void aFirstAttemptThatItsRetryOvertookChangesNothing(Write.Builder write) {
+    send(write, LATER_ATTEMPT);
+    node.write(put("k", "later"));
+    node.flushAndRestart();
+
+    assertUnknown(send(write, FIRST_ATTEMPT));
+    assertThat(held()).isEqualTo("later");
+  }
+
+  @Test
+  void nobodyWinsALockThroughAnotherCallsAnswerOrIsDeniedItsOwnWin() {
+    Write.Builder lock = putIfAbsent("lock", "same");
+
+    assertThat(send(lock, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(send(lock, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertUnknown(send(lock, LATER_ATTEMPT));
+  }
+
+  @Test
+  void aRefusalIsRepeatedOnlyWhileItIsTrue() {
+    Write.Builder lock = putIfAbsent("k", "mine");
+    Reply first = send(lock, FIRST_ATTEMPT);
+    assertThat(send(lock, LATER_ATTEMPT)).isEqualTo(first);
+
+    node.write(delete("k"));
+
+    assertUnknown(send(lock, LATER_ATTEMPT));
+    assertThat(held()).isEmpty();
+  }
+
+  @Test
+  void aCopyIsNotInPlaceOnceItsSourceHasChanged() {
+    String etag = node.stat("source").getEtag();
+    assertThat(Requests.body(send(copy(), FIRST_ATTEMPT), WriteResult.parser()).getEtag())
+        .isEqualTo(etag);
+    node.write(put("source", "changed"));
+
+    assertUnknown(send(copy(), LATER_ATTEMPT));
+    assertThat(held()).isEqualTo(etag);
+  }
+
+  @Test
+  void aDeleteIsNotInPlaceIfItWouldNowLeaveATombstone() {
+    Write.Builder absent = delete("absent").setBucket("fresh");
+    node.write(createBucket().setBucket("fresh"));
+    send(absent, FIRST_ATTEMPT);
+    node.write(
+        Requests.write().setBucket("fresh").setBeginMigration(BeginMigration.getDefaultInstance()));
+
+    assertUnknown(send(absent, LATER_ATTEMPT));
+  }
+
+  @Test
+  void workersMakeAndDeleteABucketInTurn() {
+    Write.Builder create = createBucket().setBucket("passing");
+    Write.Builder remove = deleteBucket().setBucket("passing");
+    long index = 0;
+    for (Write.Builder write : List.of(create, remove, create, remove)) {
+      Reply reply = send(write, FIRST_ATTEMPT);
+      assertThat(reply.getError()).isEqualTo(ErrorCode.OK);
+      assertThat(reply.getIndex()).isGreaterThan(index);
+      index = reply.getIndex();
+    }
+
+    assertUnknown(send(create, LATER_ATTEMPT));
+  }
+
+  @Test
+  void anAnswerOutlastsTheEntryOfTheOneThatItReplaced() {
+    Write.Builder write = put("k", "mine");
+    CompletableFuture<Reply> first = node.submit(attempt(write, FIRST_ATTEMPT));
+    node.finishReads();
+    node.commitOne();
+    CompletableFuture<Reply> second = node.submit(attempt(write, FIRST_ATTEMPT));
+    node.finishReads();
+    node.apply(1);
+    node.pipeline.poll();
+    CompletableFuture<Reply> retry = node.submit(attempt(write, LATER_ATTEMPT));
+    node.finishReads();
+    node.settle();
+
+    assertThat(retry.join()).isEqualTo(second.join()).isNotEqualTo(first.join());
+  }
+
+  private static Write.Builder copy() {
+    return Requests.write()
+        .setCopy(Copy.newBuilder().setKey(utf8("source")).setTo(utf8("k")))
+        .setTest(RecordTest.getDefaultInstance());
+  }
+
+  private static Request attempt(Write.Builder write, SdkAttempt attempt) {
+    return Requests.request(write).toBuilder()
+        .setIdempotency(IdempotencyKeys.ofInvocation("inherited", attempt, write.build(), ""))
+        .build();
+  }
+
+  private Reply send(Write.Builder write, SdkAttempt attempt) {
+    return node.write(attempt(write, attempt));
+  }
+
+  private String held() {
+    return node.read(Requests.stat("k")).getError() == ErrorCode.OK ? node.stat("k").getEtag() : "";
+  }
+
+  private static void assertUnknown(Reply reply) {
+    assertThat(reply)
+        .returns(ErrorCode.OUTCOME_UNKNOWN, Reply::getError)
+        .returns(Cause.REPEATED, Reply::getCause);
+  }
+}

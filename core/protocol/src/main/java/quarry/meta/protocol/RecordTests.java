@@ -1,0 +1,26 @@
+package quarry.meta.protocol;
+
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.RecordTest;
+
+/** Applies a {@link RecordTest}, for the leader and for the S3 port alike. */
+public final class RecordTests {
+  public static final String DATA_ELSEWHERE =
+      "this object's data is in Quarry; quarry-meta holds only its metadata";
+
+  private RecordTests() {}
+
+  public static boolean meetsConditions(RecordTest test, ObjectRecord record) {
+    return (!test.hasEtagIn() || test.getEtagIn().getEtagsList().contains(record.getEtag()))
+        && !test.getEtagNotIn().getEtagsList().contains(record.getEtag())
+        && (!test.hasModifiedFromMs() || record.getModifiedMs() >= test.getModifiedFromMs())
+        && (!test.hasModifiedBeforeMs() || record.getModifiedMs() < test.getModifiedBeforeMs());
+  }
+
+  public static boolean lacksRequiredData(RecordTest test, ObjectRecord record) {
+    return test.getHoldsData()
+        && (record.getBody().size() != record.getSize()
+            || !record.getLocation().isEmpty()
+            || record.getPartCount() > 0);
+  }
+}

@@ -1,0 +1,138 @@
+package quarry.meta.gateway.s3;
+
+import quarry.meta.gateway.http.Exchange;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.ReplyErrors;
+import quarry.meta.protocol.RecordTests;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.RecordTest;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+
+/**
+ * A write with a condition that the leader cannot test, during an upgrade from 0.3.0 or 0.4.0. A
+ * stat judges the record, and the write then requires what was found. If that has changed, the new
+ * record may pass too. All the rounds share the time of one write.
+ */
+final class OldLeaderWrite {
+  /** Each that fails means that another write to the key succeeded. */
+  private static final int MAX_ROUNDS = 5;
+
+  private static final long IMPOSSIBLE_VERSION = Long.MAX_VALUE;
+
+  private final S3Call call;
+  private final Request asked;
+  private final Exchange.Continuation then;
+  private int rounds;
+  private long triedVersion;
+
+  OldLeaderWrite(S3Call call, Request asked, Exchange.Continuation then) {
+    this.call = call;
+    this.asked = asked;
+    this.then = then;
+  }
+
+  /** Whether the refusal may be for a condition that this class can stand in for. */
+  static boolean canAnswer(Write write, Reply refusal) {
+    return refusal.getError() == ErrorCode.UPGRADE_REQUIRED
+        && (write.hasTest() || write.getPut().getIfExists() || write.getDelete().getIfExists());
+  }
+
+  void start() {
+    if (++rounds > MAX_ROUNDS) {
+      throw new Refusal(
+          409, "ConditionalRequestConflict", "other writes kept changing the object; try again");
+    }
+    Write write = asked.getWrite();
+    Stat.Builder stat =
+        write.hasCopy()
+            ? Stat.newBuilder()
+                .setBucket(write.getCopy().getFromBucket())
+                .setKey(write.getCopy().getKey())
+            : Stat.newBuilder().setBucket(write.getBucket()).setKey(call.request().key());
+    call.ask(
+        Request.newBuilder().setStat(stat),
+        body -> judge(ObjectRecord.parseFrom(body)),
+        refusal -> {
+          if (!isDenialByData(refusal)) {
+            return false;
+          }
+          refuse(ReplyErrors.toRefusal(refusal));
+          return true;
+        });
+  }
+
+  private void judge(ObjectRecord found) {
+    RecordTest test = asked.getWrite().getTest();
+    // If a copy's source is as it was, the last round failed for its condition on the target.
+    if ((asked.getWrite().hasCopy() && found.getVersion() == triedVersion)
+        || !RecordTests.meetsConditions(test, found)) {
+      refuse(Refusal.preconditionFailed());
+    } else if (RecordTests.lacksRequiredData(test, found)) {
+      refuse(ReplyErrors.dataIsElsewhere());
+    } else {
+      writeIfStill(found);
+    }
+  }
+
+  private void writeIfStill(ObjectRecord found) {
+    triedVersion = found.getVersion();
+    Write.Builder write = asked.getWrite().toBuilder().clearTest();
+    switch (write.getKindCase()) {
+      case PUT -> write.getPutBuilder().clearIfExists().setIfMatch(found.getEtag());
+      case DELETE -> write.getDeleteBuilder().clearIfExists().setIfMatch(found.getEtag());
+      default -> write.getCopyBuilder().setIfVersion(found.getVersion());
+    }
+    call.ask(
+        asked.toBuilder().setWrite(write),
+        body ->
+            then.accept(
+                write.hasCopy()
+                    ? body.concat(
+                        WriteResult.newBuilder().setEtag(found.getEtag()).build().toByteString())
+                    : body),
+        refusal -> {
+          if (refusal.getError() != ErrorCode.PRECONDITION_FAILED) {
+            return false;
+          }
+          start();
+          return true;
+        });
+  }
+
+  /**
+   * An earlier attempt may be why the stat failed, and only the leader knows. So it is sent a write
+   * that cannot succeed, and the outcome is unknown if it has an answer under that id.
+   */
+  private void refuse(Refusal verdict) {
+    if (!asked.hasIdempotency()) {
+      throw verdict;
+    }
+    Write.Builder write = asked.getWrite().toBuilder().clearTest();
+    switch (write.getKindCase()) {
+      case PUT -> write.getPutBuilder().clearIfExists().setIfVersion(IMPOSSIBLE_VERSION);
+      case DELETE -> write.getDeleteBuilder().clearIfExists().setIfVersion(IMPOSSIBLE_VERSION);
+      default -> write.getCopyBuilder().setIfVersion(IMPOSSIBLE_VERSION);
+    }
+    call.ask(
+        asked.toBuilder().setWrite(write),
+        then,
+        refusal -> {
+          if (isDenialByData(refusal)) {
+            throw verdict;
+          }
+          return false;
+        });
+  }
+
+  private static boolean isDenialByData(Reply reply) {
+    return switch (reply.getError()) {
+      case PRECONDITION_FAILED, NO_SUCH_KEY, NO_SUCH_BUCKET -> true;
+      default -> false;
+    };
+  }
+}
