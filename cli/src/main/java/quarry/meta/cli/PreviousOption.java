@@ -42,7 +42,20 @@ final class PreviousOption {
       output.printReceipt(done, plain.apply(bucket, op));
       return;
     }
-    Displaced result = objectModel.apply(session).writeReturningPrevious(bucket, op);
+    print(writeAndLearn(session, bucket, op), output, done);
+  }
+
+  /** A record that is not printed cannot be mistaken for a freed blob. */
+  Displaced writeAndLearn(Session session, String bucket, Op op) {
+    return (wanted ? objectModel.apply(session) : session.withObjectModel())
+        .writeReturningPrevious(bucket, op);
+  }
+
+  void print(Displaced result, Output output, String done) {
+    if (!wanted) {
+      output.printReceipt(done, result.receipt());
+      return;
+    }
     long index = result.receipt().index();
     ObjectNode json = Output.object().put("index", index);
     String previous;

@@ -5,6 +5,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.DeleteOp;
+import quarry.meta.client.Displaced;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
 
@@ -35,17 +36,30 @@ final class RemoveCommand extends ClientCommand {
       return ExitCode.OK;
     }
     ObjectPath path = ObjectPath.object(target);
-    if (!conditional && client.stat(path.bucket(), path.key()).object().isEmpty()) {
-      output.print(
-          () -> "Nothing to do: there is no object " + path + hint(client, path),
-          () -> Output.object().put("index", client.index()).put("removed", false));
+    DeleteOp delete = DeleteOp.of(path.key());
+    if (!conditional) {
+      removeIfPresent(client, path, delete);
       return ExitCode.OK;
     }
-    DeleteOp delete = DeleteOp.of(path.key());
     delete = only.ifExists ? delete.ifExists() : delete;
     delete = only.addTo(delete, DeleteOp::ifMatch, DeleteOp::ifVersion);
     previous.write(client, path.bucket(), delete, output, "Removed " + path, client::delete);
     return ExitCode.OK;
+  }
+
+  /**
+   * Only the leader can say that there is nothing to do. A stat misses a put that has yet to
+   * commit, and in a migration even the delete of a missing key must be noted.
+   */
+  private void removeIfPresent(QuarryClient client, ObjectPath path, DeleteOp delete) {
+    Displaced result = previous.writeAndLearn(client, path.bucket(), delete);
+    if (result.isGone() || result.previous().isPresent()) {
+      previous.print(result, output, "Removed " + path);
+    } else {
+      output.print(
+          () -> "Nothing to do: there is no object " + path + hint(client, path),
+          () -> Output.object().put("index", result.receipt().index()).put("removed", false));
+    }
   }
 
   private String hint(QuarryClient client, ObjectPath path) {

@@ -24,6 +24,10 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.RenameOp;
+import quarry.meta.protocol.wire.ReadTombstones;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Tombstones;
 
 /** What an object store needs from writes, through Java, JSON and the commands. */
 @ExtendWith(SharedCluster.Extension.class)
@@ -160,6 +164,22 @@ class WritingTest {
                 .at("/previous/key")
                 .asText())
         .isEqualTo("b");
+  }
+
+  @Test
+  void rmOfAMissingKeyIsStillAWrite() throws Exception {
+    client.migrations().begin(bucket);
+
+    cli.ok("rm", bucket + "/unrecorded");
+
+    ReadTombstones.Builder read =
+        ReadTombstones.newBuilder()
+            .setBucket(bucket)
+            .addKeys(ByteString.copyFromUtf8("unrecorded"));
+    Reply reply = client.async().send(Request.newBuilder().setReadTombstones(read).build()).join();
+    assertThat(Tombstones.parseFrom(reply.getBody()).getTombstonesList())
+        .singleElement()
+        .matches(tombstone -> tombstone.getVersion() > 0);
   }
 
   @Test
