@@ -2,10 +2,7 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.PageForms;
-import quarry.meta.namespace.store.EntryWriter;
 import quarry.meta.namespace.store.ListBounds;
 import quarry.meta.namespace.store.ReadBatch;
 import quarry.meta.namespace.store.StoreCursor;
@@ -14,7 +11,6 @@ import quarry.meta.protocol.Glob;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.rows.RecordHead;
 import quarry.meta.protocol.wire.ListObjects;
-import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -33,8 +29,6 @@ final class FilteredListRead implements Read {
   private final @Nullable GlobMatcher glob;
   private final ListBounds bounds = new ListBounds();
   private final RecordHead head = new RecordHead();
-  private final EntryWriter entries = new EntryWriter();
-  private final ByteWriter found = new ByteWriter(4096);
   private int count;
   private long work;
 
@@ -47,7 +41,6 @@ final class FilteredListRead implements Read {
         list.hasGlob()
             ? new GlobMatcher(new Glob(list.getGlob().toStringUtf8()), nameOffset)
             : null;
-    entries.reset(nameOffset);
   }
 
   @Override
@@ -58,11 +51,18 @@ final class FilteredListRead implements Read {
     }
     StoreView rows = context.view().rows();
     PrefixRange range = rangeAfter(startAfter);
-    ByteString last = range == null || range.isEmpty() ? null : walk(rows, range);
+    PageEncoder page = new PageEncoder(request);
+    page.beginTurn();
+    ByteString last = range == null || range.isEmpty() ? null : walk(rows, range, page);
     if (work == 0 && rows.get(Keys.bucket(list.getBucketBytes())) == null) {
       return ReadReplies.noSuchBucket(context.index());
     }
-    return ReadReplies.ok(context.index(), page(last));
+    if (last != null) {
+      page.addToken(tokens.encode(list, last));
+    }
+    ByteString body = page.finish();
+    PageEncoder.trimScratch(body);
+    return ReadReplies.ok(context.index(), body);
   }
 
   private @Nullable PrefixRange rangeAfter(ByteString startAfter) {
@@ -79,7 +79,7 @@ final class FilteredListRead implements Read {
   }
 
   /** Returns the last name that it looked at, or null if nothing is left to look at. */
-  private @Nullable ByteString walk(StoreView rows, PrefixRange range) {
+  private @Nullable ByteString walk(StoreView rows, PrefixRange range, PageEncoder page) {
     int maxKeys = Limits.pageKeys(list);
     try (StoreCursor cursor = rows.listingCursor(range.from(), range.to())) {
       if (!list.getFullRecords()) {
@@ -89,8 +89,8 @@ final class FilteredListRead implements Read {
       boolean more = cursor.next();
       while (more && last == null) {
         int prefixEnd = bounds.commonPrefixEnd(cursor.keyBuffer(), cursor.keyLength());
-        addIfWanted(cursor, prefixEnd);
-        if (count == maxKeys || isSpent()) {
+        addIfWanted(cursor, prefixEnd, page);
+        if (count == maxKeys || isSpent(page)) {
           last =
               ByteString.copyFrom(cursor.keyBuffer(), nameOffset, cursor.keyLength() - nameOffset);
         }
@@ -100,24 +100,18 @@ final class FilteredListRead implements Read {
     }
   }
 
-  private boolean isSpent() {
+  private boolean isSpent(PageEncoder page) {
     return work + (glob == null ? 0 : glob.work()) >= Limits.EXAMINED_KEYS
-        || found.size() > Limits.FULL_PAGE_BYTES;
+        || page.bytes() > Limits.FULL_PAGE_BYTES;
   }
 
-  private void addIfWanted(StoreCursor row, int prefixEnd) {
+  private void addIfWanted(StoreCursor row, int prefixEnd, PageEncoder page) {
     work++;
-    if (prefixEnd >= 0) {
-      entries.prefix(row.keyBuffer(), prefixEnd, found);
-    } else if (!isWanted(row)) {
-      return;
-    } else if (list.getFullRecords()) {
-      PageEncoder.writeObject(ObjectPage.OBJECTS_FIELD_NUMBER, row, nameOffset, true, found);
-    } else {
-      entries.object(
-          row.keyBuffer(), row.keyLength(), row.valueBuffer(), 0, row.valueLength(), found);
+    boolean isPrefix = prefixEnd >= 0;
+    if (isPrefix || isWanted(row)) {
+      page.add(row, isPrefix ? prefixEnd : row.keyLength(), isPrefix);
+      count++;
     }
-    count++;
   }
 
   private boolean isWanted(StoreCursor row) {
@@ -136,18 +130,5 @@ final class FilteredListRead implements Read {
     work += ROWS_PER_JUMP;
     ByteString candidate = glob.nextCandidate();
     return candidate != null && cursor.seek(Keys.object(list.getBucketBytes(), candidate));
-  }
-
-  private ByteString page(@Nullable ByteString last) {
-    ByteWriter page = found;
-    if (!list.getFullRecords() && count > 0) {
-      page = new ByteWriter(found.size() + 256);
-      new PageForms().write(request.getPageFormValue(), found.array(), 0, found.size(), page);
-    }
-    if (last != null) {
-      byte[] token = tokens.encode(list, last);
-      page.bytesField(ObjectPage.CONTINUATION_TOKEN_FIELD_NUMBER, token, 0, token.length);
-    }
-    return page.finish();
   }
 }

@@ -81,13 +81,17 @@ final class PageEncoder {
     return scratch.lastKey.toArray();
   }
 
+  int bytes() {
+    return out().size();
+  }
+
   int heldBytes() {
     return held == null ? 0 : held.size();
   }
 
   /** Whether the next entry must be the page's last. */
   boolean isFull() {
-    return full && out().size() > Limits.FULL_PAGE_BYTES;
+    return full && bytes() > Limits.FULL_PAGE_BYTES;
   }
 
   /** The name that callers know the first {@code end} bytes of the cursor's stored key by. */
