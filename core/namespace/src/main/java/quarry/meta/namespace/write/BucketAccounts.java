@@ -207,9 +207,19 @@ final class BucketAccounts {
             .toList());
     for (ByteString bucket : missing) {
       BucketAccount account = new BucketAccount(bucket, usage(bucket, txn));
-      account.configure(txn.get(BucketConfigs.key(bucket)));
-      account.isMarked = txn.get(BlobRows.markKey(bucket)) != null;
+      account.configure(before(changes, BucketConfigs.key(bucket), txn));
+      account.isMarked = before(changes, BlobRows.markKey(bucket), txn) != null;
       accounts.put(bucket, account);
     }
+  }
+
+  /** An account outlasts the write that loads it, which may yet be refused or decided again. */
+  private static byte @Nullable [] before(List<Effect> changes, RowKey key, Transaction txn) {
+    for (Effect change : changes) {
+      if (change.key().equals(key)) {
+        return change.before();
+      }
+    }
+    return txn.get(key);
   }
 }
