@@ -6,15 +6,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import quarry.meta.namespace.write.PendingWrite;
+import quarry.meta.namespace.write.WriteLimits;
 
 /**
  * Writes on their way to the pipeline, which has its own limits. Bulk ones have room of their own,
  * since they may wait long. Safe on any thread.
  */
 final class WriteInbox {
-  private static final long MAX_ORDINARY_BYTES = 32 << 20;
-  private static final long MAX_BULK_BYTES = 32 << 20;
-
   /** Under a second and a half at the slower {@link BulkPace}. */
   private static final long MAX_BULK_KEYS = 131_072;
 
@@ -27,10 +25,11 @@ final class WriteInbox {
 
     void add(PendingWrite attempt) {
       writes.add(attempt);
-      ordinaryBytes += attempt.isBulk() ? 0 : attempt.bytes();
+      ordinaryBytes += attempt.isBulk() ? 0 : attempt.cost();
     }
   }
 
+  private final long maxBytes;
   private final Runnable wake;
   private final AtomicLong bulkKeys = new AtomicLong();
   private final AtomicLong bulkBytes = new AtomicLong();
@@ -43,7 +42,8 @@ final class WriteInbox {
   /**
    * @param wake called for the first write, and for the first after each {@link #awaitWrite}
    */
-  WriteInbox(Runnable wake) {
+  WriteInbox(WriteLimits limits, Runnable wake) {
+    this.maxBytes = limits.waitingBytes();
     this.wake = wake;
   }
 
@@ -82,7 +82,7 @@ final class WriteInbox {
 
   void release(PendingWrite bulk) {
     bulkKeys.addAndGet(-bulk.weight());
-    bulkBytes.addAndGet(-bulk.bytes());
+    bulkBytes.addAndGet(-bulk.cost());
   }
 
   synchronized boolean isEmpty() {
@@ -91,14 +91,14 @@ final class WriteInbox {
 
   private boolean reserve(PendingWrite attempt) {
     if (!attempt.isBulk()) {
-      boolean fits = ordinaryBytes < MAX_ORDINARY_BYTES;
-      ordinaryBytes += fits ? attempt.bytes() : 0;
+      boolean fits = ordinaryBytes < maxBytes;
+      ordinaryBytes += fits ? attempt.cost() : 0;
       return fits;
     }
-    boolean fits = bulkKeys.get() < MAX_BULK_KEYS && bulkBytes.get() < MAX_BULK_BYTES;
+    boolean fits = bulkKeys.get() < MAX_BULK_KEYS && bulkBytes.get() < maxBytes;
     if (fits) {
       bulkKeys.addAndGet(attempt.weight());
-      bulkBytes.addAndGet(attempt.bytes());
+      bulkBytes.addAndGet(attempt.cost());
     }
     return fits;
   }

@@ -60,7 +60,7 @@ public final class WritePath {
   public WritePath(
       Supplier<Namespace> namespace, Log log, Threads threads, Clock clock, WriteLimits limits) {
     this.threads = threads;
-    this.inbox = new WriteInbox(() -> threads.decide(() -> {}));
+    this.inbox = new WriteInbox(limits, () -> threads.decide(() -> {}));
     this.displaced = new DisplacedLookup(log, threads);
     this.loop =
         new DecideLoop(namespace, threads, clock, limits, inbox, new OldRecordReads(threads));

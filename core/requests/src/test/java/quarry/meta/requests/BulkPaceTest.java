@@ -1,12 +1,18 @@
 package quarry.meta.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.write.PendingWrite;
+import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.namespace.write.op.WriteOps;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -70,7 +76,7 @@ class BulkPaceTest {
 
   @Test
   void batchesThatWaitTakeNoRoomFromOtherWrites() {
-    WriteInbox inbox = new WriteInbox(() -> {});
+    WriteInbox inbox = new WriteInbox(WriteLimits.DEFAULT, () -> {});
     int admitted = 0;
     while (inbox.offer(BATCH)) {
       admitted++;
@@ -82,6 +88,34 @@ class BulkPaceTest {
     inbox.release(BATCH);
 
     assertThat(inbox.offer(BATCH)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 1000})
+  void waitingCopiesTakeASmallPartOfTheHeap(int copies) {
+    long heapBytes = 64 << 20;
+    WriteInbox inbox = new WriteInbox(WriteLimits.DEFAULT.within(heapBytes), () -> {});
+    Write.Builder batch = Write.newBuilder();
+    for (int i = 0; i < copies; i++) {
+      ByteString key = delete(i).getDelete().getKey();
+      batch
+          .getBatchBuilder()
+          .addOpsBuilder()
+          .setBucket("b".repeat(63))
+          .getCopyBuilder()
+          .setKey(key)
+          .setTo(key);
+    }
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = thread.getCurrentThreadAllocatedBytes();
+
+    while (inbox.offer(write(batch))) {
+      // This counts their garbage too.
+      if (thread.getCurrentThreadAllocatedBytes() - before > heapBytes / 3) {
+        fail("The inbox holds too much");
+      }
+    }
+    assertThat(inbox.takePart()).isNotEmpty();
   }
 
   private long keysInASecond(int singleWrites) {

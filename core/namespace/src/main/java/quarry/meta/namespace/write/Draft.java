@@ -166,7 +166,7 @@ final class Draft {
     waiters.add(new Waiter(attempt.done(), result, attempt.request.hasDecideBy()));
     bytes += OVERHEAD_BYTES;
     heldKeys += attempt.weight();
-    heldBytes += attempt.bytes();
+    heldBytes += attempt.cost();
     oldBytes += attempt.oldBytes;
   }
 

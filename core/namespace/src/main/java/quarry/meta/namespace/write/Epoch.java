@@ -30,6 +30,7 @@ public final class Epoch {
   private final OldRecordBytes old;
   private final PendingRows pending = new PendingRows();
   private final BucketRows buckets = new BucketRows();
+  private final RangeScans scans;
   private final UndecidedWrites undecided;
 
   /** Writes whose reads have yet to start. */
@@ -49,7 +50,7 @@ public final class Epoch {
         VersionGaps.skip(start.totals(), host.logMillis(start.totals().timeMs()), random);
     LeaderSessions sessions = new LeaderSessions(start.sessions(), limits, random, host.nanoTime());
     LeaderSettings settings = new LeaderSettings(start.settings());
-    RangeScans scans = new RangeScans(state, host, pending);
+    this.scans = new RangeScans(state, host, pending, limits.oldRecordBytes());
     DeadlineClock deadlines = new DeadlineClock(number, host);
     this.answers = new LeaderAnswers(host, settings);
     this.old = new OldRecordBytes(limits.oldRecordBytes());
@@ -102,7 +103,7 @@ public final class Epoch {
       attempt.answerRead = null;
     }
     heldKeys += attempt.weight();
-    heldBytes += attempt.bytes();
+    heldBytes += attempt.cost();
     gathered.add(attempt);
     gatheredKeys += attempt.weight();
     if (gatheredKeys >= MAX_GATHERED_KEYS) {
@@ -134,6 +135,7 @@ public final class Epoch {
   /** Answers every waiting caller. Only what was proposed can still take effect. */
   public void end() {
     drafts.abandon();
+    scans.end();
     undecided.forEach(gathered::add);
     gathered.forEach(attempt -> attempt.done().accept(WriteReplies.NOT_LEADER));
   }
@@ -158,7 +160,7 @@ public final class Epoch {
   }
 
   private void refuseUnread(PendingWrite attempt) {
-    release(attempt.weight(), attempt.bytes(), attempt.oldBytes);
+    release(attempt.weight(), attempt.cost(), attempt.oldBytes);
     attempt.done().accept(WriteReplies.UNREADABLE);
   }
 

@@ -37,6 +37,11 @@ final class PendingRows {
   /** At most half full. A slot is 0, or half of a key's hash above its newest position plus 1. */
   private long[] slots = new long[2 * MIN_EFFECTS];
 
+  /** What the oldest {@link #sortedCount} effects leave. Only a read of a range extends it. */
+  private final NavigableMap<RowKey, byte[]> sorted = new TreeMap<>();
+
+  private int sortedCount;
+
   /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
   @SuppressWarnings("unused")
   private long touched;
@@ -62,16 +67,13 @@ final class PendingRows {
     return effect != null && effect.after() == null;
   }
 
-  /** Returns the pending values in a range. It looks at every pending effect. */
+  /** Returns a view of the pending values in a range, which lasts until the next change. */
   NavigableMap<RowKey, byte[]> liveIn(KeyRange keys) {
-    NavigableMap<RowKey, byte[]> live = new TreeMap<>();
-    for (int position = first; position < end; position++) {
-      Effect effect = effectAt(position);
-      if (keys.contains(effect.key())) {
-        live.compute(effect.key(), (_, _) -> effect.after());
-      }
+    for (; sortedCount < end - first; sortedCount++) {
+      Effect effect = effectAt(first + sortedCount);
+      sorted.compute(effect.key(), (_, _) -> effect.after());
     }
-    return live;
+    return sorted.subMap(keys.from(), true, keys.to(), false);
   }
 
   void add(Effect effect) {
@@ -85,6 +87,16 @@ final class PendingRows {
 
   /** Forgets the oldest effects. */
   void retire(int count) {
+    for (int position = first; sortedCount > 0 && position < first + count; position++) {
+      RowKey key = effectAt(position).key();
+      if (position(slots[find(hashes[position], key)]) == position) {
+        sorted.remove(key);
+      }
+      sortedCount--;
+    }
+    if (sortedCount == 0) {
+      sorted.clear(); // Of values that later effects have replaced.
+    }
     Arrays.fill(effects, first, first + count, null);
     first += count;
   }

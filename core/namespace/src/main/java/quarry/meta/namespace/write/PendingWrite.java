@@ -21,6 +21,7 @@ public final class PendingWrite {
   final ReadSet reads = new ReadSet();
 
   private final int bytes;
+  private final int cost;
   private final int weight;
   private Consumer<Reply> done;
 
@@ -44,6 +45,7 @@ public final class PendingWrite {
     for (RowRead row : reads.rows()) {
       changed += row.lock == RowRead.Lock.EXCLUSIVE ? 1 : 0;
     }
+    this.cost = bytes + reads.declaredBytes() / WriteLimits.MEMORY_PER_BYTE;
     this.weight = Math.max(1, changed);
   }
 
@@ -69,6 +71,11 @@ public final class PendingWrite {
   /** Returns about the size of the request. */
   public int bytes() {
     return bytes;
+  }
+
+  /** Returns {@link #bytes}, plus the request bytes that would take as much memory as its keys. */
+  public int cost() {
+    return cost;
   }
 
   /** Returns how many rows it sets out to change; at least 1, so that every request counts. */

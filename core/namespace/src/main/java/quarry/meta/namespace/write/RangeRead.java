@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import quarry.meta.namespace.codec.RowKey;
@@ -33,7 +34,12 @@ final class RangeRead {
 
   /** Returns the first rows of the range, as the next decision must see them. */
   NavigableMap<RowKey, byte[]> current(PendingRows pending) {
-    NavigableMap<RowKey, byte[]> rows = pending.liveIn(new KeyRange(keys.from(), next));
+    NavigableMap<RowKey, byte[]> rows = new TreeMap<>();
+    var live = pending.liveIn(new KeyRange(keys.from(), next)).entrySet().iterator();
+    while (rows.size() < limit && live.hasNext()) {
+      Map.Entry<RowKey, byte[]> row = live.next();
+      rows.put(row.getKey(), row.getValue());
+    }
     stored.forEach(rows::putIfAbsent);
     while (rows.size() > limit) {
       rows.pollLastEntry();

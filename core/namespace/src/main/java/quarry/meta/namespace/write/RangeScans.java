@@ -1,6 +1,7 @@
 package quarry.meta.namespace.write;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,8 +20,10 @@ import quarry.meta.namespace.store.StoreCursor;
 /**
  * Reads the ranges that writes ask for. One step can take many seconds, as over the deleted rows of
  * a bucket that was just emptied, and an undecided write keeps every later one in memory. So a
- * write soon gives up. Its retry takes the scan over, and starts at the first row that it met. For
- * the pipeline's thread.
+ * write soon gives up. Its retry takes the scan over, and starts at the first row that it met.
+ *
+ * <p>Each row is charged before it is copied, until its write is decided. While there is no room,
+ * only one write reads on. For the pipeline's thread.
  */
 final class RangeScans {
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,15 +33,22 @@ final class RangeScans {
 
   private static final int MAX_ABANDONED_SCANS = 4096;
 
+  /** Further scans wait here, where one that gives up costs the reading threads nothing. */
+  private static final int MAX_RUNNING_STEPS = 1024;
+
+  /** The objects that hold a row in its range, and in its write's read set. */
+  private static final int ROW_BYTES = 256;
+
   /** The write that a scan reads for. */
   interface Reader {
-    /** Counts rows that the write now holds in memory. */
-    void charge(long bytes);
-
     void onScanned(boolean succeeded);
   }
 
   private record Waiter(RangeRead range, Reader reader, long deadlineNanos) {}
+
+  /** What a step found below {@code next}, and whether it stopped there for want of room. */
+  private record Step(
+      NavigableMap<RowKey, byte[]> rows, long bytes, RowKey next, boolean isShort) {}
 
   private static final class Scan {
     final KeyRange keys;
@@ -70,7 +80,22 @@ final class RangeScans {
   /** Those without, by their first keys. No two overlap. */
   private final NavigableMap<RowKey, Scan> abandoned = new TreeMap<>();
 
-  RangeScans(AppliedState state, PipelineHost host, PendingRows pending) {
+  /** Awaited scans that are due for a step. */
+  private final SequencedSet<Scan> due = new LinkedHashSet<>();
+
+  /** Awaited scans that have met a row for which there was no room. */
+  private final SequencedSet<Scan> stopped = new LinkedHashSet<>();
+
+  private final OldRecordBytes held;
+  private final Map<Reader, Long> heldBy = new HashMap<>();
+
+  /** Reads on without room, so that writes cannot all stop each other. */
+  private @Nullable Reader favoured;
+
+  private int runningSteps;
+
+  RangeScans(AppliedState state, PipelineHost host, PendingRows pending, long maxBytes) {
+    this.held = new OldRecordBytes(maxBytes);
     this.state = state;
     this.host = host;
     this.pending = pending;
@@ -89,6 +114,26 @@ final class RangeScans {
     if (!scan.isReading) {
       advance(scan);
     }
+    startSteps();
+  }
+
+  /** Frees the rows of a write that has been decided or refused. */
+  void release(Reader reader) {
+    if (favoured == null && heldBy.isEmpty()) {
+      return;
+    }
+    held.add(-Objects.requireNonNullElse(heldBy.remove(reader), 0L));
+    if (reader.equals(favoured)) {
+      favoured = null;
+    }
+    startSteps();
+  }
+
+  /** Starts no further step, and answers nobody. */
+  void end() {
+    awaited.forEach(scan -> scan.waiter = null);
+    due.clear();
+    stopped.clear();
   }
 
   /** Must see every effect that is decided. */
@@ -109,7 +154,11 @@ final class RangeScans {
       if (host.nanoTime() - waiter.deadlineNanos < 0) {
         return;
       }
-      abandon(awaited.getFirst(), waiter.range);
+      if (awaited.getFirst().isReading) {
+        abandon(awaited.getFirst(), waiter.range);
+      } else {
+        answer(awaited.getFirst(), false);
+      }
     }
   }
 
@@ -138,54 +187,111 @@ final class RangeScans {
     range.next = scan.next;
     if (range.isRead(pending)) {
       answer(scan, true);
-      return;
+    } else {
+      due.add(scan);
     }
+  }
+
+  private void startSteps() {
+    if (!stopped.isEmpty() && !held.isFull()) {
+      due.add(stopped.removeLast());
+    } else if (!stopped.isEmpty() && favoured == null) {
+      favour(waiterOf(stopped.getLast()).reader); // The latest has the most time left.
+    }
+    while (runningSteps < MAX_RUNNING_STEPS && !due.isEmpty()) {
+      start(due.removeFirst());
+    }
+  }
+
+  private void favour(Reader reader) {
+    favoured = reader;
+    for (Scan scan : stopped.stream().filter(this::isFavoured).toList()) {
+      stopped.remove(scan);
+      due.addFirst(scan);
+    }
+  }
+
+  private boolean isFavoured(Scan scan) {
+    return waiterOf(scan).reader.equals(favoured);
+  }
+
+  private static Waiter waiterOf(Scan scan) {
+    return Objects.requireNonNull(scan.waiter);
+  }
+
+  private void start(Scan scan) {
+    RangeRead range = waiterOf(scan).range;
     int missing = range.limit - range.stored.size();
     scan.stepRows = Math.min(Math.max(missing, 2 * scan.stepRows), MAX_STEP_ROWS);
     scan.isReading = true;
-    host.runSearch(() -> step(scan));
+    runningSteps++;
+    boolean needsRoom = !isFavoured(scan);
+    host.runSearch(() -> step(scan, needsRoom));
   }
 
   /** On a reading thread. */
-  private void step(Scan scan) {
+  private void step(Scan scan, boolean needsRoom) {
     NavigableMap<RowKey, byte[]> rows = new TreeMap<>();
-    Runnable result = () -> onFailure(scan);
+    long bytes = 0;
+    Step step = null;
     try (NamespaceView view = state.views().acquire()) {
-      if (view != null) {
-        try (StoreCursor cursor = view.rows().cursor(scan.next.bytes(), scan.keys.to().bytes())) {
-          while (rows.size() < scan.stepRows && cursor.next()) {
+      if (view == null) {
+        return;
+      }
+      try (StoreCursor cursor = view.rows().cursor(scan.next.bytes(), scan.keys.to().bytes())) {
+        while (step == null) {
+          if (rows.size() == scan.stepRows) {
+            step = new Step(rows, bytes, new RowKey(Keys.after(rows.lastKey().bytes())), false);
+          } else if (!cursor.next()) {
+            step = new Step(rows, bytes, scan.keys.to(), false);
+          } else if (needsRoom && held.isFull()) {
+            step = new Step(rows, bytes, new RowKey(cursor.copyKey()), true);
+          } else {
+            long cost = (long) ROW_BYTES + cursor.keyLength() + cursor.valueLength();
+            held.add(cost);
+            bytes += cost;
             byte[] value = Arrays.copyOf(cursor.valueBuffer(), cursor.valueLength());
             rows.put(new RowKey(cursor.copyKey()), value);
           }
         }
-        result = () -> onStep(scan, rows);
       }
     } finally {
-      host.runOnPipeline(result);
+      held.add(step == null ? -bytes : 0);
+      Step result = step;
+      host.runOnPipeline(() -> onEnded(scan, result));
     }
   }
 
-  private void onStep(Scan scan, NavigableMap<RowKey, byte[]> rows) {
-    if (scan.isStale) {
-      scan.next = scan.keys.from();
-    } else if (scan.wasAbandoned || scan.waiter == null) {
-      scan.next = rows.isEmpty() ? scan.keys.to() : rows.firstKey();
+  private void onEnded(Scan scan, @Nullable Step step) {
+    runningSteps--;
+    if (step == null) {
+      abandoned.remove(scan.keys.from(), scan);
+      answer(scan, false);
     } else {
-      boolean isAtEnd = rows.size() < scan.stepRows;
-      scan.next = isAtEnd ? scan.keys.to() : new RowKey(Keys.after(rows.lastKey().bytes()));
-      rows.keySet().removeIf(pending::isDeleted);
-      scan.waiter.range.stored.putAll(rows);
-      scan.waiter.reader.charge(rows.values().stream().mapToLong(value -> value.length).sum());
+      onStep(scan, step);
+    }
+    startSteps();
+  }
+
+  private void onStep(Scan scan, Step step) {
+    if (scan.isStale || scan.wasAbandoned || scan.waiter == null) {
+      RowKey firstMet = step.rows.isEmpty() ? step.next : step.rows.firstKey();
+      scan.next = scan.isStale ? scan.keys.from() : firstMet;
+      held.add(-step.bytes);
+    } else {
+      scan.next = step.next;
+      step.rows.keySet().removeIf(pending::isDeleted);
+      scan.waiter.range.stored.putAll(step.rows);
+      heldBy.merge(scan.waiter.reader, step.bytes, Long::sum);
     }
     scan.isReading = false;
     scan.isStale = false;
     scan.wasAbandoned = false;
     advance(scan);
-  }
-
-  private void onFailure(Scan scan) {
-    abandoned.remove(scan.keys.from(), scan);
-    answer(scan, false);
+    if (step.isShort && scan.waiter != null && !isFavoured(scan)) {
+      due.remove(scan);
+      stopped.add(scan);
+    }
   }
 
   private void answer(Scan scan, boolean succeeded) {
@@ -193,6 +299,8 @@ final class RangeScans {
     if (waiter != null) {
       scan.waiter = null;
       awaited.remove(scan);
+      due.remove(scan);
+      stopped.remove(scan);
       waiter.reader.onScanned(succeeded);
     }
   }

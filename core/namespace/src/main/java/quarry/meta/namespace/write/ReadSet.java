@@ -17,6 +17,10 @@ public final class ReadSet {
   /** Up to this many rows are found faster without a map. */
   private static final int MAX_UNINDEXED_ROWS = 8;
 
+  /** The objects around a declared key, and its share of the change that made it. */
+  private static final int KEY_BYTES = 128;
+
+  private int declaredBytes;
   private final List<RowRead> rows = new ArrayList<>(2);
   private @Nullable Map<RowKey, RowRead> byKey;
   private List<RangeRead> ranges = List.of();
@@ -25,12 +29,12 @@ public final class ReadSet {
 
   /** Reads a row that the write may change. It keeps its order with all writes that lock it. */
   public void exclusive(RowKey key) {
-    row(key).lock = RowRead.Lock.EXCLUSIVE;
+    declare(key).lock = RowRead.Lock.EXCLUSIVE;
   }
 
   /** Reads a row, such as its bucket's. It keeps its order with those that lock it exclusively. */
   public void shared(RowKey key) {
-    RowRead row = row(key);
+    RowRead row = declare(key);
     if (row.lock == RowRead.Lock.NONE) {
       row.lock = RowRead.Lock.SHARED;
     }
@@ -38,7 +42,17 @@ public final class ReadSet {
 
   /** Reads a row that needs no lock, such as one that belongs to an object that is locked. */
   public void unlocked(RowKey key) {
-    row(key);
+    declare(key);
+  }
+
+  /** The memory of the keys that were declared. Equal ones count each time, as they are copies. */
+  int declaredBytes() {
+    return declaredBytes;
+  }
+
+  private RowRead declare(RowKey key) {
+    declaredBytes += KEY_BYTES + key.bytes().length;
+    return row(key);
   }
 
   List<RowRead> rows() {

@@ -25,6 +25,9 @@ final class UndecidedWrites {
   /** Other writes can keep changing the rows that tell a write what else to read. */
   private static final int MAX_READ_ROUNDS = 16;
 
+  /** Between turns, committed writes are answered and applied ones are retired. */
+  private static final int MAX_KEYS_PER_TURN = 8192;
+
   /** What bulk writes lock, in place of their many keys. No row has an empty key. */
   private static final RowKey BULK_LANE = new RowKey(new byte[0]);
 
@@ -46,12 +49,6 @@ final class UndecidedWrites {
     Write(PendingWrite attempt, long floorIndex) {
       this.attempt = attempt;
       this.floorIndex = floorIndex;
-    }
-
-    @Override
-    public void charge(long bytes) {
-      old.add(bytes);
-      attempt.oldBytes += bytes;
     }
 
     @Override
@@ -122,10 +119,19 @@ final class UndecidedWrites {
     }
   }
 
-  /** Decides every write that is ready, and those that thereby become so. */
+  /**
+   * Decides the writes that are ready or thereby become so. If they are many, it asks for another
+   * turn.
+   */
   void decideReady(Consumer<PendingWrite> unreadable) {
     scans.poll();
-    for (Write write = ready.poll(); write != null; write = ready.poll()) {
+    for (int keys = 0; !ready.isEmpty(); ) {
+      if (keys >= MAX_KEYS_PER_TURN) {
+        host.runOnPipeline(() -> {});
+        return;
+      }
+      Write write = ready.remove();
+      keys += write.attempt.weight();
       if (!write.hasFailed && decide.test(write.attempt)) {
         remove(write);
       } else if (write.hasFailed || write.rounds == MAX_READ_ROUNDS) {
@@ -153,6 +159,7 @@ final class UndecidedWrites {
   private void remove(Write write) {
     all.remove(write);
     write.turns.forEach(locks::release);
+    scans.release(write);
   }
 
   private void prefetch(List<PendingWrite> attempts) {
@@ -254,12 +261,8 @@ final class UndecidedWrites {
       }
     }
     for (RangeRead range : write.attempt.reads.ranges()) {
-      if (mayStop && old.isFull()) {
-        write.hasFailed = true;
-      } else {
-        write.awaited++;
-        scans.read(range, write);
-      }
+      write.awaited++;
+      scans.read(range, write);
     }
     onArrived(write);
   }

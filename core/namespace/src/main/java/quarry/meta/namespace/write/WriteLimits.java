@@ -7,7 +7,7 @@ import quarry.meta.protocol.Limits;
  * Bounds on what the leader holds.
  *
  * @param heldKeys keys in writes that were admitted and are not yet applied; more are refused
- * @param heldBytes likewise, in request bytes
+ * @param heldBytes likewise, by {@link PendingWrite#cost}
  * @param entryBytes an entry is proposed at once when it has grown to this size
  * @param entriesInFlight smaller entries keep growing while this many await their commit
  * @param sessions beyond this many, the longest idle expires
@@ -41,11 +41,14 @@ public record WriteLimits(
           Duration.ofMinutes(10),
           524_288);
 
+  /** Deciding and logging a write takes about this many times its bytes. */
+  static final int MEMORY_PER_BYTE = 5;
+
   public WriteLimits {
     Limits.require(sessionAnswers <= totalAnswers, "one session's outcomes must fit among all");
   }
 
-  /** The same within a heap. Deciding and logging a write takes about five times its bytes. */
+  /** The same within a heap. */
   public WriteLimits within(long heapBytes) {
     return new WriteLimits(
         heldKeys,
@@ -57,6 +60,11 @@ public record WriteLimits(
         totalAnswers,
         sessionIdle,
         unloggedChanges);
+  }
+
+  /** Of the ordinary writes that wait to be admitted, and again of the bulk ones. */
+  public long waitingBytes() {
+    return heldBytes / 2;
   }
 
   /** Of the records that held writes have read. Each is copied twice more, into the entry. */
