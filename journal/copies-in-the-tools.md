@@ -26,6 +26,8 @@ No other writer is even needed. A delete marker and the new key of a rename can 
 | Refuse files in which two rows share a location | It misses a holder that is already stored, or is in the next file |
 | **Refuse every location for a counted bucket, unless `--blobs-kept` is given** | Chosen. It costs one read for each bucket that has locations. It also refuses harmless imports, and nothing checks the user's word |
 
+One command [now orders its own writes](bugs/import-frees-a-renamed-objects-blob.md), so that a rename in it frees nothing.
+
 ## CopyObject
 
 | Option | |

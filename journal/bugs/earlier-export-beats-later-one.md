@@ -28,4 +28,4 @@ None measured.
 
 ## What remains
 
-A stored record does not say which export it came from. So once another cluster's earlier export is stored, a later one is compared with it by time, as [any file from elsewhere](import-lets-older-data-win.md) is.
+A stored record does not say which export it came from. So once another cluster's earlier export is stored, a later one's row with an older time cannot be ordered. It was superseded in silence, and [is now reported](import-takes-times-for-order.md).

@@ -43,5 +43,5 @@ Importing a cluster's own export reads the log from the export's index on, and s
 
 These two are [assumptions](../assumptions.md):
 
-- Times that clients give are believed. If a client replaces an object with a record that it dates earlier, a row of the replaced object counts as newer.
+- Times that clients give are believed, [except during a migration](../import-order.md). If a client replaces an object with a record that it dates earlier, a row of the replaced object counts as newer.
 - A time from a wrong clock passes for a true one once the present has overtaken it.

@@ -17,4 +17,4 @@ The import goes by the later of the two.
 Patches had a smaller hole. A newer row of the same object could give attributes to a record that had none, and so undo a patch that had removed an ACL. That row is now unsettled.
 A patch does not set `placed_ms`: a newer row of another object shows that the patched object is gone, and must still win.
 
-A put that gives its own `modifiedMs` is believed, as it always was.
+A put that gives its own `modifiedMs` is believed, [except during a migration](../import-order.md).

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
@@ -11,6 +12,7 @@ import quarry.meta.client.Op;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** Does one operation to every object in a folder: a page of its listing at a time, as a batch. */
@@ -38,8 +40,18 @@ final class FolderBatches {
     this.verb = verb;
   }
 
+  /** Emptying a whole bucket ends its migration, so that no earlier inventory fills it again. */
+  void remove() {
+    if (folder.key().isEmpty() && isMigrating()) {
+      session.migrations().finish(folder.bucket());
+      output.err().println("Finished the migration of " + folder.bucket());
+    }
+    run(DeleteOp::of);
+  }
+
   /** Goes through the folder once, in order, and prints the result. */
   void run(Function<String, Op> operation) {
+    refuseMigration();
     long shownAt = System.nanoTime();
     for (int batches = 1; nextBatch(operation); batches++) {
       output.noteDone(
@@ -59,6 +71,24 @@ final class FolderBatches {
                 ? "There is nothing under " + folder
                 : done() + ", atomic by batch, by index " + session.index(),
         () -> Output.object().put("objects", objects).put("index", session.index()));
+  }
+
+  /** The listing would miss the keys that have yet to be imported. */
+  private void refuseMigration() {
+    if (isMigrating()) {
+      throw new IllegalArgumentException(
+          ("%s is in a migration, so %s may have keys that are not yet imported. Import them, and"
+                  + " run 'quarry-meta migration finish %s' first. Nothing was changed")
+              .formatted(folder.bucket(), folder, folder.bucket()));
+    }
+  }
+
+  private boolean isMigrating() {
+    return session
+        .migrations()
+        .tracking(folder.bucket())
+        .filter(tracking -> tracking.getState() == DeleteTracking.State.MIGRATING)
+        .isPresent();
   }
 
   /** Returns false if there was nothing left. */

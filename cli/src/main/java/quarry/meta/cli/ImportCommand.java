@@ -51,15 +51,16 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--reclassify",
       description =
-          "Let a row change an object's storage class, though it has the same time or none. You"
-              + " confirm that the files are newer than the records.")
+          "Let a row change an object's storage class, or give it its first headers, though it has"
+              + " the same time or none. You confirm that the files are newer than the records.")
   private boolean reclassify;
 
   @Option(
       names = "--blobs-kept",
       description =
-          "Let rows put locations into buckets that count blobs. You confirm that their blobs"
-              + " exist, and that nobody frees one for a change made before the last import ends.")
+          "Let rows add and remove locations in buckets that count blobs. You confirm that the"
+              + " rows' blobs exist, and that nobody frees one for a change made before the last"
+              + " import ends.")
   private boolean blobsKept;
 
   @Option(

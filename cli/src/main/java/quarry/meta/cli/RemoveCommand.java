@@ -32,7 +32,7 @@ final class RemoveCommand extends ClientCommand {
       if (conditional) {
         throw new IllegalArgumentException("A condition is on one object, so not for --recursive");
       }
-      new FolderBatches(client, output, ObjectPath.folder(target), "Removed").run(DeleteOp::of);
+      new FolderBatches(client, output, ObjectPath.folder(target), "Removed").remove();
       return ExitCode.OK;
     }
     ObjectPath path = ObjectPath.object(target);

@@ -2,8 +2,11 @@ package quarry.meta.client;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.protocol.wire.BeginMigration;
+import quarry.meta.protocol.wire.DeleteTracking;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.FinishMigration;
 import quarry.meta.protocol.wire.ReadTombstones;
 import quarry.meta.protocol.wire.Tombstones;
@@ -34,6 +37,20 @@ public final class Migrations {
     do {
       step.setResumeAt(write(WriteCalls.to(bucket).setFinishMigration(step)).getVersion());
     } while (step.getResumeAt() != 0);
+  }
+
+  /** Returns what is known of a bucket's deletes, or nothing below format level 3. */
+  public Optional<DeleteTracking> tracking(String bucket) {
+    try {
+      return Optional.of(scope.await(() -> tombstones(bucket, List.of())).getTracking());
+    } catch (QuarryException e) {
+      // A node of 0.3.0 calls the request invalid. Others do so only if no bucket can have the
+      // name.
+      if (e.code() == ErrorCode.UPGRADE_REQUIRED || e.code() == ErrorCode.INVALID_ARGUMENT) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   /** Reads what is known of a bucket's deletes, with the tombstones of up to 1,000 keys. */

@@ -261,8 +261,10 @@ class ImportOrderTest {
 
     assertThat(client.listAll(ListQuery.of(bucket).fullRecords()).objects())
         .extracting(object -> object.key() + " " + object.location().toStringUtf8())
-        .containsExactly("free NEW", "replaced NEW", "stored OLD", "tied OLD");
-    assertThat(run.out()).contains("2 unsettled");
+        .containsExactly("free NEW", "replaced NEW", "stored OLD");
+    assertThat(run.out())
+        .as("a row in doubt, and the row that it holds up, for two keys")
+        .contains("4 unsettled");
   }
 
   @Test
@@ -278,6 +280,78 @@ class ImportOrderTest {
     assertThat(stored()).containsExactly("a new STANDARD");
     assertThat(load(exportOf(cluster, 0, index, row("a", "x", JUNE.plusSeconds(9)))).err())
         .contains("names no history");
+  }
+
+  @Test
+  void aLaterExportIsNotPassedOverForItsOlderTime() throws IOException {
+    load(exportOf("another", 7, 100, row("a", "monday", JUNE)));
+
+    Cli.Run run = load(exportOf("another", 7, 200, row("a", "backdated", JANUARY)));
+
+    assertThat(run.out()).contains("0 superseded, 1 unsettled");
+    assertThat(stored()).containsExactly("a monday STANDARD");
+  }
+
+  @Test
+  void aWholeExportOutdatesAllOfAnEarlierOne() throws IOException {
+    Path monday = exportOf("another", 7, 100, row("gone", "e", JUNE), row("kept", "e", JUNE));
+    Path tuesday = exportOf("another", 7, 200, row("kept", "e", JUNE));
+    for (Path file : List.of(monday, tuesday)) {
+      Files.writeString(
+          file, Files.readString(file).replace("\"rows\"", "\"digest\":\"0\",\"rows\""));
+    }
+
+    assertThat(load(tuesday, monday).out()).contains("2 superseded, 0 unsettled");
+    assertThat(stored()).containsExactly("kept e STANDARD");
+  }
+
+  @Test
+  void anExportsRowIsAWholeRecord() throws IOException {
+    client.put(bucket, PutOp.of("a", 5, "e").modified(MARCH).contentType("t").metadata("n", "v"));
+    assertThat(compare(exportOf("another", 7, 100, row("a", "e", MARCH)))).contains("content type");
+
+    assertThat(load(exportOf("another", 7, 100, row("a", "e", JUNE))).code()).isZero();
+
+    ObjectInfo object = client.stat(bucket, "a").object().orElseThrow();
+    assertThat(object.contentType()).isEmpty();
+    assertThat(object.record().getUserMetadataList()).isEmpty();
+  }
+
+  @Test
+  void aNewUploadOfTheSameBytesNeverGetsTheOldParts() throws IOException {
+    String parts = ",'partCount':1,'parts':[{'partNumber':1,'size':5,'etag':'p','location':'%s'}]}";
+    Path old = jsonl(row("a", "e", JANUARY).replace("}", parts.formatted("T0xE")));
+    load(old);
+    assertThat(load(old).out()).contains("1 rows were already stored");
+
+    assertThat(load(jsonl(row("a", "e", JUNE).replace("}", parts.formatted("TkVX")))).err())
+        .contains("another location");
+    assertThat(compare(old)).doesNotContain("other parts");
+    assertThat(compare(jsonl(row("a", "e", JANUARY).replace("}", parts.formatted("TkVX")))))
+        .contains("other parts");
+
+    assertThat(load(csv("a,,," + MARCH + ",,true", "a,5,e," + JUNE + ",,")).code()).isZero();
+    assertThat(client.uploads().parts(bucket, "a").getPartsList()).isEmpty();
+    load(old, "--overwrite");
+    assertThat(client.uploads().parts(bucket, "a").getPartsList()).hasSize(1);
+    load(jsonl(row("a", "e", JUNE)), "--overwrite");
+    assertThat(client.uploads().parts(bucket, "a").getPartsList()).isEmpty();
+  }
+
+  @Test
+  void aRenamedObjectIsDatedByItsRename() throws IOException {
+    String object = row("a", "e", JANUARY);
+    String away = row("a", "", MARCH).replace("}", ",'isDeleteMarker':true}");
+    Path dated = jsonl(away, object.replace("}", ",'placedMs':" + JUNE.toEpochMilli() + "}"));
+    load(jsonl(object));
+
+    assertThat(load(jsonl(away, object)).err()).contains("placedMs");
+    assertThat(stored()).containsExactly("a e STANDARD");
+    assertThat(load(dated).code()).isZero();
+    assertThat(load(jsonl(away)).out()).contains("1 superseded");
+    assertThat(stored()).containsExactly("a e STANDARD");
+    assertThat(load(dated, "--overwrite").code()).isZero();
+    assertThat(stored()).containsExactly("a e STANDARD");
   }
 
   @Test
@@ -355,13 +429,17 @@ class ImportOrderTest {
                 index));
     lines.addAll(List.of(rows));
     lines.add("{'end':'quarry-meta-export','rows':" + rows.length + "}");
-    return Files.writeString(
-        Files.createTempFile(dir, "all", ".jsonl"), String.join("\n", lines).replace('\'', '"'));
+    return jsonl(lines.toArray(String[]::new));
   }
 
   private static String row(String key, String etag, Instant modified) {
     return "{'key':'%s','size':5,'etag':'%s','modifiedMs':%d}"
         .formatted(key, etag, modified.toEpochMilli());
+  }
+
+  private Path jsonl(String... rows) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(dir, "all", ".jsonl"), String.join("\n", rows).replace('\'', '"'));
   }
 
   private Path csv(String... rows) throws IOException {
@@ -373,6 +451,10 @@ class ImportOrderTest {
     List<Object> words = new ArrayList<>(List.of("import", "--bucket", bucket, "--state-dir", dir));
     words.addAll(List.of(arguments));
     return cli.run(words.toArray());
+  }
+
+  private String compare(Path file) {
+    return cli.run("compare", file, "--bucket", bucket, "--as-of", Instant.now()).err();
   }
 
   private List<String> stored() {

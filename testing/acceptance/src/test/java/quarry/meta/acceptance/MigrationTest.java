@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Cursor;
+import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PatchOp;
@@ -134,6 +136,95 @@ class MigrationTest {
   }
 
   @Test
+  void noRowUndoesWhatAClientHasWrittenSinceTheMigrationBegan() throws IOException {
+    Instant since = client.migrations().begin(bucket);
+    for (String key : List.of("backdated", "marked", "no-etag", "tiered")) {
+      client.put(bucket, PutOp.of(key, 5, "e").modified(JANUARY).storageClass("GLACIER"));
+    }
+    Instant later = JANUARY.plusSeconds(3600);
+    Path file =
+        csv(
+            "backdated,6,f," + later + ",,",
+            "marked,,," + later + ",,true",
+            "no-etag,5,," + later + ",,",
+            "tiered,5,e," + later + ",STANDARD,",
+            "unrecorded,5,e," + later + ",,");
+
+    assertThat(load(file, "--as-of", since).out()).contains("Imported 1 objects;", "4 unsettled");
+
+    Path other = csv("tiered,6,f," + later + ",,");
+    assertThat(load(file, listing("z"), "--as-of", since, "--reclassify").out())
+        .contains("Imported 2 objects;", "3 unsettled");
+    assertRefused(load(other, "--as-of", since), "a client has written the key");
+  }
+
+  @Test
+  void noRowTakesACountedBlobFromItsRecordUnlessTheUserVouches() throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
+    try (LocalCluster cluster = LocalCluster.start(spec.small().withoutLedgerview());
+        QuarryClient own = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      cli = new Cli(dir.resolve("c"));
+      own.createBucket(bucket, BucketUpdate.of().countBlobs(true));
+      own.put(bucket, PutOp.of("a", 5, "e").modified(JANUARY).location(new byte[] {1}));
+      Instant later = JANUARY.plusSeconds(1);
+
+      assertRefused(load(csv("a,5,," + later + ",,"), "--blobs-kept"), "no etag");
+      assertRefused(load(csv("a,6,f," + later + ",,")), "--blobs-kept");
+      assertRefused(load(csv("a,,," + later + ",,true")), "--blobs-kept");
+      assertRefused(load(listing("a"), "--overwrite"), "--blobs-kept");
+
+      assertThat(own.stat(bucket, "a").object().orElseThrow().location()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void theTombstonesOfAnEarlierMigrationKeepNothingOut() throws IOException {
+    client.migrations().begin(bucket);
+    client.delete(bucket, "a");
+    client.delete(bucket, "b");
+    client.deleteBucket(bucket);
+    client.createBucket(bucket);
+    Instant since = client.migrations().begin(bucket);
+    load(csv("b,,," + since.plusSeconds(2) + ",,true"), "--as-of", since);
+
+    Cli.Run run = load(listing("a", "b"), "--as-of", since);
+
+    assertThat(run.out()).contains("Imported 1 objects", "1 superseded, 0 unsettled");
+    assertThat(keys()).containsExactly("a");
+  }
+
+  @Test
+  void aSecondFileAddsHeadersButChangesNone() throws IOException {
+    Instant since = client.migrations().begin(bucket);
+    load(listing("a"), "--as-of", since);
+    String rows = "key,size,etag,modified,contentType\na,5,e," + JANUARY + ",";
+    Path file = dir.resolve("headers.csv");
+
+    assertThat(load(Files.writeString(file, rows + "text/csv"), "--as-of", since).code()).isZero();
+    assertRefused(load(Files.writeString(file, rows + "text/html"), "--as-of", since), "type");
+    assertThat(client.stat(bucket, "a").object().orElseThrow().contentType()).isEqualTo("text/csv");
+  }
+
+  @Test
+  void noCommandTakesTheImportedPartOfAFolderForTheWhole() throws IOException {
+    Instant since = client.migrations().begin(bucket);
+    client.put(bucket, PutOp.of("tmp/a", 0, "e"));
+    String folder = bucket + "/tmp/";
+
+    assertThat(
+            List.of(
+                cli.run("rm", "-r", folder),
+                cli.run("mv", "-r", folder, bucket + "/moved/"),
+                cli.run("cp", "-r", folder, bucket + "/copied/")))
+        .allMatch(run -> run.code() == 2 && run.err().contains("migration finish"));
+    assertThat(keys()).containsExactly("tmp/a");
+
+    assertThat(cli.ok("rm", "-r", bucket).err()).contains("Finished the migration");
+    assertRefused(load(listing("tmp/b"), "--as-of", since), "migration begin");
+    assertThat(keys()).isEmpty();
+  }
+
+  @Test
   void aManifestGivesItsOwnTime() throws IOException {
     Instant since = client.migrations().begin(bucket);
 
@@ -158,7 +249,9 @@ class MigrationTest {
 
     assertThat(run.join().code()).as(run.join().err()).isZero();
     assertThat(keys()).isEqualTo(live.stream().sorted().toList());
-    cli.ok("rm", "-r", bucket);
+    for (int from = 0; from < live.size(); from += 1000) {
+      client.batch(bucket, live.stream().skip(from).limit(1000).map(DeleteOp::of).toList());
+    }
     cli.ok("migration", "finish", bucket);
     List<String> some = IntStream.range(0, 1000).mapToObj(i -> "k" + i).toList();
     assertThat(client.migrations().tombstones(bucket, some).join().getTombstonesList())

@@ -46,6 +46,9 @@ final class ChunkWriter {
   private final Map<String, InputBucket> buckets;
   private final Set<String> knownBuckets = ConcurrentHashMap.newKeySet();
 
+  /** See {@link Importer#load}. */
+  private final boolean blobsKept;
+
   /** Why each of them is not made again. */
   private final Map<String, String> deletedBuckets = new HashMap<>();
 
@@ -56,6 +59,7 @@ final class ChunkWriter {
       QuarryClient client,
       SortedInput input,
       ImportOptions options,
+      boolean blobsKept,
       DeletedKeys deletes,
       ImportChanges changes,
       Consumer<String> onNotice) {
@@ -66,15 +70,12 @@ final class ChunkWriter {
     this.configs = new BucketConfigWriter(cluster);
     this.buckets = input.buckets;
     this.deletes = deletes;
-    this.batches = new ImportWriter(cluster, options.overwrite(), deletes, this::count);
+    this.batches = new ImportWriter(client, options.overwrite(), blobsKept, deletes, this::count);
+    this.blobsKept = blobsKept;
   }
 
-  /**
-   * Makes the missing buckets that have a row of their own. Returns the rows that it left out.
-   *
-   * @param blobsKept see {@link Importer#load}
-   */
-  ImportCounts makeBuckets(boolean blobsKept) {
+  /** Makes the missing buckets that have a row of their own. Returns the rows that it left out. */
+  ImportCounts makeBuckets() {
     findDeletedBuckets();
     // Below the format level of tombstones, no bucket counts blobs.
     if (!blobsKept && deletes.areTracked) {
@@ -158,8 +159,8 @@ final class ChunkWriter {
         });
   }
 
-  /** Returns once every row is durable, or has been left out. */
-  ImportCounts write(Chunk chunk) {
+  /** Returns once every row is durable, left out or, before the last chunk, held back. */
+  ImportCounts write(Chunk chunk, boolean isLast) {
     deletedBuckets.forEach(chunk::leaveOut);
     chunk
         .objects
@@ -175,7 +176,25 @@ final class ChunkWriter {
     }
     inBatches(chunk, batches::store);
     retryRefused();
+    if (isLast || batches.heldBack.isFull()) {
+      writeHeldBack();
+    }
     return takeTally();
+  }
+
+  /** Whether a row of the chunks so far has yet to be written. */
+  boolean holdsRowsBack() {
+    return !batches.heldBack.isEmpty();
+  }
+
+  private void writeHeldBack() {
+    batches.holdBack(false);
+    for (HeldBack.Batch batch : batches.heldBack.take()) {
+      start(batch.keys().size(), () -> batches.store(batch.bucket(), batch.keys()));
+      awaitAll();
+      retryRefused();
+    }
+    batches.holdBack(true);
   }
 
   private void inBatches(

@@ -96,7 +96,7 @@ public final class Comparer {
   }
 
   private void compareChunk(Chunk chunk) {
-    if (chunk.leftOut.report().rows() > 0) {
+    if (chunk.leftOut.report().unsettled() > 0) {
       throw new IllegalArgumentException(chunk.leftOut.notices().getFirst());
     }
     chunk.objects.forEach(
@@ -127,8 +127,8 @@ public final class Comparer {
     while (ahead != null && KEY_ORDER.compare(aheadKey, rows.key()) < 0) {
       takeRecord(null);
     }
-    KeyState newest = rows.newest().state();
-    ObjectRecord listed = newest.deleted() ? null : newest.record();
+    Row newest = rows.newest();
+    Row listed = newest.state().deleted() ? null : newest;
     if (ahead != null && aheadKey.equals(rows.key())) {
       takeRecord(listed);
     } else if (listed != null) {
@@ -136,13 +136,16 @@ public final class Comparer {
     }
   }
 
-  private void takeRecord(@Nullable ObjectRecord listed) {
+  private void takeRecord(@Nullable Row listed) {
+    int parts = listed == null ? 0 : listed.state().record().getPartListCount();
+    if (parts > 0 && ahead != null && ahead.getPartCount() == parts) {
+      ahead = StoredKeys.withParts(client, results.getLast().bucket(), aheadKey, ahead, parts);
+    }
     count(aheadKey, listed, ahead);
     advance();
   }
 
-  private void count(
-      ByteString key, @Nullable ObjectRecord listed, @Nullable ObjectRecord recorded) {
+  private void count(ByteString key, @Nullable Row listed, @Nullable ObjectRecord recorded) {
     BucketComparison counts = results.getLast();
     if (recorded != null && recorded.getContentType().isEmpty()) {
       counts.withoutContentType++;

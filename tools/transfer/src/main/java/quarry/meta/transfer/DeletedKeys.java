@@ -4,14 +4,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.DeleteTracking;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Tombstones;
 
 /**
@@ -56,7 +53,8 @@ final class DeletedKeys {
     this.client = client;
     this.exports = own;
     this.areTracked =
-        buckets.isEmpty() || hasTombstones(client, buckets.keySet().iterator().next());
+        buckets.isEmpty()
+            || client.migrations().tracking(buckets.keySet().iterator().next()).isPresent();
     this.vetoOfFreeKeys =
         areTracked || options.revives() || options.writersStopped() ? null : UNGUARDED;
     LoggedDeletes sinceFirstRun =
@@ -66,21 +64,6 @@ final class DeletedKeys {
     this.foreign = new ForeignRows(inputs, options, own, sinceFirstRun);
     this.watch = new DeleteWatch(client.migrations(), this::read);
     this.streams = Stream.of(own.deletes, sinceFirstRun).filter(Objects::nonNull).toList();
-  }
-
-  private static boolean hasTombstones(QuarryClient client, String anyBucket) {
-    try {
-      client.migrations().tombstones(anyBucket, List.of()).join();
-      return true;
-    } catch (CompletionException e) {
-      // The bucket's name is valid, so only a node of 0.3.0 calls the request invalid.
-      if (e.getCause() instanceof QuarryException refused
-          && (refused.code() == ErrorCode.UPGRADE_REQUIRED
-              || refused.code() == ErrorCode.INVALID_ARGUMENT)) {
-        return false;
-      }
-      throw e;
-    }
   }
 
   /** Reads whether a bucket exists, and its {@link #trackingOf}. */

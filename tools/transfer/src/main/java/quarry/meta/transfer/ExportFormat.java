@@ -92,6 +92,11 @@ final class ExportFormat {
     return true;
   }
 
+  /** Only an export of everything has the log's digest in its last line. */
+  static boolean isOfWhole(JsonNode end) {
+    return end.has("digest");
+  }
+
   static void writeBucket(JsonGenerator out, BucketRecord bucket) throws IOException {
     out.writeStartObject();
     out.writeStringField("bucket", bucket.getName());

@@ -69,7 +69,7 @@ public final class FileLoad implements BulkSource {
       throw new IllegalArgumentException(
           "give --as-of, the same on every node. Buckets and rows that have no time get that one");
     }
-    if (Settlement.isInFuture(Instant.ofEpochMilli(asOfMs))) {
+    if (Age.isInFuture(Instant.ofEpochMilli(asOfMs))) {
       throw new IllegalArgumentException(
           "the files' time, " + Instant.ofEpochMilli(asOfMs) + ", is in the future");
     }
@@ -145,7 +145,9 @@ public final class FileLoad implements BulkSource {
     }
     // Nearly every key has one row, which has nothing to be settled against.
     KeyState state = key.rows().size() == 1 ? key.rows().getFirst().state() : settle(key, counts);
-    if (state.deleted()) {
+    if (state == null) {
+      return ByteString.EMPTY;
+    } else if (state.deleted()) {
       counts.unchanged();
     } else if (state.record().getPartListCount() > 0) {
       throw new IllegalArgumentException(
@@ -161,10 +163,11 @@ public final class FileLoad implements BulkSource {
     return state.record().getLocation();
   }
 
-  private static KeyState settle(KeyRows key, ImportCounts counts) {
-    Settlement settlement = Settlement.over(null, key, (_, _) -> null);
+  private static @Nullable KeyState settle(KeyRows key, ImportCounts counts) {
+    Settlement settlement = Settlement.of(null, key, Settlement.Evidence.NONE, false);
     counts.add(settlement.others);
-    return requireNonNull(settlement.winner()).state();
+    Settlement.Winner winner = settlement.winner();
+    return winner == null ? null : winner.state();
   }
 
   /** Leaves out rows of an unknown class, for the reason that {@link ClassAdmission} gives. */

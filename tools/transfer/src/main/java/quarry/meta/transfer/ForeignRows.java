@@ -1,16 +1,11 @@
 package quarry.meta.transfer;
 
-import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.DeleteTracking.State;
-import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Tombstone;
 
 /**
  * The rules for rows from anywhere but the cluster's {@link OwnExports}. Such a row does not say
@@ -27,9 +22,6 @@ final class ForeignRows {
   private final OwnExports exports;
   private final @Nullable LoggedDeletes logged;
 
-  /** When each file was begun, or 0. */
-  private final Map<Path, Long> fileTimesMs = new HashMap<>();
-
   private final long earliestFileMs;
   private final @Nullable LoggedDeletes wholeLog;
 
@@ -45,7 +37,6 @@ final class ForeignRows {
     this.exports = exports;
     this.logged = logged;
     this.wholeLog = logged == null ? null : logged.ofBucketsFromTheStart();
-    inputs.forEach(input -> fileTimesMs.merge(input.file(), input.asOfMs(), Math::min));
     this.earliestFileMs = inputs.stream().mapToLong(Input::asOfMs).min().orElse(0);
   }
 
@@ -92,9 +83,8 @@ final class ForeignRows {
             + OR_REVIVE;
   }
 
-  /** Returns whether a row may take its free key, and counts the row if not. */
-  boolean admit(
-      String bucket, Row row, DeleteTracking tracking, Tombstone tombstone, ImportCounts leftOut) {
+  /** Returns whether a row may take its free key, tombstones aside, and counts the row if not. */
+  boolean admit(String bucket, Row row, DeleteTracking tracking, ImportCounts leftOut) {
     if (!govern(row) || row.state().deleted()) {
       return true;
     }
@@ -103,31 +93,30 @@ final class ForeignRows {
       leftOut.unsettledAlike(row.place(), doubt);
       return false;
     }
-    RowOutcome outcome = logged == null ? against(tombstone, row) : against(logged, bucket, row);
-    if (outcome instanceof RowOutcome.Unsettled(String reason)) {
-      leftOut.unsettled(row.place(), reason + OwnExports.REMEDY);
-    } else if (outcome instanceof RowOutcome.Superseded) {
-      leftOut.superseded(1);
+    long index = logged == null ? 0 : logged.ofKey(bucket, row);
+    if (index != 0) {
+      leftOut.unsettled(
+          row.place(),
+          "the key was deleted at index " + index + ", after the import began" + OwnExports.REMEDY);
     }
-    return outcome instanceof RowOutcome.Store;
+    return index == 0;
   }
 
   /**
-   * Whether a row that is no newer than a stored record may change its class. A change of class
-   * keeps the object's time, so only a migration's start can lie provably between the two.
+   * Whether a row's file is from after the record that has this version. Unless the user vouches
+   * for that, only a migration's start can lie provably between the two.
    */
-  boolean mayReclassify(Row row, ObjectRecord stored, DeleteTracking tracking) {
+  boolean isFromAfter(Row row, long version, DeleteTracking tracking) {
     return options.reclassify()
-        || (stored.getVersion() < tracking.getVersion()
-            && timeProblem(fileTimeMs(row), tracking) == null);
+        || (version < tracking.getVersion() && timeProblem(row.asOfMs(), tracking) == null);
   }
 
   /** Returns why tombstones may lack a delete that the row has not seen, or null. */
   private @Nullable String doubtOf(String bucket, Row row, DeleteTracking tracking) {
     return switch (tracking.getState()) {
-      case NO_DELETES, MARKERS_ONLY -> doubtOfEarlierBucket(bucket, fileTimeMs(row), tracking);
+      case NO_DELETES, MARKERS_ONLY -> doubtOfEarlierBucket(bucket, row.asOfMs(), tracking);
       case MIGRATING -> {
-        String problem = timeProblem(fileTimeMs(row), tracking);
+        String problem = timeProblem(row.asOfMs(), tracking);
         yield problem == null
             ? null
             : "deletes from %s are known only since its migration began at %s, and %s"
@@ -156,41 +145,9 @@ final class ForeignRows {
       return "the file does not say when it was begun; give that time with --as-of";
     } else if (timeMs < tracking.getSinceMs()) {
       return "the file was begun earlier, at " + time + "; import a later inventory";
-    } else if (timeMs > tracking.getSinceMs() && Settlement.isInFuture(time)) {
+    } else if (timeMs > tracking.getSinceMs() && Age.isInFuture(time)) {
       return "the file's time, " + time + ", is in the future";
     }
     return null;
-  }
-
-  private long fileTimeMs(Row row) {
-    return fileTimesMs.getOrDefault(row.place().file(), 0L);
-  }
-
-  /**
-   * A client's delete has the log's time and the row has the store's. Those clocks may differ, so a
-   * row that seems newer is reported, and does not win.
-   */
-  private RowOutcome against(Tombstone tombstone, Row row) {
-    KeyState state = row.state();
-    if (tombstone.getVersion() == 0) {
-      return new RowOutcome.Store(state);
-    } else if (tombstone.getMarker()) {
-      return Settlement.judge(state, KeyState.marker(tombstone.getTimeMs()));
-    }
-    long rowMs = state.dated() ? state.onArrival().record().getModifiedMs() : fileTimeMs(row);
-    return rowMs <= tombstone.getTimeMs()
-        ? new RowOutcome.Superseded()
-        : new RowOutcome.Unsettled(
-            "the key was deleted at %s, and no later write was recorded, yet the row seems newer"
-                .formatted(Instant.ofEpochMilli(tombstone.getTimeMs())));
-  }
-
-  private static RowOutcome against(LoggedDeletes logged, String bucket, Row row) {
-    long index = logged.ofKey(bucket, row);
-    if (index != 0) {
-      return new RowOutcome.Unsettled(
-          "the key was deleted at index " + index + ", after the import began");
-    }
-    return new RowOutcome.Store(row.state());
   }
 }

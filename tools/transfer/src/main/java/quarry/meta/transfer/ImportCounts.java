@@ -46,6 +46,15 @@ final class ImportCounts {
     superseded += rows;
   }
 
+  /** For a row that was counted as superseded or unchanged, and has proved to be neither. */
+  void takeBackOnePassedOver() {
+    if (superseded > 0) {
+      superseded--;
+    } else if (unchanged > 0) {
+      unchanged--;
+    }
+  }
+
   void unsettled(Place place, String reason) {
     unsettled(place, reason, 1);
   }

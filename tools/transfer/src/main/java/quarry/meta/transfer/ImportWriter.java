@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.meta.client.AsyncSession;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ErrorCode;
 
@@ -30,26 +31,34 @@ final class ImportWriter {
   /** Keys of which a row has a storage class that the cluster does not know. */
   record Refused(String bucket, List<KeyRows> keys) {}
 
+  final HeldBack heldBack = new HeldBack();
+
   private final Queue<Refused> refused = new ConcurrentLinkedQueue<>();
   private final AsyncSession cluster;
+  private final StoredKeys stored;
   private final boolean overwrite;
+  private final boolean blobsKept;
   private final DeletedKeys deletes;
   private final Consumer<ImportCounts> counted;
 
   private volatile boolean setsAside = true;
+  private volatile boolean holdsBack = true;
 
   ImportWriter(
-      AsyncSession cluster,
+      QuarryClient client,
       boolean overwrite,
+      boolean blobsKept,
       DeletedKeys deletes,
       Consumer<ImportCounts> counted) {
-    this.cluster = cluster;
+    this.cluster = client.async();
+    this.stored = new StoredKeys(client, deletes);
+    this.blobsKept = blobsKept;
     this.overwrite = overwrite;
     this.deletes = deletes;
     this.counted = counted;
   }
 
-  /** Ends once every row is durable, or has been left out, or is set aside as refused. */
+  /** Ends once every row is durable, or has been left out, held back, or set aside as refused. */
   CompletableFuture<Void> store(String bucket, List<KeyRows> keys) {
     return attempt(bucket, keys, 1);
   }
@@ -69,6 +78,11 @@ final class ImportWriter {
     this.setsAside = setsAside;
   }
 
+  /** Says whether writes may be {@link #heldBack}. Call it while no batch is under way. */
+  void holdBack(boolean holdsBack) {
+    this.holdsBack = holdsBack;
+  }
+
   private CompletableFuture<Void> attempt(String bucket, List<KeyRows> keys, int round) {
     if (round > MAX_ROUNDS) {
       ImportCounts busy = new ImportCounts();
@@ -76,26 +90,28 @@ final class ImportWriter {
       counted.accept(busy);
       return completedFuture(null);
     }
-    Plan unread = new Plan(bucket, deletes, deletes.trackingOf(bucket));
-    if (overwrite) {
-      return send(bucket, unread.overwriting(keys), round);
-    } else if (round == 1
+    Plan unread = new Plan(bucket, deletes, deletes.trackingOf(bucket), overwrite);
+    if (round == 1
         && keys.stream().noneMatch(KeyRows::found)
         && unread.unseen(keys).pending.size() == keys.size()) {
       return send(bucket, unread, round);
     }
-    List<String> names = keys.stream().map(key -> key.key().toStringUtf8()).toList();
-    return cluster
-        .statMany(bucket, names)
+    // A batch's receipt covers all of its records, so those of clients go in another.
+    return stored
+        .read(bucket, keys)
         .thenCompose(
             found ->
-                deletes
-                    .read(bucket, names)
-                    .thenApply(
-                        deleted ->
-                            new Plan(bucket, deletes, deleted.getTracking())
-                                .against(keys, found.value(), deleted.getTombstonesList())))
-        .thenCompose(plan -> send(bucket, plan, round));
+                send(bucket, plan(bucket, found, false), round)
+                    .thenCompose(_ -> send(bucket, plan(bucket, found, true), round)));
+  }
+
+  private Plan plan(String bucket, StoredKeys.Found found, boolean ofClients) {
+    Plan.Drops ofCounted = holdsBack ? Plan.Drops.HELD_BACK : Plan.Drops.MADE;
+    ofCounted = blobsKept ? ofCounted : Plan.Drops.REFUSED;
+    return new Plan(bucket, deletes, found.tracking(), overwrite)
+        .against(
+            found.keys().stream().filter(key -> key.isClients() == ofClients).toList(),
+            found.hasCountedBlobs() ? ofCounted : Plan.Drops.MADE);
   }
 
   private static Stream<Place> places(List<KeyRows> keys) {
@@ -104,6 +120,7 @@ final class ImportWriter {
 
   private CompletableFuture<Void> send(String bucket, Plan plan, int round) {
     counted.accept(plan.settled);
+    plan.heldBack.forEach(heldBack::add);
     if (plan.ops.isEmpty()) {
       return completedFuture(null);
     }
@@ -115,7 +132,9 @@ final class ImportWriter {
                 return recover(thrown, bucket, plan.pending, round + 1);
               }
               counted.accept(plan.ifStored);
-              return CompletableFuture.<Void>completedFuture(null);
+              return plan.unfinished.isEmpty()
+                  ? CompletableFuture.<Void>completedFuture(null)
+                  : attempt(bucket, plan.unfinished, round);
             })
         .thenCompose(rest -> rest);
   }

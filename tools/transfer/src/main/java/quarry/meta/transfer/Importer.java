@@ -5,10 +5,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 
 /**
@@ -55,11 +55,12 @@ public final class Importer {
     for (List<KeyRows> keys : chunk.objects.values()) {
       for (KeyRows key : keys) {
         Settlement settlement =
-            options.overwrite()
-                ? Settlement.overwriting(key, (_, _) -> null)
-                : Settlement.over(null, key, (_, _) -> null);
+            Settlement.of(null, key, Settlement.Evidence.NONE, options.overwrite());
         tally.add(settlement.others);
-        tally.stored(Objects.requireNonNull(settlement.winner()).state());
+        Settlement.Winner winner = settlement.winner();
+        if (winner != null) {
+          tally.stored(winner.state());
+        }
       }
     }
     return tally;
@@ -70,7 +71,8 @@ public final class Importer {
    *
    * @param stateFolder where the sorted rows and the checkpoint are kept until the import ends
    * @param blobsKept whether the caller vouches that no blob of the rows is freed before the import
-   *     is complete. If not, rows that name blobs in a bucket that counts them end it at once
+   *     is complete. If not, rows that name blobs in a bucket that counts them end it at once, and
+   *     no row takes such a blob from a record
    */
   public ImportReport load(QuarryClient client, Path stateFolder, boolean blobsKept)
       throws IOException {
@@ -108,9 +110,9 @@ public final class Importer {
       start.write(stateFile);
     }
     ChunkWriter writer =
-        new ChunkWriter(client, input, options, deletes, changes, observer::onNotice);
+        new ChunkWriter(client, input, options, blobsKept, deletes, changes, observer::onNotice);
     // Not part of any checkpoint, since a resumed import meets these rows again.
-    ImportCounts buckets = writer.makeBuckets(blobsKept);
+    ImportCounts buckets = writer.makeBuckets();
     buckets.notices().forEach(observer::onNotice);
     CompletableFuture<ResumePoint> stored = CompletableFuture.completedFuture(start);
     try (ExecutorService writing = Executors.newSingleThreadExecutor()) {
@@ -121,7 +123,12 @@ public final class Importer {
         observer.onProgress((double) before.rows() / input.size(), before.rows());
         stored =
             CompletableFuture.supplyAsync(
-                () -> record(writer.write(chunk), before, rows, input, stateFile), writing);
+                () -> {
+                  ImportCounts tally = writer.write(chunk, rows == input.size());
+                  boolean mayResume = rows < input.size() && !writer.holdsRowsBack();
+                  return record(tally, before, rows, input, mayResume ? stateFile : null);
+                },
+                writing);
       }
     }
     ImportReport objects = stored.join().report();
@@ -131,7 +138,11 @@ public final class Importer {
   }
 
   private ResumePoint record(
-      ImportCounts tally, ResumePoint before, long rows, SortedInput input, Path stateFile) {
+      ImportCounts tally,
+      ResumePoint before,
+      long rows,
+      SortedInput input,
+      @Nullable Path stateFile) {
     ResumePoint done = before.advancedTo(rows, tally.report());
     long bad = done.report().bad() + input.dropped().bad();
     // Before the checkpoint, since a resumed import does not meet these rows again.
@@ -140,7 +151,7 @@ public final class Importer {
         .forEach(observer::onNotice);
     options.requireTolerable(bad);
     try {
-      if (rows < input.size()) {
+      if (stateFile != null) {
         done.write(stateFile);
       }
       return done;

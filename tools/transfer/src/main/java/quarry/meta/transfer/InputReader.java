@@ -44,7 +44,8 @@ final class InputReader {
     Executor decoders = target.lanes < Parallel.cores() ? ForkJoinPool.commonPool() : Runnable::run;
     try (SortedInput.FileRows sorted = target.open(file);
         TextFile text = TextFile.open(input.file(), options.encoding())) {
-      RowGroups groups = new RowGroups(new RowDecoder(options), sorted, decoders, this::report);
+      RowGroups groups =
+          new RowGroups(new RowDecoder(options, input.asOfMs()), sorted, decoders, this::report);
       RowReader rows = open(input, text);
       long count = 0;
       long shownBytes = 0;
@@ -55,6 +56,7 @@ final class InputReader {
         }
       }
       groups.finish();
+      target.addWholeExports(rows.wholeExports());
       bytesSeen.addAndGet(text.bytesRead() - shownBytes);
       rowsSeen.addAndGet(count % ROWS_PER_PROGRESS);
     }

@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ final class JsonRows implements RowReader {
   private final BufferedReader lines;
   private final Consumer<String> unknownName;
   private final Map<String, Optional<ImportColumn>> columns = new HashMap<>();
+  private final List<ExportFormat.Origin> wholeExports = new ArrayList<>();
   private long line;
 
   /** Whether every line so far was blank. A program that failed often leaves such a file. */
@@ -81,6 +84,11 @@ final class JsonRows implements RowReader {
     return line;
   }
 
+  @Override
+  public List<ExportFormat.Origin> wholeExports() {
+    return wholeExports;
+  }
+
   /** Takes an export's first or last line; returns false for any other. */
   private boolean acceptMark(String text) throws IOException {
     JsonNode mark;
@@ -95,6 +103,9 @@ final class JsonRows implements RowReader {
       export = ExportFormat.originOf(mark);
       return true;
     } else if (ExportFormat.isEnd(mark, exportRows)) {
+      if (export != null && ExportFormat.isOfWhole(mark)) {
+        wholeExports.add(export);
+      }
       exportRows = -1;
       export = null;
       return true;

@@ -3,8 +3,13 @@ package quarry.meta.transfer;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every row of one key in an import. They stay apart until the stored record is known, since it may
@@ -22,31 +27,64 @@ record KeyRows(List<Row> rows, boolean found) {
     return new KeyRows(rows, true);
   }
 
-  /** The rows, oldest first. Those with no time keep their places. */
-  List<Row> inOrderOfTime() {
+  /**
+   * The one order of a key's rows: by their time of arrival, and then as the files have them. Those
+   * with no time keep their places. So do all in a second or minute that one of them stands for.
+   */
+  List<Row> inOrder() {
     if (rows.size() == 1) {
       return rows;
     }
-    Iterator<Row> dated =
-        rows.stream()
-            .filter(row -> row.state().dated())
-            .sorted(Comparator.comparingLong(row -> row.state().record().getModifiedMs()))
-            .iterator();
+    List<Row> dated = new ArrayList<>(rows);
+    dated.removeIf(row -> !row.state().dated());
+    Set<Long> times = new HashSet<>();
+    Set<Long> minutes = new HashSet<>();
+    for (Row row : dated) {
+      (row.state().onArrival().toTheMinute() ? minutes : times).add(row.state().arrivalMs());
+    }
+    dated.sort(
+        Comparator.comparingLong(
+            row -> {
+              long timeMs = row.state().arrivalMs();
+              long minute = timeMs - timeMs % KeyState.MINUTE_MS;
+              long second = timeMs - timeMs % 1000;
+              return minutes.contains(minute) ? minute : times.contains(second) ? second : timeMs;
+            }));
+    Iterator<Row> next = dated.iterator();
     List<Row> ordered = new ArrayList<>(rows);
-    ordered.replaceAll(row -> row.state().dated() ? dated.next() : row);
+    ordered.replaceAll(row -> row.state().dated() ? next.next() : row);
     return ordered;
   }
 
-  /** The last row that is not provably older than another. */
+  /** The files' last word on the key. */
   Row newest() {
-    KeyState latest =
-        rows.stream()
-            .map(Row::state)
-            .max(Comparator.comparingLong(state -> state.record().getModifiedMs()))
-            .orElseThrow();
-    return rows.reversed().stream()
-        .filter(row -> RowOutcome.Age.of(row.state(), latest) != RowOutcome.Age.OLDER)
-        .findFirst()
-        .orElseThrow();
+    Row last = inOrder().getLast();
+    return rows.size() == 1
+        ? last
+        : Objects.requireNonNullElse(listedAfter(last.state(), _ -> false), last);
+  }
+
+  /**
+   * Returns a row that is older than a state by its time, but may have been listed after the key
+   * took that state. Renames, undeletes and backdated puts all bring an old time to a key.
+   *
+   * @param isEarlier whether more than its time shows that a row is from before the state
+   */
+  @Nullable Row listedAfter(KeyState state, Predicate<Row> isEarlier) {
+    Present present = new Present(state, Present.Writer.IMPORT);
+    Row latest = null;
+    // A file that goes on to the state has told the key's history, and contradicts nothing.
+    long confirmedMs = -1;
+    for (Row row : inOrder().reversed()) {
+      if (!(RowOutcome.of(row, present) instanceof RowOutcome.Superseded)) {
+        confirmedMs = Math.max(confirmedMs, row.asOfMs());
+      } else if (row.asOfMs() > confirmedMs
+          && row.mayHoldAfter(state.arrivalMs())
+          && !isEarlier.test(row)
+          && (latest == null || row.asOfMs() > latest.asOfMs())) {
+        latest = row;
+      }
+    }
+    return latest;
   }
 }

@@ -1,8 +1,10 @@
 package quarry.meta.transfer;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
 
 /**
  * What a row, or the cluster, says of a key: that it holds an object, or that it was deleted.
@@ -28,9 +30,63 @@ record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toT
     return new KeyState(record, timeMs != 0, true, timeMs % MINUTE_MS == 0);
   }
 
-  KeyState at(ByteString location) {
-    return new KeyState(
-        record.toBuilder().setLocation(location).build(), dated, deleted, toTheMinute);
+  KeyState with(ObjectRecord other) {
+    return new KeyState(other, dated, deleted, toTheMinute);
+  }
+
+  /** Returns it with the times that a newer row gives. */
+  KeyState timedAs(KeyState row) {
+    KeyState timed = row.dated ? row : this;
+    return timed.with(
+        record.toBuilder()
+            .setModifiedMs(timed.record.getModifiedMs())
+            .setPlacedMs(row.record.getPlacedMs())
+            .build());
+  }
+
+  /** Is 0 if it has no time. */
+  long arrivalMs() {
+    return Math.max(record.getPlacedMs(), record.getModifiedMs());
+  }
+
+  boolean hasBlobs() {
+    return !record.getLocation().isEmpty() || partCount() > 0;
+  }
+
+  /** Leaves out those of parts that have not been read. */
+  List<ByteString> blobs() {
+    return record.getLocation().isEmpty()
+        ? record.getPartListList().stream().map(Part::getLocation).toList()
+        : List.of(record.getLocation());
+  }
+
+  boolean hasData() {
+    return hasBlobs() || record.hasBody();
+  }
+
+  boolean hasHeaders() {
+    return !record.getContentType().isEmpty() || record.getUserMetadataCount() > 0;
+  }
+
+  /** A stored record's parts equal a row's only if they have been read. */
+  boolean hasBlobsOf(KeyState other) {
+    return record.getLocation().equals(other.record.getLocation())
+        && partCount() == other.partCount()
+        && record.getPartListList().equals(other.record.getPartListList());
+  }
+
+  boolean hasHeadersOf(KeyState other) {
+    return record.getContentType().equals(other.record.getContentType())
+        && record.getUserMetadataList().equals(other.record.getUserMetadataList());
+  }
+
+  boolean hasBodyOf(KeyState other) {
+    return record.hasBody() == other.record.hasBody()
+        && record.getBody().equals(other.record.getBody());
+  }
+
+  private int partCount() {
+    return Math.max(record.getPartCount(), record.getPartListCount());
   }
 
   /** Returns it with the time at which the object came to its key, which a rename may not keep. */

@@ -44,7 +44,7 @@ final class LaterExports {
         current.add(row);
       } else if (later.origin.sharesLogWith(origin)
           || row.state().equals(later.row.state())
-          || RowOutcome.Age.of(row.state(), later.row.state()) == RowOutcome.Age.OLDER) {
+          || Age.ofArrival(row.state(), later.row.state()) == Age.OLDER) {
         leftOut.superseded(1);
       } else {
         leftOut.unsettled(

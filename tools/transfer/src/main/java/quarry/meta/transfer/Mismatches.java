@@ -3,7 +3,6 @@ package quarry.meta.transfer;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.Change;
@@ -38,8 +37,8 @@ final class Mismatches {
     if (mismatch.listed() == null && mismatch.isRecent()) {
       counts.changed++;
     } else {
-      ObjectRecord listed =
-          Objects.requireNonNullElse(mismatch.listed(), ObjectRecord.getDefaultInstance());
+      Row row = mismatch.listed();
+      ObjectRecord listed = row == null ? ObjectRecord.getDefaultInstance() : row.state().record();
       pending.put(new Name(counts.bucket(), key), new Pending(counts, mismatch));
       bytes +=
           Math.max(key.size(), listed.getSerializedSize())

@@ -3,9 +3,8 @@ package quarry.meta.transfer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.DeleteOp;
-import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.protocol.wire.DeleteTracking;
@@ -13,21 +12,35 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Tombstone;
 
 /**
- * One attempt at a batch of keys. Without {@code --overwrite}, each write is conditional on exactly
- * the record or tombstone that it was planned against, so none can undo a write made since.
+ * One attempt at a batch of keys: the writes that carry out their {@link Settlement}s. Each is
+ * conditional on exactly the record or tombstone that it was planned against, so none can undo a
+ * write made since.
  */
 final class Plan {
-  private static final String OTHER_CLASS =
-      "the row gives the same object another class, and no time shows which class is the later; if"
-          + " the file is newer than the record, add --reclassify";
-
   private static final String DELETED_MEANWHILE =
       "the key may have been deleted while the import ran; import the file again to find out";
+
+  private static final String FREES_BLOB =
+      "the row would take a counted blob from its record, and so announce it as free; if that is"
+          + " right, add --blobs-kept";
+
+  /** What becomes of a write that takes a blob from a record. */
+  enum Drops {
+    MADE,
+    HELD_BACK,
+    REFUSED
+  }
+
+  /** The keys that are to be planned again once the import's other writes are made. */
+  final List<HeldBack.Change> heldBack = new ArrayList<>();
 
   final List<Op> ops = new ArrayList<>();
 
   /** The keys behind {@link #ops}. */
   final List<KeyRows> pending = new ArrayList<>();
+
+  /** Those of them that need a second write, and are planned again after this one. */
+  final List<KeyRows> unfinished = new ArrayList<>();
 
   /** The rows of keys that need no write. They are done with, whatever becomes of the others. */
   final ImportCounts settled = new ImportCounts();
@@ -38,28 +51,13 @@ final class Plan {
   private final String bucket;
   private final DeletedKeys deletes;
   private final DeleteTracking tracking;
-  private final Settlement.Veto veto;
+  private final boolean overwrite;
 
-  Plan(String bucket, DeletedKeys deletes, DeleteTracking tracking) {
+  Plan(String bucket, DeletedKeys deletes, DeleteTracking tracking, boolean overwrite) {
     this.bucket = bucket;
     this.deletes = deletes;
     this.tracking = tracking;
-    this.veto = (row, keyIsStored) -> deletes.exports.veto(bucket, row, keyIsStored);
-  }
-
-  /** Plans to give each key its newest row, with no condition. */
-  Plan overwriting(List<KeyRows> keys) {
-    for (KeyRows key : keys) {
-      Settlement settlement = Settlement.overwriting(key, veto);
-      Settlement.Winner winner = settlement.winner();
-      if (winner == null) {
-        settled.add(settlement.others);
-      } else {
-        KeyState state = winner.state();
-        add(key, settlement, state.deleted() ? delete(state) : put(state)).stored(state);
-      }
-    }
-    return this;
+    this.overwrite = overwrite;
   }
 
   /**
@@ -71,54 +69,68 @@ final class Plan {
     return this;
   }
 
-  /** Plans each key against what a stat of it gave, and its tombstone if those were read. */
-  Plan against(List<KeyRows> keys, List<Optional<ObjectInfo>> found, List<Tombstone> tombstones) {
-    for (int i = 0; i < keys.size(); i++) {
-      KeyRows key = keys.get(i);
-      Tombstone tombstone =
-          tombstones.isEmpty() ? Tombstone.getDefaultInstance() : tombstones.get(i);
-      if (found.get(i).isPresent()) {
-        settleStored(key.asFound(), found.get(i).get().record());
-      } else if (key.found()) {
-        settled.superseded(key.rows().size()); // By a delete, made while the import ran.
+  /** Plans each key against what was read of it. */
+  Plan against(List<StoredKeys.Key> keys, Drops drops) {
+    for (StoredKeys.Key key : keys) {
+      Present object = key.object();
+      if (object != null) {
+        settleStored(key, object, drops);
+      } else if (key.rows().found() && !overwrite) {
+        settled.superseded(key.rows().rows().size()); // By a delete, made while the import ran.
       } else {
-        settleFree(key, tombstone);
+        settleFree(key.rows(), key.tombstone());
       }
     }
     return this;
   }
 
-  private void settleStored(KeyRows key, ObjectRecord present) {
-    KeyState stored = KeyState.stored(key.key(), present);
-    Settlement settlement = Settlement.over(stored, key, veto);
+  private void settleStored(StoredKeys.Key key, Present object, Drops drops) {
+    KeyState stored = object.state();
+    Settlement settlement = settle(object, key.rows(), key.version());
     Settlement.Winner winner = settlement.winner();
     if (winner == null) {
       leave(settlement);
       return;
     }
     KeyState state = winner.state();
-    if (state.equals(stored)) {
+    boolean dropsBlobs = stored.hasBlobs() && !state.hasBlobsOf(stored);
+    if (state.equals(stored) && !overwrite) {
       leave(settlement).unchanged();
-    } else if (RowOutcome.isOfSameObject(state, stored)
-        && !state.record().getAttributes().equals(present.getAttributes())) {
-      // A patch keeps the time, so it may have removed them after even a newer row.
-      leave(settlement).unsettled(winner.row().place(), RowOutcome.OTHER_ATTRIBUTES);
+    } else if (dropsBlobs && drops == Drops.REFUSED) {
+      leave(settlement).unsettledAlike(winner.row().place(), FREES_BLOB);
+    } else if (dropsBlobs && drops == Drops.HELD_BACK) {
+      heldBack.add(new HeldBack.Change(bucket, key.rows(), stored.blobs(), state.blobs()));
     } else if (state.deleted()) {
-      add(key, settlement, delete(state).ifVersion(present.getVersion())).stored(state);
-    } else if (RowOutcome.Age.of(state.onArrival(), stored.onArrival()) == RowOutcome.Age.NEWER
-        || deletes.foreign.mayReclassify(winner.row(), present, tracking)) {
-      add(key, settlement, put(state).ifVersion(present.getVersion())).stored(state);
+      add(key.rows(), settlement, delete(state).ifVersion(key.version())).stored(state);
+    } else if (!wouldInheritParts(state, stored.record())) {
+      PutOp put = put(state).ifVersion(key.version());
+      // A client's record that gets another class stays the client's.
+      boolean earnsReceipt = isMigrating() && (overwrite || !key.isClients());
+      put = earnsReceipt ? put.ifNotDeletedSince(tracking, key.tombstone()) : put;
+      add(key.rows(), settlement, put).stored(state);
+    } else if (deletes.foreign.admit(bucket, winner.row(), tracking, settled)) {
+      ops.add(delete(stored).ifVersion(key.version()));
+      pending.add(key.rows());
+      unfinished.add(new KeyRows(key.rows().rows(), false));
     } else {
-      leave(settlement).unsettled(winner.row().place(), OTHER_CLASS);
+      leave(settlement);
     }
   }
 
+  /** The leader would take such a put for a change of metadata, so the old object must go first. */
+  private static boolean wouldInheritParts(KeyState state, ObjectRecord stored) {
+    return stored.getPartCount() > 0
+        && !state.hasData()
+        && state.record().getSize() == stored.getSize()
+        && state.record().getEtag().equals(stored.getEtag());
+  }
+
   private void settleFree(KeyRows key, Tombstone tombstone) {
-    Settlement settlement = Settlement.over(null, key, veto);
+    Settlement settlement = settle(null, key, 0);
     Settlement.Winner winner = settlement.winner();
     // Rows that end in a delete marker bring nothing back, whatever is known of deletes.
-    if (winner != null && !winner.state().deleted()) {
-      settlement = withoutDeletedRows(settlement, key, tombstone);
+    if (winner == null || !winner.state().deleted()) {
+      settlement = afterDeletes(settlement, key, tombstone);
       winner = settlement.winner();
     }
     if (winner == null) {
@@ -131,7 +143,8 @@ final class Plan {
     } else if (!winner.state().deleted()) {
       PutOp put = put(winner.state()).ifAbsent();
       boolean isGuarded =
-          deletes.needsWatch(winner.row())
+          isMigrating()
+              || deletes.needsWatch(winner.row())
               || (deletes.areTracked && deletes.foreign.govern(winner.row()));
       add(key, settlement, isGuarded ? put.ifNotDeletedSince(tracking, tombstone) : put)
           .stored(winner.state());
@@ -143,16 +156,45 @@ final class Plan {
     }
   }
 
-  /** Settles a free key again if any row may have been deleted, so that the row lends no field. */
-  private Settlement withoutDeletedRows(Settlement ofAll, KeyRows key, Tombstone tombstone) {
+  /** Settles a free key again, over its tombstone, without the rows that may have been deleted. */
+  private Settlement afterDeletes(Settlement ofAll, KeyRows key, Tombstone tombstone) {
     ImportCounts leftOut = new ImportCounts();
     List<Row> rows = new ArrayList<>(key.rows());
-    if (!rows.removeIf(row -> !deletes.foreign.admit(bucket, row, tracking, tombstone, leftOut))) {
+    rows.removeIf(row -> !deletes.foreign.admit(bucket, row, tracking, leftOut));
+    Present deleted = Present.ofTombstone(tombstone, tracking);
+    if (deleted == null && rows.size() == key.rows().size()) {
       return ofAll;
     }
-    Settlement ofRest = Settlement.over(null, new KeyRows(rows, false), veto);
+    boolean heedsIt = rows.stream().anyMatch(deletes.foreign::govern);
+    Settlement ofRest = settle(heedsIt ? deleted : null, new KeyRows(rows, false), 0);
     ofRest.others.add(leftOut);
     return ofRest;
+  }
+
+  /** Takes the version of the key's record, or 0 if it has none. */
+  private Settlement settle(@Nullable Present stored, KeyRows key, long version) {
+    Settlement.Evidence evidence =
+        new Settlement.Evidence() {
+          @Override
+          public @Nullable String veto(Row row) {
+            return deletes.exports.veto(bucket, row, version != 0 && !overwrite);
+          }
+
+          @Override
+          public boolean isEarlier(Row row) {
+            return deletes.exports.include(row);
+          }
+
+          @Override
+          public boolean isLater(Row row) {
+            return deletes.foreign.isFromAfter(row, version, tracking);
+          }
+        };
+    return Settlement.of(stored, key, evidence, overwrite);
+  }
+
+  private boolean isMigrating() {
+    return tracking.getState() == DeleteTracking.State.MIGRATING;
   }
 
   /** Plans no write for a key, and returns where its winner counts. */
@@ -171,12 +213,14 @@ final class Plan {
 
   private DeleteOp delete(KeyState marker) {
     DeleteOp delete = DeleteOp.of(marker.key());
-    long timeMs = marker.dated() ? marker.record().getModifiedMs() : 0;
-    return deletes.areTracked ? delete.asMarker(Instant.ofEpochMilli(timeMs)) : delete;
+    return deletes.areTracked ? delete.asMarker(Instant.ofEpochMilli(marker.arrivalMs())) : delete;
   }
 
   private static PutOp put(KeyState state) {
-    PutOp put = PutOp.of(state.record());
-    return state.dated() ? put.modified(Instant.ofEpochMilli(state.record().getModifiedMs())) : put;
+    ObjectRecord record = state.record();
+    // Parts that are stored already are kept by their upload's id.
+    PutOp put =
+        PutOp.of(record.getUploadId() == 0 ? record : record.toBuilder().clearPartList().build());
+    return state.dated() ? put.modified(Instant.ofEpochMilli(record.getModifiedMs())) : put;
   }
 }

@@ -33,8 +33,11 @@ import quarry.meta.protocol.wire.Write;
  */
 final class RowDecoder {
   private final ImportOptions options;
+  private final long asOfMs;
 
-  RowDecoder(ImportOptions options) {
+  /** Takes the time at which the rows' file was begun, or 0. */
+  RowDecoder(ImportOptions options, long asOfMs) {
+    this.asOfMs = asOfMs;
     this.options = options;
   }
 
@@ -63,7 +66,7 @@ final class RowDecoder {
     KeyState state = dated(row, record, deleted);
     Put put = Put.newBuilder().setRecord(state.record()).setKeepModified(state.dated()).build();
     check(Validation.check(bucket, put));
-    Row good = new Row(place, state, row.export);
+    Row good = new Row(place, state, row.export, asOfMs);
     return input -> input.add(bucket, good);
   }
 

@@ -13,13 +13,13 @@ import quarry.meta.sort.StableSort;
 /** The form in which rows are sorted. It leaves out the key, which the sort has. Thread-safe. */
 final class RowPacking {
   /** What many rows have in common, and is kept in memory. */
-  private record Source(Path file, ExportFormat.@Nullable Origin export) {}
+  private record Source(Path file, ExportFormat.@Nullable Origin export, long asOfMs) {}
 
   private final List<Source> sources = new CopyOnWriteArrayList<>();
 
   /** Returns a number for the rows that are of the same file and export as this one. */
   synchronized int addSourceOf(Row row) {
-    sources.add(new Source(row.place().file(), row.export()));
+    sources.add(new Source(row.place().file(), row.export(), row.asOfMs()));
     return sources.size() - 1;
   }
 
@@ -45,6 +45,7 @@ final class RowPacking {
     boolean deleted = in.readBool();
     boolean toTheMinute = in.readBool();
     ObjectRecord record = ObjectRecord.newBuilder().mergeFrom(in).setKey(value.key()).build();
-    return new Row(place, new KeyState(record, dated, deleted, toTheMinute), source.export);
+    return new Row(
+        place, new KeyState(record, dated, deleted, toTheMinute), source.export, source.asOfMs);
   }
 }

@@ -1,6 +1,7 @@
 package quarry.meta.transfer;
 
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one file, in order. An {@link IOException} means that the rest cannot be read. */
@@ -10,4 +11,9 @@ interface RowReader {
 
   /** The line on which the latest row began, from 1. */
   long line();
+
+  /** The exports read so far that list everything that their cluster held. */
+  default List<ExportFormat.Origin> wholeExports() {
+    return List.of();
+  }
 }

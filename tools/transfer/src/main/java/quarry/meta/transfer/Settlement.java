@@ -1,59 +1,84 @@
 package quarry.meta.transfer;
 
-import com.google.protobuf.ByteString;
-import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.transfer.Present.Writer;
 
-/** What a key's rows come to, taken oldest first over what is stored. */
+/**
+ * What a key's rows come to, taken in order over what is stored. The invariant: a key changes, and
+ * a row is passed over, only if their order is proved and nothing contradicts it. Otherwise the key
+ * stays as it is, and is reported. See journal/import-order.md.
+ */
 final class Settlement {
-  /** A time further ahead of this machine's was given by a wrong clock, and shows no order. */
-  private static final Duration CLOCK_MARGIN = Duration.ofMinutes(1);
+  private static final String LISTED_LATER =
+      "the key has a later time than the row, but the file may be later still, as after a rename or"
+          + " an undelete; if the row is right, give it the time of that change as placedMs";
 
-  /** Objects to a write that the rows' own times would allow. */
-  interface Veto {
+  private static final String UNDATED_CHANGE =
+      "the row gives the same object another class or new headers, and no time shows which is the"
+          + " later; if the file is newer than the record, add --reclassify";
+
+  /** What the cluster knows of a row, beyond its times. */
+  interface Evidence {
+    Evidence NONE = new Evidence() {};
+
     /** Returns why the row may not change the key, or null if it may. */
-    @Nullable String of(Row row, boolean keyIsStored);
+    default @Nullable String veto(Row row) {
+      return null;
+    }
+
+    /** Whether the row is provably from before whatever is stored. */
+    default boolean isEarlier(Row row) {
+      return false;
+    }
+
+    /** Whether the row's file is provably from after the stored record. */
+    default boolean isLater(Row row) {
+      return false;
+    }
   }
 
   /** The row that decides the key, and the state that it gives. */
   record Winner(Row row, KeyState state) {}
 
+  private record Doubt(Row row, String reason) {}
+
   /** Counts every row but the winner. */
   final ImportCounts others = new ImportCounts();
 
-  private final @Nullable KeyState stored;
-  private final Veto veto;
+  private final @Nullable Present stored;
+  private final Evidence evidence;
+
+  /** The unsettled rows that no later row has outdated, in order. */
+  private final Deque<Doubt> doubts = new ArrayDeque<>(0);
+
+  private @Nullable Present present;
   private @Nullable Winner winner;
 
-  /**
-   * The last row that gave the winner's location, or brought its object with none. Null while that
-   * object is the stored one, which no row moves.
-   */
-  private @Nullable KeyState placedBy;
-
-  private Settlement(@Nullable KeyState stored, Veto veto) {
+  private Settlement(@Nullable Present stored, Evidence evidence) {
     this.stored = stored;
-    this.veto = veto;
+    this.present = stored;
+    this.evidence = evidence;
   }
 
   /**
    * Settles the rows by {@link RowOutcome}.
    *
-   * @param stored null if the key is free
+   * @param stored the key's record or tombstone, if it has either
+   * @param overwrite whether to take the newest row as it is instead, whatever is stored
    */
-  static Settlement over(@Nullable KeyState stored, KeyRows key, Veto veto) {
-    Settlement settlement = new Settlement(stored, veto);
-    LaterExports.withoutOutdated(key, settlement.others).inOrderOfTime().forEach(settlement::take);
-    return settlement;
-  }
-
-  /** Takes the newest row as it is, whatever is stored. */
-  static Settlement overwriting(KeyRows key, Veto veto) {
-    Settlement settlement = new Settlement(null, veto);
+  static Settlement of(
+      @Nullable Present stored, KeyRows key, Evidence evidence, boolean overwrite) {
+    Settlement settlement = new Settlement(overwrite ? null : stored, evidence);
     KeyRows current = LaterExports.withoutOutdated(key, settlement.others);
-    settlement.take(current.newest());
-    settlement.others.superseded(current.rows().size() - 1);
+    if (overwrite || (stored == null && current.rows().size() == 1)) {
+      settlement.take(current.newest());
+      settlement.others.superseded(current.rows().size() - 1);
+    } else {
+      current.inOrder().forEach(settlement::take);
+      settlement.conclude(current);
+    }
     return settlement;
   }
 
@@ -63,36 +88,108 @@ final class Settlement {
   }
 
   private void take(Row row) {
-    KeyState present = winner == null ? stored : winner.state;
-    switch (present == null ? new RowOutcome.Store(row.state()) : outcome(row.state(), present)) {
-      case RowOutcome.Unchanged _ when winner == null -> others.unchanged();
-      case RowOutcome.Unchanged _, RowOutcome.Superseded _ -> others.superseded(1);
-      case RowOutcome.Unsettled(String reason) -> others.unsettled(row.place(), rival() + reason);
-      case RowOutcome.Store(KeyState state) -> store(row, state, present);
+    Present met = present;
+    if (met == null) {
+      replaceBy(row);
+      return;
     }
-    ByteString location = row.state().record().getLocation();
-    if (placedBy != null
-        && winner != null
-        && !location.isEmpty()
-        && location.equals(winner.state.record().getLocation())) {
-      placedBy = row.state();
+    switch (RowOutcome.of(row, met)) {
+      case RowOutcome.Superseded _ -> others.superseded(1);
+      case RowOutcome.Unsettled(String reason) -> doubts.add(new Doubt(row, rival() + reason));
+      case RowOutcome.Replace _ -> replaceBy(row);
+      case RowOutcome.Amend(KeyState state) -> change(row, confirmed(met, row, state));
+      case RowOutcome.Unchanged _ -> {
+        if (winner == null) {
+          others.unchanged();
+        } else {
+          others.superseded(1);
+        }
+        advance(row, confirmed(met, row, met.state()));
+      }
     }
   }
 
-  /** A location that only an older row gave is superseded like the rest of that row. */
-  private RowOutcome outcome(KeyState row, KeyState present) {
-    ByteString location = row.record().getLocation();
-    if (placedBy == null
-        || location.isEmpty()
-        || location.equals(present.record().getLocation())
-        || !RowOutcome.isOfSameObject(row, present)
-        || RowOutcome.Age.of(row, placedBy) != RowOutcome.Age.NEWER
-        || isInFuture(Instant.ofEpochMilli(row.record().getModifiedMs()))) {
-      return judge(row, present);
+  private static Present confirmed(Present met, Row row, KeyState state) {
+    boolean locates = row.state().hasBlobs() && row.state().arrivalMs() > met.located().arrivalMs();
+    return new Present(state, met.writer(), locates ? row.state() : met.located());
+  }
+
+  private void replaceBy(Row row) {
+    change(row, new Present(row.state(), Writer.IMPORT));
+  }
+
+  private void change(Row row, Present next) {
+    String objection = evidence.veto(row);
+    if (objection != null) {
+      others.unsettled(row.place(), objection);
+      return;
     }
-    KeyState moved = present.at(location);
-    RowOutcome outcome = judge(row, moved);
-    return outcome instanceof RowOutcome.Unchanged ? new RowOutcome.Store(moved) : outcome;
+    others.superseded(winner == null ? 0 : 1);
+    winner = new Winner(row, next.state());
+    advance(row, next);
+  }
+
+  /** A row ends the doubts before it, unless it leaves the key with data that it does not name. */
+  private void advance(Row row, Present next) {
+    present = next;
+    while (!doubts.isEmpty()
+        && (row.state().hasData() || !next.state().hasData())
+        && Age.ofArrival(row.state(), doubts.getFirst().row.state()) == Age.NEWER) {
+      doubts.removeFirst();
+      others.superseded(1);
+    }
+  }
+
+  /** Tests the result against all the evidence, and withdraws it if any doubt is left. */
+  private void conclude(KeyRows key) {
+    if (doubts.isEmpty() && present != null) {
+      Row later = key.listedAfter(present.state(), evidence::isEarlier);
+      later = later == null ? returnOfStored(key) : later;
+      if (later != null) {
+        others.takeBackOnePassedOver();
+        doubts.add(new Doubt(later, rival() + LISTED_LATER));
+      }
+    }
+    String remedy = stored != null && stored.state().deleted() ? OwnExports.REMEDY : "";
+    doubts.forEach(doubt -> others.unsettled(doubt.row.place(), doubt.reason + remedy));
+    if (winner != null && (!doubts.isEmpty() || isUndated(winner))) {
+      others.unsettled(
+          winner.row.place(),
+          doubts.isEmpty() ? UNDATED_CHANGE : "another row of the key is unsettled");
+      winner = null;
+    }
+  }
+
+  /**
+   * Returns the last row of the winner's file, if it lists the stored object that the winner would
+   * remove. That is how a rename away and back reads, if it has no time of its own.
+   */
+  private @Nullable Row returnOfStored(KeyRows key) {
+    if (winner == null || stored == null || SameObject.isShown(winner.state, stored.state())) {
+      return null;
+    }
+    for (Row row : key.rows().reversed()) {
+      if (row.place().file().equals(winner.row.place().file())) {
+        return !row.givesArrival() && SameObject.isShown(row.state(), stored.state()) ? row : null;
+      }
+    }
+    return null;
+  }
+
+  /** Whether it changes the stored object in a way that keeps the time, with no proof of order. */
+  private boolean isUndated(Winner change) {
+    if (stored == null
+        || Age.ofArrival(change.state, stored.state()) == Age.NEWER
+        || evidence.isLater(change.row)) {
+      return false;
+    }
+    // Anything else only fills in what an earlier import did not know.
+    return stored.writer() != Writer.IMPORT
+        || !change
+            .state
+            .record()
+            .getStorageClass()
+            .equals(stored.state().record().getStorageClass());
   }
 
   private String rival() {
@@ -100,39 +197,5 @@ final class Settlement {
         ? ""
         : "it repeats the key of %s:%d; "
             .formatted(winner.row.place().file(), winner.row.place().line());
-  }
-
-  private void store(Row row, KeyState state, @Nullable KeyState present) {
-    String objection = veto.of(row, stored != null);
-    if (objection != null) {
-      others.unsettled(row.place(), objection);
-      return;
-    }
-    others.superseded(winner == null ? 0 : 1);
-    winner = new Winner(row, state);
-    if (present == null || !RowOutcome.isOfSameObject(row.state(), present)) {
-      placedBy = row.state();
-    }
-  }
-
-  static RowOutcome judge(KeyState row, KeyState present) {
-    RowOutcome outcome = RowOutcome.of(row, present);
-    KeyState rowArrived = row.onArrival();
-    KeyState presentArrived = present.onArrival();
-    Instant later =
-        Instant.ofEpochMilli(
-            Math.max(rowArrived.record().getModifiedMs(), presentArrived.record().getModifiedMs()));
-    RowOutcome.Age age = RowOutcome.Age.of(rowArrived, presentArrived);
-    boolean decidedByTime =
-        (age == RowOutcome.Age.OLDER || age == RowOutcome.Age.NEWER)
-            && !(outcome instanceof RowOutcome.Unchanged);
-    return decidedByTime && isInFuture(later)
-        ? new RowOutcome.Unsettled(
-            "the time " + later + " is in the future, so it does not show which is newer")
-        : outcome;
-  }
-
-  static boolean isInFuture(Instant time) {
-    return time.isAfter(Instant.now().plus(CLOCK_MARGIN));
   }
 }

@@ -8,9 +8,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -48,6 +50,11 @@ final class SortedInput implements Closeable {
   private final RowPacking packing = new RowPacking();
   private final Deque<Integer> freeLanes = new ArrayDeque<>();
   private final SortedMap<Integer, List<BucketRow>> bucketRowsByFile = new TreeMap<>();
+  private final Set<ExportFormat.Origin> wholeExports = new HashSet<>();
+
+  /** Those of them that a later one replaces, even where it has no row. */
+  private final Set<ExportFormat.Origin> outdated = new HashSet<>();
+
   private ImportReport dropped = ImportReport.EMPTY;
   private long size;
 
@@ -125,11 +132,24 @@ final class SortedInput implements Closeable {
     freeLanes.add(file.lane);
   }
 
+  synchronized void addWholeExports(List<ExportFormat.Origin> exports) {
+    wholeExports.addAll(exports);
+  }
+
   /** Ends the filling. */
   void finish() {
+    wholeExports.stream()
+        .filter(
+            export ->
+                wholeExports.stream()
+                    .anyMatch(
+                        other -> other.sharesLogWith(export) && other.index() > export.index()))
+        .forEach(outdated::add);
     for (List<BucketRow> rows : bucketRowsByFile.values()) {
       rows.forEach(row -> bucket(row.name).addRow(row.place, row.made, row.export));
     }
+    buckets.values().forEach(bucket -> bucket.exports.removeAll(outdated));
+    buckets.values().removeIf(bucket -> bucket.exports.isEmpty() && !bucket.namedElsewhere);
     bucketRowsByFile.clear();
   }
 
@@ -144,7 +164,7 @@ final class SortedInput implements Closeable {
   }
 
   SortedKeys keys() throws IOException {
-    return new SortedKeys(sorter.all(), packing, CHUNK_ROWS);
+    return new SortedKeys(sorter.all(), packing, outdated, CHUNK_ROWS);
   }
 
   /** In place of {@link #keys}: hands on ranges of them, on all cores. */
@@ -153,7 +173,9 @@ final class SortedInput implements Closeable {
     Parallel.run(
         ranges.size(),
         Math.min(Parallel.cores(), sorter.mostReaders()),
-        i -> reader.accept(new SortedKeys(ranges.get(i).read(), packing, RANGE_CHUNK_ROWS)));
+        i ->
+            reader.accept(
+                new SortedKeys(ranges.get(i).read(), packing, outdated, RANGE_CHUNK_ROWS)));
   }
 
   private InputBucket bucket(String name) {

@@ -3,6 +3,7 @@ package quarry.meta.transfer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.sort.StableSort;
 
@@ -20,13 +21,20 @@ final class SortedKeys {
 
   private final StableSort.Values values;
   private final RowPacking packing;
+  private final Set<ExportFormat.Origin> outdated;
   private final int chunkRows;
   private StableSort.@Nullable Value ahead;
   private long taken;
 
-  SortedKeys(StableSort.Values values, RowPacking packing, int chunkRows) throws IOException {
+  SortedKeys(
+      StableSort.Values values,
+      RowPacking packing,
+      Set<ExportFormat.Origin> outdated,
+      int chunkRows)
+      throws IOException {
     this.values = values;
     this.packing = packing;
+    this.outdated = outdated;
     this.chunkRows = chunkRows;
     this.ahead = values.next();
   }
@@ -72,7 +80,11 @@ final class SortedKeys {
       }
     }
     if (count == rows.size()) {
-      chunk.add(first.bucket(), new KeyRows(rows, false));
+      rows.removeIf(row -> outdated.contains(row.export()));
+      chunk.leftOut.superseded(count - rows.size());
+      if (!rows.isEmpty()) {
+        chunk.add(first.bucket(), new KeyRows(rows, false));
+      }
     } else {
       chunk.leftOut.unsettled(
           rows.getFirst().place(),

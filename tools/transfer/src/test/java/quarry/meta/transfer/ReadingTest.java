@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -133,8 +132,8 @@ class ReadingTest {
         logs,c,5,,
         """;
     assertThat(read("k.csv", text.getBytes(UTF_8)))
-        .containsExactly("logs|a|1|||5000", "deleted logs|b|0|||5000", "logs|c|4|||0");
-    assertThat(notices).singleElement().asString().contains("k.csv:7: not imported", "k.csv:6");
+        .containsExactly("logs|a|1|||5000", "deleted logs|b|0|||5000");
+    assertThat(notices).hasSize(2).last().asString().contains("k.csv:7: not imported", "k.csv:6");
   }
 
   @Test
@@ -320,10 +319,12 @@ class ReadingTest {
   }
 
   private void settle(String bucket, KeyRows key, Map<Place, String> winners) {
-    Settlement settlement = Settlement.over(null, key, (_, _) -> null);
-    Settlement.Winner winner = Objects.requireNonNull(settlement.winner());
+    Settlement settlement = Settlement.of(null, key, Settlement.Evidence.NONE, false);
+    Settlement.Winner winner = settlement.winner();
     notices.addAll(settlement.others.notices());
-    winners.put(winner.row().place(), line(bucket, winner.state()));
+    if (winner != null) {
+      winners.put(winner.row().place(), line(bucket, winner.state()));
+    }
   }
 
   private static String line(String bucket, KeyState state) {

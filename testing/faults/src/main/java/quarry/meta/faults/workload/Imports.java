@@ -136,7 +136,10 @@ final class Imports implements Chore {
       String key = "d" + number % 7 + "/" + number;
       Row row = new Row(key, "i" + files, random.nextInt(1 << 20), ROWS_MS + ticks * TICK_MS);
       given.add(row);
-      lines.add(History.JSON.<ObjectNode>valueToTree(row).put("bucket", bucket).toString());
+      ObjectNode line = History.JSON.<ObjectNode>valueToTree(row).put("bucket", bucket);
+      // Without it, an older row in a file that was begun later may be an undelete.
+      lines.add(
+          (migratingSince == null ? line : line.put("placedMs", row.modifiedMs())).toString());
     }
     // The first import makes the bucket.
     given.stream()

@@ -86,6 +86,7 @@ final class BatchWriteOp implements WriteOp {
         return new Outcome(error, i + 1, 0);
       }
     }
+    importedKeys.keySet().forEach(owner -> new DeleteTracker(owner).onImported(txn, version));
     return new Outcome(ErrorCode.OK, version, storedMs(txn));
   }
 

@@ -8,6 +8,7 @@ import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.Feature;
+import quarry.meta.protocol.ImportReceipts;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.DeleteTracking.State;
 import quarry.meta.protocol.wire.SeenDeletes;
@@ -62,7 +63,18 @@ final class DeleteTracker {
     }
   }
 
-  /** Notes an import's delete marker. On a free key it replaces only an earlier marker. */
+  /** Notes that the records of this version are an import's. */
+  void onImported(Transaction txn, long version) {
+    if (state(txn) == State.MIGRATING) {
+      ByteString key = ByteString.copyFromUtf8(ImportReceipts.key(version));
+      putTombstone(txn, key, ImportReceipts.of(version).toBuilder());
+    }
+  }
+
+  /**
+   * Notes an import's delete marker. On a free key it replaces only an earlier marker, or a
+   * tombstone from before the migration, which imports ignore.
+   */
   void onMarker(Transaction txn, ByteString key, long version, long timeMs, boolean wasFree) {
     State state = state(txn);
     if (state == State.UNTRACKED) {
@@ -71,7 +83,9 @@ final class DeleteTracker {
       set(txn, tracking(txn).toBuilder().setState(State.MARKERS_ONLY));
     }
     Tombstone old = tombstone(txn, key);
-    if (!wasFree || old.getVersion() == 0 || (old.getMarker() && old.getTimeMs() < timeMs)) {
+    if (!wasFree
+        || old.getVersion() <= tracking(txn).getVersion()
+        || (old.getMarker() && old.getTimeMs() < timeMs)) {
       putTombstone(
           txn, key, Tombstone.newBuilder().setVersion(version).setTimeMs(timeMs).setMarker(true));
     }

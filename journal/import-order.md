@@ -1,0 +1,51 @@
+# When an import may call one state later than another
+
+## The problem
+
+`import` ordered a row and a record by the object's time. Two clocks give that time, and renames, undeletes, moves and backdated puts all keep it.
+Each earlier fix added a rule in one place, so that six compared times, each in its own way. Independent model-run testing then found [fifteen more cases](bugs/import-takes-times-for-order.md).
+
+## The design
+
+The invariant: *a key changes, and a row is passed over, only if their order is proved and nothing contradicts it. Otherwise the key stays as it is, and is reported.*
+
+| Piece | Its one job |
+|---|---|
+| `KeyRows.inOrder` | Orders a key's rows for `import`, `--overwrite`, `load` and `compare`: by arrival, and then by file |
+| `Present` | Is what a row meets, whether a record, a tombstone or earlier rows, with who wrote it |
+| `RowOutcome`, `SameObject` | Judge one row against that |
+| `Settlement` | Takes the rows in order, and then tests the result against all of them. A doubt that no later row outdates leaves the key unchanged |
+| `Plan` | Makes conditional writes, and compares no times |
+
+Times prove an order only on one clock. So the import must know whether an earlier import wrote a record, with the store's time, or a client did.
+
+| Option | Verdict |
+|---|---|
+| Replace nothing that was written since the migration began | Safe, but no file of changes could update the inventory's records without `--overwrite`, which undoes clients' writes |
+| Stamp `placed_ms` on every put that brings a time | It stamps imports' puts too, so later files are superseded in silence |
+| A margin between the clocks | A guess. It is used only to widen what is unsettled, for one object with two classes |
+| A field in the record | It needs a format level, and a client that puts back what it read would keep it |
+| Mark clients' writes | Every put reads a row more, and a leader of 0.4.0 marks none, which fails in the unsafe direction |
+| Mark each imported key | It doubles the rows of a migration |
+| **One receipt for each imported batch** | Chosen. A batch's records share a version, so one row covers up to 1,000 |
+
+A receipt is a tombstone under a key that names the version. The leader leaves it for a batch whose puts are conditional on deletes, as only imports' are. So no message or kind of row is new,
+and `migration finish` removes receipts unchanged. A leader of 0.4.0 leaves none. Its imports' records then count as clients', and later rows for them are reported.
+
+## Contradiction
+
+An older row is not passed over if its file was begun after the key took its present state, or if it is another cluster's export. Three things explain such a row, and end the doubt:
+the same file goes on to the present state, the row gives `placedMs` and so dates itself, or it is the cluster's own export.
+We did not store such a row, though the file is later, because inventories lag behind deletes.
+
+## Wrong guesses
+
+- We meant to refuse every recursive `rm` in a migration. But that is how a trial is cleared away. Emptying a whole bucket now ends the migration first, which is as safe.
+- We meant to refuse two whole exports of one history. Superseding all of the earlier is as simple, and gives the right result.
+- Stored parts were first compared with a row's as they were read. A test with one part passed, and the model failed: a listed part has an offset, which is 0 only for the first.
+
+## What is still believed
+
+- Outside a migration nothing says who wrote a record, so a backdated put loses to a row that is dated between its two times. Doubting that would refuse every update by a file of changes.
+- A file with no time of its own is believed about its rows' times. A rename in it needs `placedMs`, unless it brings back the stored object.
+- A record does not keep its file's time. An old inventory that is imported after a newer one can repeat a delete that was undone between them.

@@ -1,0 +1,320 @@
+package quarry.meta.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.acceptance.OldStore.Event;
+import quarry.meta.acceptance.OldStore.Item;
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ChangeStream;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.Part;
+
+/**
+ * Imports the random history of an {@link OldStore}, cut into files at random. After each command,
+ * every key is right, or else is unchanged and reported.
+ */
+@Tag("slow")
+class ImportModelTest {
+  /** With this skew, the store's clock stays within the minute that counts as the present. */
+  private static final int SKEW_MS = 20_000;
+
+  private static final int COMMANDS = 5;
+  private static final Pattern REPORT = Pattern.compile("([^/\\s]+:\\d+): not imported");
+
+  @TempDir private static Path dir;
+  private static LocalCluster cluster;
+  private static QuarryClient client;
+
+  /** The key of each line of each file. */
+  private final Map<String, String> keysByPlace = new HashMap<>();
+
+  private final StringBuilder notices = new StringBuilder();
+  private final String bucket = "model-" + UUID.randomUUID();
+
+  /** Not the shared cluster, whose other readers know nothing of counted blobs. */
+  @BeforeAll
+  static void start() throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
+    cluster = LocalCluster.start(spec.small().withoutLedgerview());
+    client = QuarryClient.builder(cluster.describe().addresses()).build();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    client.close();
+    cluster.close();
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 20);
+  }
+
+  /** Follows docs/guides/object-store.md. With an odd seed, the files' times are whole seconds. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLiveMigrationEndsRightAndUndoesNoClientsWrite(int seed) throws IOException {
+    Random random = new Random(seed);
+    int unitMs = seed % 2 == 0 ? 1 : 1000;
+    client.createBucket(bucket, BucketUpdate.of().countBlobs(true));
+    ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
+    long sinceMs = client.migrations().begin(bucket).toEpochMilli();
+    OldStore store =
+        new OldStore(random, sinceMs / 1000 * 1000 + random.nextInt(-SKEW_MS, SKEW_MS));
+    Set<String> ofClients = new HashSet<>();
+    Set<String> unsettled = new HashSet<>();
+    store.run(150);
+    List<Path> files = new ArrayList<>(List.of(lines(List.copyOf(store.latest.values()), unitMs)));
+    for (int command = 0; command < COMMANDS; command++) {
+      for (int more = random.nextInt(3); more > 0 || files.isEmpty(); more--) {
+        int from = store.history.size() - random.nextInt(60);
+        store.run(1 + random.nextInt(100));
+        files.add(lines(store.history.subList(from, store.history.size()), unitMs));
+      }
+      Instant asOf = Instant.ofEpochMilli(Math.max(sinceMs, store.tick()));
+      IntStream.range(0, 3).forEach(kind -> ofClients.add(writeAsClient(kind, random)));
+      Collections.shuffle(files, random);
+      Map<String, Item> before = records();
+
+      unsettled.addAll(load(files, "--as-of", asOf, "--blobs-kept"));
+
+      files.clear();
+      Map<String, Item> after = records();
+      for (String key : store.latest.keySet()) {
+        boolean stays =
+            ofClients.contains(key)
+                || (unsettled.contains(key) && Objects.equals(after.get(key), before.get(key)));
+        assertThat(after.get(key))
+            .as(() -> story(store, key))
+            .isEqualTo(stays ? before.get(key) : cut(store.itemOf(key), unitMs));
+      }
+    }
+    unsettled.removeAll(ofClients);
+    if (unitMs == 1) {
+      assertThat(unsettled).as("exact times settle everything, but %s", notices).isEmpty();
+      assertThat(records().values().stream().flatMap(item -> item.blobs().stream()))
+          .doesNotContainAnyElementsOf(freed(stream));
+    } else {
+      // Two seconds on, the pause is provably later than any time that was cut.
+      long pausedMs = store.tick() + 2000;
+      List<Event> last =
+          unsettled.stream().map(key -> new Event(key, store.itemOf(key), pausedMs)).toList();
+      Instant asOf = Instant.ofEpochMilli(Math.max(sinceMs, pausedMs));
+      assertThat(load(List.of(lines(last, unitMs)), "--as-of", asOf, "--blobs-kept")).isEmpty();
+    }
+    Map<String, Item> end = records();
+    store.latest.keySet().stream()
+        .filter(key -> !ofClients.contains(key))
+        .forEach(
+            key ->
+                assertThat(end.get(key))
+                    .as(() -> story(store, key))
+                    .isEqualTo(cut(store.itemOf(key), unitMs)));
+  }
+
+  /** An inventory of a versioned bucket has markers, but does not date renames or undeletes. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void inventoriesLeaveNoKeyWrongInSilence(int seed) throws IOException {
+    Random random = new Random(seed);
+    client.createBucket(bucket);
+    long startMs =
+        seed % 2 == 0 ? 1_600_000_000_000L : client.migrations().begin(bucket).toEpochMilli();
+    OldStore store = new OldStore(random, startMs / 1000 * 1000 + random.nextInt(1000, SKEW_MS));
+    for (int command = 0; command < COMMANDS; command++) {
+      List<Path> manifests = new ArrayList<>();
+      for (int more = random.nextInt(2); more >= 0; more--) {
+        store.run(50 + random.nextInt(150));
+        manifests.add(inventory(store));
+      }
+      Collections.shuffle(manifests, random);
+      Map<String, Item> before = records();
+
+      Set<String> reported = load(manifests);
+
+      Map<String, Item> after = records();
+      for (String key : store.latest.keySet()) {
+        if (!reported.contains(key) || !Objects.equals(after.get(key), before.get(key))) {
+          assertThat(listed(after.get(key)))
+              .as(() -> story(store, key) + " over " + before.get(key))
+              .isEqualTo(listed(store.itemOf(key)));
+        }
+      }
+      assertThat(after).as("some keys are settled").isNotEqualTo(before);
+    }
+  }
+
+  private String writeAsClient(int kind, Random random) {
+    String key = "f" + random.nextInt(OldStore.FOLDERS) + OldStore.SHARED;
+    PutOp put = PutOp.of(key, 2, "client" + random.nextInt());
+    switch (kind) {
+      case 0 -> client.put(bucket, put);
+      case 1 -> client.put(bucket, put.modified(Instant.parse("2020-01-01T10:00:30Z")));
+      default -> client.delete(bucket, key);
+    }
+    return key;
+  }
+
+  /** Returns the keys that were reported. */
+  private Set<String> load(List<Path> files, Object... options) {
+    List<Object> words = new ArrayList<>(List.of("import", "--bucket", bucket, "--state-dir", dir));
+    words.addAll(files);
+    words.addAll(List.of(options));
+    Cli.Run run = new Cli(dir.resolve("c")).run(words.toArray());
+    notices.append(run.err());
+    Set<String> reported =
+        REPORT
+            .matcher(run.err())
+            .results()
+            .map(found -> Objects.requireNonNull(keysByPlace.get(found.group(1))))
+            .collect(Collectors.toSet());
+    assertThat(run.code()).as(run.err()).isEqualTo(reported.isEmpty() ? 0 : 4);
+    return reported;
+  }
+
+  private Map<String, Item> records() {
+    Map<String, Item> records = new HashMap<>();
+    for (ObjectInfo object :
+        client.listAll(ListQuery.of(bucket).fullRecords()).objects().toList()) {
+      List<ByteString> blobs =
+          object.record().getPartCount() == 0
+              ? List.of(object.location())
+              : client.uploads().parts(bucket, object.key()).getPartsList().stream()
+                  .map(Part::getLocation)
+                  .toList();
+      long timeMs = object.modified().toEpochMilli();
+      records.put(
+          object.key(), new Item(object.etag(), timeMs, object.storageClass(), names(blobs)));
+    }
+    return records;
+  }
+
+  private List<String> freed(ChangeStream stream) {
+    List<ByteString> freed = new ArrayList<>();
+    for (long end = client.readIndex(); stream.cursor().index() < end; ) {
+      stream.next(Duration.ZERO).stream()
+          .flatMap(entry -> entry.getChangesList().stream())
+          .forEach(change -> freed.addAll(change.getFreesList()));
+    }
+    return names(freed);
+  }
+
+  private List<String> names(List<ByteString> locations) {
+    return locations.stream().map(location -> location.toStringUtf8().replace(bucket, "")).toList();
+  }
+
+  private String location(String blob) {
+    return "'location':'%s'"
+        .formatted(Base64.getEncoder().encodeToString((bucket + blob).getBytes(UTF_8)));
+  }
+
+  private Path lines(List<Event> events, int unitMs) throws IOException {
+    return write(events, ".jsonl", event -> line(event, unitMs).replace('\'', '"'));
+  }
+
+  private String line(Event event, int unitMs) {
+    Item item = event.item();
+    long timeMs = cut(event.timeMs(), unitMs);
+    if (item == null) {
+      return "{'key':'%s','isDeleteMarker':true,'modifiedMs':%d}".formatted(event.key(), timeMs);
+    }
+    String data =
+        item.blobs().size() == 1
+            ? location(item.blobs().getFirst())
+            : IntStream.of(1, 2)
+                .mapToObj(
+                    n ->
+                        "{'partNumber':%d,'size':1,'etag':'p',%s}"
+                            .formatted(n, location(item.blobs().get(n - 1))))
+                .collect(joining(",", "'partCount':2,'parts':[", "]"));
+    return "{'key':'%s','size':2,'etag':'%s','storageClass':'%s','modifiedMs':%d,%s%s}"
+        .formatted(
+            event.key(),
+            item.etag(),
+            item.storageClass(),
+            cut(item.modifiedMs(), unitMs),
+            event.timeMs() == item.modifiedMs() ? "" : "'placedMs':" + timeMs + ",",
+            data);
+  }
+
+  private Path inventory(OldStore store) throws IOException {
+    Path data = write(List.copyOf(store.latest.values()), ".csv", this::inventoryLine);
+    return Files.writeString(
+        Files.createTempFile(dir, "manifest", ".json"),
+        """
+        {"creationTimestamp":"%d","fileFormat":"CSV","files":[{"key":"%s"}],
+         "fileSchema":"Bucket, Key, IsDeleteMarker, LastModifiedDate, Size, ETag, StorageClass"}
+        """
+            .formatted(store.tick(), data.getFileName()));
+  }
+
+  private String inventoryLine(Event event) {
+    Item item = event.item();
+    Instant time =
+        Instant.ofEpochMilli(cut(item == null ? event.timeMs() : item.modifiedMs(), 1000));
+    return "%s,%s,%b,%s,2,%s".formatted(bucket, event.key(), item == null, time, listed(item));
+  }
+
+  private Path write(List<Event> events, String suffix, Function<Event, String> line)
+      throws IOException {
+    Path file = Files.createTempFile(dir, "rows", suffix);
+    for (int i = 0; i < events.size(); i++) {
+      keysByPlace.put(file.getFileName() + ":" + (i + 1), events.get(i).key());
+    }
+    return Files.write(file, events.stream().map(line).toList());
+  }
+
+  private static String listed(@Nullable Item item) {
+    return item == null ? "," : item.etag() + "," + item.storageClass();
+  }
+
+  private static @Nullable Item cut(@Nullable Item item, int unitMs) {
+    return item == null
+        ? null
+        : new Item(item.etag(), cut(item.modifiedMs(), unitMs), item.storageClass(), item.blobs());
+  }
+
+  /** Avoids whole minutes, which stand for more than a run lasts, and would fall by chance. */
+  private static long cut(long timeMs, int unitMs) {
+    long cut = timeMs / unitMs * unitMs;
+    return cut % 60_000 == 0 ? cut - unitMs : cut;
+  }
+
+  private static String story(OldStore store, String key) {
+    return store.history.stream().filter(event -> event.key().equals(key)).toList().toString();
+  }
+}

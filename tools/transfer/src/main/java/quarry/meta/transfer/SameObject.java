@@ -1,0 +1,109 @@
+package quarry.meta.transfer;
+
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.transfer.Present.Writer;
+
+/**
+ * The {@link RowOutcome} of a row that has the bytes of the present object. Moves, patches and
+ * changes of class keep an object's time, so here even a newer row may be from before them.
+ */
+final class SameObject {
+  private SameObject() {}
+
+  /** Without an etag, only the time can tell another object of the same size from this one. */
+  static boolean isShown(KeyState row, KeyState present) {
+    Age age = Age.of(row, present);
+    ObjectRecord record = row.record();
+    return !row.deleted()
+        && !present.deleted()
+        && record.getSize() == present.record().getSize()
+        && (record.getEtag().isEmpty()
+            ? age == Age.SAME || age == Age.UNKNOWN
+            : record.getEtag().equals(present.record().getEtag()));
+  }
+
+  static RowOutcome outcome(Row row, Present present) {
+    KeyState listed = row.state();
+    KeyState before = present.state();
+    KeyState after = before.with(described(row, before));
+    boolean isImported = present.writer() == Writer.IMPORT;
+    if (after.equals(before)) {
+      return Age.ofArrival(listed, before) == Age.NEWER && present.writer() != Writer.CLIENT
+          ? new RowOutcome.Amend(after.timedAs(listed))
+          : new RowOutcome.Unchanged();
+    }
+    Age age = ageOfDifference(row, present);
+    boolean moves = !after.hasBlobsOf(before);
+    if (age == Age.OLDER) {
+      return new RowOutcome.Superseded();
+    } else if (age == Age.SAME_MINUTE || age == Age.FUTURE) {
+      return RowOutcome.unproven("the row describes the same object otherwise", age);
+    } else if (moves && !(isImported && isLatestLocation(listed, present))) {
+      return new RowOutcome.Unsettled("the row gives the same object another location");
+    } else if (age == Age.UNKNOWN && !listed.record().getEtag().equals(before.record().getEtag())) {
+      return new RowOutcome.Unsettled(
+          "neither an etag nor a time shows that the row is of the same object");
+    } else if (!after.record().getAttributes().equals(before.record().getAttributes())
+        && !(isImported && age == Age.NEWER)) {
+      return new RowOutcome.Unsettled("the row gives the same object other attributes");
+    } else if (age == Age.NEWER) {
+      boolean isNewUpload = moves && before.hasBlobs() && Age.of(listed, before) != Age.SAME;
+      return isNewUpload ? new RowOutcome.Replace() : new RowOutcome.Amend(after.timedAs(listed));
+    } else if ((before.hasHeaders() && !after.hasHeadersOf(before)) || !after.hasBodyOf(before)) {
+      return RowOutcome.unproven(
+          "the row has other metadata, another content type or another body", age);
+    }
+    return new RowOutcome.Amend(after);
+  }
+
+  private static boolean isLatestLocation(KeyState listed, Present present) {
+    return !present.state().hasData() || Age.ofArrival(listed, present.located()) == Age.NEWER;
+  }
+
+  /** Is {@link Age#SAME} wherever the two times may be those of one write. */
+  private static Age ageOfDifference(Row row, Present present) {
+    KeyState listed = row.state();
+    KeyState held = present.state();
+    Age age = Age.ofArrival(listed, held);
+    if (age == Age.NEWER && present.writer() == Writer.CLIENT) {
+      return Age.SAME;
+    } else if ((age != Age.NEWER && age != Age.OLDER) || row.givesArrival()) {
+      return age;
+    }
+    long gapMs = Math.abs(listed.record().getModifiedMs() - held.record().getModifiedMs());
+    boolean mayBeOfTwoClocks =
+        present.writer() != Writer.IMPORT
+            && row.export() == null
+            && gapMs < Age.CLOCK_MARGIN.toMillis();
+    // An inventory lists a renamed object with the time that it kept.
+    return mayBeOfTwoClocks || Age.of(listed, held) == Age.SAME ? Age.SAME : age;
+  }
+
+  /**
+   * Returns the object as the row has it, with the present times. An export's row is a whole
+   * record. Any other may lack fields, and must not wipe them.
+   */
+  private static ObjectRecord described(Row row, KeyState held) {
+    ObjectRecord listed = row.state().record();
+    ObjectRecord present = held.record();
+    ObjectRecord.Builder result =
+        row.export() == null ? present.toBuilder() : ObjectRecord.newBuilder();
+    // Merging takes each field that the row has, but appends lists.
+    if (listed.getUserMetadataCount() > 0) {
+      result.clearUserMetadata();
+    }
+    if (row.state().hasBlobs()) {
+      boolean stays = row.state().hasBlobsOf(held);
+      result
+          .clearLocation()
+          .clearPartList()
+          .setUploadId(stays ? present.getUploadId() : 0)
+          .setPartCount(stays ? present.getPartCount() : 0);
+    }
+    return result
+        .mergeFrom(listed)
+        .setPlacedMs(present.getPlacedMs())
+        .setModifiedMs(present.getModifiedMs())
+        .build();
+  }
+}
