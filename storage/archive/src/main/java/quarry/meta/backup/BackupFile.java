@@ -60,6 +60,10 @@ public final class BackupFile {
     return read(file, new Visitor() {});
   }
 
+  static BackupInfo verify(Location file, InputStream bytes) throws IOException {
+    return open(file, bytes, in -> parse(in, new Visitor() {}));
+  }
+
   /** As {@link #verify}, and hands on each part. */
   public static BackupInfo read(Path file, Visitor visitor) throws IOException {
     return read(new Location.Local(file), visitor);

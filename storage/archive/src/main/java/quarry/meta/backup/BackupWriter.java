@@ -7,7 +7,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -54,7 +53,7 @@ public final class BackupWriter {
 
   /**
    * Copies a namespace into a new file, which only its owner can read. It appears only once it is
-   * whole and durable, and has been found to match the log.
+   * whole and durable, has been found to match the log, and has been read back.
    *
    * @param target what it holds of the same source is kept
    * @param progress told the number of objects copied so far, on any thread
@@ -62,13 +61,21 @@ public final class BackupWriter {
   public static BackupInfo write(BackupSource source, PartialBackup target, LongConsumer progress)
       throws IOException {
     // A lone range may be the whole namespace, which must not need room twice.
-    return new BackupWriter(source, target, progress).write(source.ranges() > 1);
+    BackupInfo written = new BackupWriter(source, target, progress).write(source.ranges() > 1);
+    target.readBack(written);
+    target.finish();
+    return written;
   }
 
-  /** As {@link #write}, one range at a time, which spares the node and this machine. */
+  /**
+   * As {@link #write}, one range at a time, which spares the node and this machine. The caller must
+   * read the file back, which it can then do after a restart too.
+   */
   public static BackupInfo writeSerially(
       BackupSource source, PartialBackup target, LongConsumer progress) throws IOException {
-    return new BackupWriter(source, target, progress).write(false);
+    BackupInfo written = new BackupWriter(source, target, progress).write(false);
+    target.finish();
+    return written;
   }
 
   private BackupInfo write(boolean parallel) throws IOException {
@@ -102,7 +109,6 @@ public final class BackupWriter {
       out.writeLong(appended.digest());
       out.writeBoolean(digestCompared);
     }
-    target.finish();
     return new BackupInfo(
         source.clusterId(),
         source.index(),
@@ -155,8 +161,7 @@ public final class BackupWriter {
         for (int range = first; range < ranges; range++) {
           while (started.size() < Math.min(RANGES_AHEAD, ranges - range)) {
             int next = range + started.size();
-            started.add(
-                threads.submit(() -> copy(next, Files.newOutputStream(target.rangeFile(next)))));
+            started.add(threads.submit(() -> target.writeRange(next, out -> copy(next, out))));
           }
           Tally tally = await(started.remove());
           target.appendRange(range);

@@ -1,11 +1,13 @@
 package quarry.meta.backup;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -16,11 +18,13 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.Place;
 import quarry.meta.files.Presence;
+import quarry.meta.remote.Location;
 
 /**
  * The folder FILE.partial, in which a backup grows until it is whole. It holds the backup so far, a
@@ -101,7 +105,12 @@ public final class PartialBackup implements AutoCloseable {
     return CloseShieldOutputStream.wrap(Channels.newOutputStream(channel));
   }
 
-  Path rangeFile(int range) {
+  /** Only a sync tells of a failed write, whose bytes may later read as zeros. Any thread. */
+  <T> T writeRange(int range, DurableFiles.Contents<T> contents) throws IOException {
+    return disk.write(rangeFile(range), contents);
+  }
+
+  private Path rangeFile(int range) {
     return folder.resolve("range-" + range);
   }
 
@@ -132,6 +141,27 @@ public final class PartialBackup implements AutoCloseable {
     checkpoint = null;
     Files.deleteIfExists(folder.resolve("checkpoint"));
     disk.syncFolder(folder);
+  }
+
+  /** Syncs the backup and reads all of it. No later run goes on from one that fails this. */
+  void readBack(BackupInfo written) throws IOException {
+    syncOwn();
+    Location backup = new Location.Local(folder.resolve("backup"));
+    try {
+      // Closing any other descriptor of the file would release its lock.
+      InputStream bytes = CloseShieldInputStream.wrap(Channels.newInputStream(channel.position(0)));
+      if (!BackupFile.verify(backup, bytes).equals(written)) {
+        throw new IOException(backup + " does not hold what was written");
+      }
+    } catch (IOException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      forget();
+      throw new IOException(
+          "the backup could not be read back, so none was made. Check its disk: " + e.getMessage(),
+          e);
+    }
   }
 
   /** Gives the backup its name, unless another file has taken that meanwhile. */
@@ -188,7 +218,7 @@ public final class PartialBackup implements AutoCloseable {
   private FileChannel lock() throws IOException {
     Path backup = folder.resolve("backup");
     Place before = Presence.exists(backup) ? new Place(backup) : null;
-    FileChannel opened = FileChannel.open(backup, CREATE, WRITE);
+    FileChannel opened = FileChannel.open(backup, CREATE, READ, WRITE);
     try {
       if (opened.tryLock() == null || (before != null && !before.isUnchanged())) {
         throw new IOException("another command is writing " + folder);

@@ -17,6 +17,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -90,7 +91,17 @@ public final class S3Bucket implements RemoteBucket {
     PutObjectRequest request = (etag == null ? put.ifNoneMatch("*") : put.ifMatch(etag)).build();
     return call(
         key,
-        s3 -> ifConditionHolds(() -> s3.putObject(request, RequestBody.fromBytes(body)).eTag()));
+        s3 ->
+            ifConditionHolds(
+                () -> required("ETag", s3.putObject(request, RequestBody.fromBytes(body)).eTag())));
+  }
+
+  /** The SDK takes an empty "200 OK" for a success, and leaves every field of its reply null. */
+  static <T> T required(String field, @Nullable T value) {
+    if (value == null) {
+      throw SdkClientException.create("the server's reply has no " + field);
+    }
+    return value;
   }
 
   static <T> Optional<T> ifConditionHolds(Supplier<T> write) {
@@ -118,14 +129,18 @@ public final class S3Bucket implements RemoteBucket {
   public Page list(String prefix, @Nullable String next) throws IOException {
     ListObjectsV2Request.Builder request =
         ListObjectsV2Request.builder().bucket(name).prefix(prefix).delimiter("/");
-    ListObjectsV2Response page =
-        call(prefix, s3 -> s3.listObjectsV2(request.continuationToken(next).build()));
+    return call(prefix, s3 -> pageOf(s3.listObjectsV2(request.continuationToken(next).build())));
+  }
+
+  private static Page pageOf(ListObjectsV2Response page) {
     return new Page(
         Stream.concat(
                 page.contents().stream().map(S3Object::key),
                 page.commonPrefixes().stream().map(CommonPrefix::prefix))
             .toList(),
-        Boolean.TRUE.equals(page.isTruncated()) ? page.nextContinuationToken() : null);
+        required("IsTruncated", page.isTruncated())
+            ? required("NextContinuationToken", page.nextContinuationToken())
+            : null);
   }
 
   /** Sends a request about a key, and translates the SDK's exceptions. */

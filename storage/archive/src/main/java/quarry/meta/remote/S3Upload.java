@@ -1,5 +1,7 @@
 package quarry.meta.remote;
 
+import static quarry.meta.remote.S3Bucket.required;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -16,6 +19,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /** One multipart upload. A failed request repeats only its own part. For one thread. */
@@ -47,13 +51,13 @@ final class S3Upload {
             .key(key)
             .metadata(Map.of("upload", mark))
             .build();
-    String id = call(s3 -> s3.createMultipartUpload(create)).uploadId();
+    String id = call(s3 -> required("UploadId", s3.createMultipartUpload(create).uploadId()));
     try (InputStream in = Files.newInputStream(file)) {
       List<CompletedPart> parts = new ArrayList<>();
       for (long sent = 0; sent < bytes; sent += partBytes) {
         parts.add(sendPart(id, parts.size() + 1, in.readNBytes(partBytes)));
       }
-      complete(id, parts);
+      complete(id, parts, bytes);
     } catch (IOException failure) {
       try {
         bucket.call(
@@ -75,12 +79,16 @@ final class S3Upload {
             .partNumber(number)
             .contentMD5(S3Bucket.md5(bytes))
             .build();
-    String etag = call(s3 -> s3.uploadPart(request, RequestBody.fromBytes(bytes))).eTag();
+    String etag =
+        call(s3 -> required("ETag", s3.uploadPart(request, RequestBody.fromBytes(bytes)).eTag()));
     return CompletedPart.builder().partNumber(number).eTag(etag).build();
   }
 
-  /** If a reply is lost, the retry finds that the object exists, or that the upload is gone. */
-  private void complete(String id, List<CompletedPart> parts) throws IOException {
+  /**
+   * Only the object shows the outcome. S3 sends "200 OK" before it does the work, and the retry of
+   * a lost reply finds that the object exists, or that the upload is gone.
+   */
+  private void complete(String id, List<CompletedPart> parts, long bytes) throws IOException {
     CompleteMultipartUploadRequest request =
         CompleteMultipartUploadRequest.builder()
             .bucket(bucket.name())
@@ -90,22 +98,43 @@ final class S3Upload {
             .ifNoneMatch("*")
             .build();
     try {
-      if (call(s3 -> S3Bucket.ifConditionHolds(() -> s3.completeMultipartUpload(request)))
+      if (call(s3 ->
+              S3Bucket.ifConditionHolds(
+                  () -> required("ETag", s3.completeMultipartUpload(request).eTag())))
           .isEmpty()) {
         throw new IOException(bucket.urlOf(key) + " already exists");
       }
     } catch (IOException e) {
-      if (!hasSucceeded()) {
-        throw e;
+      if (isStored(bytes)) {
+        return;
       }
+      throw e;
+    }
+    if (!hasAppeared(bytes)) {
+      throw new BucketException(
+          bucket.urlOf(key) + ": the server completed the upload, but does not have it whole",
+          true,
+          null);
     }
   }
 
-  private boolean hasSucceeded() throws IOException {
+  private boolean hasAppeared(long bytes) throws IOException {
     try {
-      return call(s3 -> s3.headObject(head -> head.bucket(bucket.name()).key(key)))
-          .metadata()
-          .containsValue(mark);
+      return isStored(bytes);
+    } catch (BucketException e) {
+      if (e.isTransient()) {
+        throw e;
+      }
+      // Whoever may write and list backups need not be allowed to read them.
+      return Retries.within(patience, new Location.Remote(bucket, key)::exists);
+    }
+  }
+
+  private boolean isStored(long bytes) throws IOException {
+    try {
+      HeadObjectResponse found =
+          call(s3 -> s3.headObject(head -> head.bucket(bucket.name()).key(key)));
+      return found.metadata().containsValue(mark) && Objects.equals(found.contentLength(), bytes);
     } catch (NoSuchFileException e) {
       return false;
     }

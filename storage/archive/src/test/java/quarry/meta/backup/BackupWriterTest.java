@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.files.DurableFiles;
 import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -72,6 +74,43 @@ class BackupWriterTest {
 
     assertThat(scanned)
         .containsExactlyInAnyOrderElementsOf(IntStream.range(failing, RANGES).boxed().toList());
+    assertWhole();
+  }
+
+  @Test
+  void aFailedWriteOfAWaitingRangeFailsTheBackup() throws IOException {
+    DurableFiles failing =
+        new DurableFiles() {
+          @Override
+          public void sync(Path file, FileChannel channel) throws IOException {
+            if (file.endsWith("range-5")) {
+              throw new IOException("Input/output error");
+            }
+          }
+        };
+    try (PartialBackup partial = new PartialBackup(file(), failing)) {
+      Source source = new Source(Optional.of("pin"), _ -> {});
+      assertThatThrownBy(() -> BackupWriter.write(source, partial, _ -> {}))
+          .hasMessage("Input/output error");
+    }
+    assertThat(file()).doesNotExist();
+
+    backUp("pin", _ -> {});
+    assertWhole();
+  }
+
+  @Test
+  void aBackupThatCannotBeReadBackGetsNoNameAndIsNotResumed() throws IOException {
+    cutShortAt(17);
+    Path unfinished = temp.resolve("b.qmb.partial/backup");
+    byte[] bytes = Files.readAllBytes(unfinished);
+    Arrays.fill(bytes, 200, 300, (byte) 0);
+    Files.write(unfinished, bytes);
+
+    assertThatThrownBy(() -> backUp("pin", _ -> {})).hasMessageContaining("could not be read back");
+    assertThat(temp).isEmptyDirectory();
+
+    backUp("pin", _ -> {});
     assertWhole();
   }
 

@@ -1,6 +1,8 @@
 package quarry.meta.files;
 
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -99,13 +101,17 @@ public class DurableFiles {
     syncFolder(parentOf(to));
   }
 
-  private <T> T write(Path temporary, Contents<T> contents) throws IOException {
-    T result;
-    try (OutputStream out = Files.newOutputStream(held(temporary))) {
-      result = contents.writeTo(out);
+  /** Writes a file in place, and makes its contents durable, though not its name. */
+  public final <T> T write(Path file, Contents<T> contents) throws IOException {
+    // A sync is sure to report only the writes that failed since its descriptor was opened.
+    try (FileChannel synced = FileChannel.open(held(file), CREATE, WRITE)) {
+      T result;
+      try (OutputStream out = Files.newOutputStream(held(file))) {
+        result = contents.writeTo(out);
+      }
+      sync(file, synced);
+      return result;
     }
-    syncFile(temporary);
-    return result;
   }
 
   /** Renames atomically and durably. */

@@ -120,7 +120,7 @@ public final class BulkLoad {
         && (Tables.isTable(name) || name.endsWith(RunSummary.SUFFIX))) {
       Files.createLink(store.resolve(name), file);
     } else {
-      disk.syncFile(Files.copy(file, store.resolve(name)));
+      disk.write(store.resolve(name), out -> Files.copy(file, out));
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.apache.commons.io.IOUtils;
 import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.namespace.codec.PartRows;
@@ -40,13 +41,17 @@ final class PartSpool implements Closeable {
   private int uploads;
 
   PartSpool(Path folder) throws IOException {
-    this.file =
+    this(
         FileChannel.open(
             folder.resolve(".parts-" + UUID.randomUUID()),
             CREATE_NEW,
             READ,
             WRITE,
-            DELETE_ON_CLOSE);
+            DELETE_ON_CLOSE));
+  }
+
+  PartSpool(FileChannel emptyFile) {
+    this.file = emptyFile;
   }
 
   /** Takes {@link OtherRows#isOfParts rows of parts} in the order of their keys. */
@@ -69,7 +74,10 @@ final class PartSpool implements Closeable {
 
   private void flush() throws IOException {
     if (open.getPartsCount() > 0) {
-      open.build().writeTo(Channels.newOutputStream(file));
+      byte[] page = open.build().toByteArray();
+      ByteBuffer checked = ByteBuffer.allocate(Integer.BYTES + page.length);
+      checked.putInt(checksum(ByteBuffer.wrap(page))).put(page);
+      Channels.newOutputStream(file).write(checked.array());
       open.clear();
       if (++uploads == ids.length) {
         ids = Arrays.copyOf(ids, 2 * uploads);
@@ -88,10 +96,20 @@ final class PartSpool implements Closeable {
     }
     ByteBuffer bytes = ByteBuffer.allocate((int) (starts[at + 1] - starts[at]));
     IOUtils.readFully(file.position(starts[at]), bytes);
+    if (bytes.flip().getInt() != checksum(bytes.slice())) {
+      throw new IOException("a temporary file of parts fails its checksum; check its disk");
+    }
     PartRows.PartSet set = partlyUsed.get(id);
-    return PartPage.parseFrom(bytes.flip()).getPartsList().stream()
+    return PartPage.parseFrom(bytes).getPartsList().stream()
         .filter(part -> set == null || set.includes(part.getNumber()))
         .toList();
+  }
+
+  /** The file is never synced, so nothing else would tell of a failed write. */
+  private static int checksum(ByteBuffer page) {
+    CRC32C crc = new CRC32C();
+    crc.update(page);
+    return (int) crc.getValue();
   }
 
   @Override
