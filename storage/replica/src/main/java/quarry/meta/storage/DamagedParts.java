@@ -30,6 +30,11 @@ public final class DamagedParts {
         cause.getMessage(),
         part,
         aside);
+    keep(disk, part, aside);
+  }
+
+  /** As {@link #setAside}, and logs nothing. */
+  public static void keep(Disk disk, Path part, Path aside) throws IOException {
     disk.createFolder(Objects.requireNonNull(aside.getParent()));
     if (Presence.exists(aside)) {
       keepEarlier(disk, aside);

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.wire.CheckpointManifest.Engine;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.listenerstore.page.PagePool;
@@ -60,6 +61,9 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
     this.data = data;
     this.space = space;
     this.folder = new StateFolder(data.disk(), data.path(DataFolder.STATE), options.engine());
+    if (options.engine() == Engine.ROCKSDB) {
+      ManifestRepair.beforeOpening(data.disk(), folder, data.path(DataFolder.LOG));
+    }
     this.setAside = new SetAsideStores(data, options.engine());
     this.coldLog = ColdLog.folderOf(data.path(DataFolder.LOG));
     this.options = options;

@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.files.Presence;
+import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.storage.checkpoint.StateFolder;
 import quarry.meta.storage.format.CommittedEntry;
 import quarry.meta.storage.format.Identity;
 import quarry.meta.storage.log.StoppedLog;
+import quarry.meta.storage.rocks.ClosedStore;
+import quarry.meta.storage.runs.ListenerStore;
 
 /**
  * The data folder of a stopped or killed node, open for reading only. No node can start on it
@@ -69,11 +72,42 @@ public final class StoppedFolder implements AutoCloseable {
 
   /**
    * Opens the stored rows, whichever engine holds them. The caller only takes views, and closes it.
+   * A node that has found its store damaged and could fill no other, like a sole voter, has them
+   * only in the store that it set aside.
    *
+   * @param scratch a new folder elsewhere, for a {@link ManifestRepair}. It must outlast the store
    * @throws DamagedDataException if they are missing or damaged
    */
-  public OrderedStore openRows() throws IOException {
-    return LiveStore.inspect(StateFolder.liveIn(root.resolve(DataFolder.STATE)));
+  public OrderedStore openRows(Path scratch) throws IOException {
+    Path aside = root.resolve(DamagedParts.FOLDER).resolve(DataFolder.STATE);
+    DiskStore live = openRows(root.resolve(DataFolder.STATE), scratch);
+    try {
+      if (Namespace.stateMetadataOf(live).length > 0
+          || !Presence.exists(aside)
+          || replayLog(Position.getDefaultInstance(), _ -> {}).reached().getIndex() > 0) {
+        return live;
+      }
+    } catch (IOException | RuntimeException e) {
+      live.close();
+      throw e;
+    }
+    live.close();
+    return openRows(aside, scratch);
+  }
+
+  private DiskStore openRows(Path state, Path scratch) throws IOException {
+    Path store = StateFolder.liveIn(state);
+    if (!ListenerStore.isIn(store)) {
+      try {
+        ClosedStore.in(store);
+      } catch (DamagedDataException damage) {
+        Path log = root.resolve(DataFolder.LOG);
+        ManifestRepair.provedCopy(
+            store, log, scratch, new Disk(), Files::createSymbolicLink, damage);
+        return LiveStore.inspect(scratch);
+      }
+    }
+    return LiveStore.inspect(store);
   }
 
   /**

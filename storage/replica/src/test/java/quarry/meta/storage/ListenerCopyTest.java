@@ -219,7 +219,8 @@ class ListenerCopyTest {
     Path folder = releasedFolder();
     new TestReplica(folder, false).close();
     try (StoppedFolder stopped = new StoppedFolder(folder)) {
-      assertThatThrownBy(stopped::openRows).hasMessageContaining("half converted");
+      assertThatThrownBy(() -> stopped.openRows(temp.resolve("scratch")))
+          .hasMessageContaining("half converted");
     }
 
     try (TestReplica listener = new TestReplica(folder, false)) {

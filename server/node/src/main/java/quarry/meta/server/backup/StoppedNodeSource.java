@@ -92,9 +92,9 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
       }
       Path scratch = Files.createTempDirectory(scratchParent, "quarry-meta-replay.");
       opened.push(() -> Disk.deleteTree(scratch));
-      RocksStore changes = RocksStore.create(scratch, StoreOptions.SMALL);
+      RocksStore changes = RocksStore.create(scratch.resolve("changes"), StoreOptions.SMALL);
       opened.push(changes::close);
-      StoreView stored = openRows(folder, changes);
+      StoreView stored = openRows(folder, scratch.resolve("repaired"), changes);
       rows = new OverlaidRows(stored, changes);
 
       StorePosition storedAt = StorePosition.decode(stored.get(StorePosition.key()));
@@ -113,10 +113,11 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
   }
 
   /** Without its store a folder is still whole, if its log reaches back to the first entry. */
-  private StoreView openRows(StoppedFolder folder, OrderedStore empty) throws IOException {
+  private StoreView openRows(StoppedFolder folder, Path scratch, OrderedStore empty)
+      throws IOException {
     OrderedStore store;
     try {
-      store = folder.openRows();
+      store = folder.openRows(scratch);
       opened.push(store::close);
     } catch (DamagedDataException e) {
       problems.add("the store cannot be read: " + e.getMessage());

@@ -1,6 +1,7 @@
 package quarry.meta.storage.checkpoint;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Set;
@@ -129,7 +130,8 @@ public final class StateFolder {
     point(POINTER.read(root.resolve(POINTER_NAME)).toBuilder().setDiverged(diverged));
   }
 
-  synchronized Path next() {
+  /** Where a store is built to replace the live one. */
+  public synchronized Path next() {
     return store(root, engine, generation + 1);
   }
 
@@ -153,6 +155,25 @@ public final class StateFolder {
   synchronized void advance() throws IOException {
     point(LivePointer.newBuilder().setGeneration(generation + 1));
     generation++;
+  }
+
+  /**
+   * As {@link #advance}, but first links the live store's files into a folder, which it returns.
+   */
+  public synchronized Path advanceKeepingOriginal() throws IOException {
+    Path links = Disk.temporaryOf(live());
+    disk.createFolder(links);
+    for (Path file : Disk.list(live())) {
+      if (Presence.isRegularFile(file)) {
+        Files.createLink(disk.held(links).resolve(file.getFileName()), file);
+      }
+    }
+    disk.syncFolder(links);
+    Path kept = root.resolveSibling(DamagedParts.FOLDER).resolve("before-repair");
+    DamagedParts.keep(disk, links, kept);
+    advance();
+    deleteRubbish();
+    return kept;
   }
 
   private void point(LivePointer.Builder pointer) throws IOException {

@@ -26,6 +26,7 @@ public final class StoppedLog {
   private final List<String> problems = new ArrayList<>();
   private Position reached;
   private long lastIndexSeen;
+  private boolean holdsStart;
 
   /** Hands on, in order, every entry that leads on from a position without a gap. */
   public static StoppedLog replay(Path folder, Position from, Consumer<Entry> each)
@@ -52,6 +53,11 @@ public final class StoppedLog {
     return reached;
   }
 
+  /** Whether a hash shows that the starting position is one of this log's. */
+  public boolean holdsStart() {
+    return holdsStart;
+  }
+
   /** The highest index that its files speak of, whether or not that could be reached. */
   public long lastIndexSeen() {
     return lastIndexSeen;
@@ -72,6 +78,7 @@ public final class StoppedLog {
         SegmentStart start = scan(file).start();
         if (start != null) {
           parts.add(new Part(file, start.getIndex()));
+          holdsStart |= isReached(start.getIndex(), start.getHash());
         }
       } catch (DamagedDataException e) {
         problems.add(String.valueOf(e.getMessage()));
@@ -109,6 +116,11 @@ public final class StoppedLog {
       each.accept(entry);
       reached = HashChain.positionOf(entry);
     }
+    holdsStart |= isReached(entry.getIndex(), entry.getHash());
+  }
+
+  private boolean isReached(long index, long hash) {
+    return index == reached.getIndex() && hash == reached.getHash();
   }
 
   private static SegmentScan scan(SegmentFile file) throws IOException {

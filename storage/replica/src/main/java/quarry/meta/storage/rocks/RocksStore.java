@@ -112,6 +112,10 @@ public final class RocksStore implements DiskStore {
     return new RocksStore(StoreFolder.inspect(folder), StoreOptions.SMALL);
   }
 
+  List<Path> requireTables() throws IOException {
+    return StoreFolder.requireTables(db);
+  }
+
   /** Returns the share of their room that indexes and filters need; 0 once closed. Any thread. */
   @Override
   public double indexShare() {

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
@@ -67,14 +67,24 @@ final class StoreFolder {
   static Opened drain(Path folder) throws IOException {
     // Only an opening that changes nothing tells a missing file from a failing disk.
     try (Opened store = inspect(folder)) {
-      for (LiveFileMetaData table : store.db.getLiveFilesMetaData()) {
-        requireFile(Path.of(table.path(), table.fileName()));
-      }
+      requireTables(store.db);
     }
     return startWriting(folder, RocksSettings.forInspection().setDisableAutoCompactions(true));
   }
 
-  private static void requireFile(Path file) throws IOException {
+  /** Returns the tables that a store names. An inspection opens only a few of them. */
+  static List<Path> requireTables(RocksDB db) throws IOException {
+    List<Path> tables =
+        db.getLiveFilesMetaData().stream()
+            .map(table -> Path.of(table.path(), table.fileName()))
+            .toList();
+    for (Path table : tables) {
+      requireFile(table);
+    }
+    return tables;
+  }
+
+  static void requireFile(Path file) throws IOException {
     if (!Presence.exists(file)) {
       throw new DamagedDataException(file + " is missing");
     }

@@ -1,0 +1,52 @@
+# A power cut or one failed sync destroys a voter's store
+
+- **Kind:** lost data
+- **State:** fixed
+- **Found by:** independent model-run testing of disks
+- **Cases:** disks/power-cut-destroys-a-voters-store, disks/one-failed-sync-destroys-a-voters-store
+
+## How it showed
+
+The voter moved its whole store to `damaged/`. A sole voter with a trimmed log never served again, and `backup --data-dir` found no data.
+
+## Cause
+
+Every `Corruption` at opening counted as damage, but two ordinary faults cause one. RocksDB's source shows why:
+
+- `log::Reader` forgives a last record of the MANIFEST that is short, but not one that ends in zeros, which ext4 can leave after a power cut.
+- `ExternalSstFileIngestionJob::Cleanup` deletes its table after any failure, even a failed sync of a record that already names it.
+
+The same reading found a third fault. A record that is all zeros, or has a flipped bit in its length, is passed over in silence. RocksDB opens the older state and deletes the later tables, even if the log no longer has their writes.
+
+## Fix
+
+**A record is dropped only in a copy, and only once the log has been read to hold all that it added.** Before RocksDB may write, `ManifestRepair` inspects the store. If it is refused:
+
+1. The tables are linked into the next generation's folder, with the manifest's whole records. Up to eight more records are dropped, until every named table exists.
+2. The log must hold that state's position by hash, and lead on without a gap to the highest index that the log or any dropped table shows.
+3. Every block of every named table must pass its checksum.
+4. The original is linked into `damaged/before-repair`, and then `state/live` is switched. An interrupted repair starts again from the untouched original.
+
+Otherwise the store is set aside unchanged. So is one that opens, but has an unnamed table with later writes, while the log does not lead on from its position.
+A rescue makes the same trial in its scratch folder. It also reads `damaged/state` if the live store is empty, which recovers folders that 0.4.0 gave up.
+
+Rejected:
+
+- Cutting the manifest in place by its appearance. A synced record can come to look torn after its log is trimmed. The cut store would pass its audit, and lose those writes.
+- Dropping only one record. RocksDB writes the edits of several jobs under one sync, so the ingestion's need not be last.
+- Judging unnamed tables by the log's record of trimming, as the first attempt did. A loaded or restored voter has no such record.
+- Giving up ingestion. It would not help against the tear.
+
+## Cost
+
+Each start inspects the store once more. A repair reads the whole store. The original takes no room at first, and up to the store's size as compaction replaces its tables, until an operator deletes it.
+
+## Tests
+
+`ManifestRepairTest` uses real RocksDB, a sole voter and a trimmed log, and compares every key. It tears the last append at offsets throughout, fails each sync of the repair, and cuts the power before each.
+A Java test cannot fail RocksDB's own sync, so it deletes the table as RocksDB would. The case above fails the real call.
+
+## What remains
+
+A synced record that is damaged after its log is trimmed is not rebuilt. Its tables are kept, but no command reads them.
+A torn manifest of a store under conversion still makes the listener fetch another copy.

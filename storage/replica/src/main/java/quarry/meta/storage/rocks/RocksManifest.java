@@ -1,0 +1,77 @@
+package quarry.meta.storage.rocks;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.storage.DamagedDataException;
+import quarry.meta.storage.Disk;
+import quarry.meta.storage.StoredFile;
+
+/**
+ * The MANIFEST of a closed store, in which RocksDB logs each change to its set of tables. Any
+ * prefix of its records describes a state that the store once had. Only their framing is read,
+ * which RocksDB's {@code db/log_format.h} defines.
+ */
+public final class RocksManifest {
+  private static final String CURRENT = "CURRENT";
+  private static final int BLOCK_BYTES = 32 << 10;
+
+  /** A masked CRC32C, two bytes of length, and the type. */
+  private static final int HEADER_BYTES = 7;
+
+  private static final int CHECKSUM_MASK = 0xa282ead8;
+
+  // The types of fragment that end a record.
+  private static final byte FULL = 1;
+  private static final byte LAST = 4;
+
+  private final String name;
+  private final byte[] bytes;
+
+  public RocksManifest(Path store) throws IOException {
+    this.name = new String(read(store.resolve(CURRENT)), StandardCharsets.ISO_8859_1).strip();
+    if (!name.matches("MANIFEST-[0-9]+")) {
+      throw new DamagedDataException(store.resolve(CURRENT) + " names no manifest");
+    }
+    this.bytes = read(store.resolve(name));
+  }
+
+  private static byte[] read(Path file) throws IOException {
+    StoreFolder.requireFile(file);
+    return Files.readAllBytes(file);
+  }
+
+  /** The offsets at which its records end, up to the first that is not whole. */
+  public List<Integer> recordEnds() {
+    ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    List<Integer> ends = new ArrayList<>();
+    for (int at = 0; at + HEADER_BYTES <= bytes.length; ) {
+      int typeAt = at + HEADER_BYTES - 1;
+      int end = at + HEADER_BYTES + Short.toUnsignedInt(in.getShort(at + Integer.BYTES));
+      if (end > bytes.length || in.getInt(at) != maskedChecksum(in.slice(typeAt, end - typeAt))) {
+        break;
+      }
+      if (bytes[typeAt] == FULL || bytes[typeAt] == LAST) {
+        ends.add(end);
+      }
+      int restOfBlock = Math.floorMod(-end, BLOCK_BYTES);
+      at = restOfBlock < HEADER_BYTES ? end + restOfBlock : end;
+    }
+    return ends;
+  }
+
+  private static int maskedChecksum(ByteBuffer fragment) {
+    return Integer.rotateRight(StoredFile.checksum(fragment), 15) + CHECKSUM_MASK;
+  }
+
+  /** Durably makes its first bytes the manifest of another folder. */
+  public void copyUpTo(int end, Path folder, Disk disk) throws IOException {
+    disk.replace(folder.resolve(name), ByteBuffer.wrap(bytes, 0, end));
+    disk.replace(folder.resolve(CURRENT), StandardCharsets.ISO_8859_1.encode(name + "\n"));
+  }
+}

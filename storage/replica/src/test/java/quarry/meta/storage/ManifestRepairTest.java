@@ -1,0 +1,320 @@
+package quarry.meta.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
+import quarry.meta.consensus.HashChain;
+import quarry.meta.consensus.wire.CheckpointManifest.Engine;
+import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.state.StorePosition;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreView;
+import quarry.meta.storage.checkpoint.StateFolder;
+import quarry.meta.storage.log.FileLog;
+import quarry.meta.storage.log.StoppedLog;
+import quarry.meta.storage.rocks.ClosedStore;
+import quarry.meta.storage.rocks.RocksManifest;
+import quarry.meta.storage.rocks.RocksStore;
+import quarry.meta.storage.rocks.StoreOptions;
+import quarry.meta.storage.rocks.Tables;
+
+/** A sole voter on real RocksDB, whose log is trimmed, so that no other copy hides a loss. */
+class ManifestRepairTest {
+  private static final int FLUSHED = 40;
+  private static final int LAST = 80;
+
+  @TempDir Path temp;
+
+  private final List<Entry> acknowledged = new ArrayList<>();
+
+  /** The manifest's length before the last flush. */
+  private int syncedBytes;
+
+  private byte[] manifest;
+
+  @BeforeEach
+  void fill() throws IOException, RocksDBException {
+    try (TestReplica voter = new TestReplica(data(), true)) {
+      FileLog log = voter.storage.log();
+      while (acknowledged.size() < LAST) {
+        acknowledged.add(
+            HashChain.next(log.last(), 1, Entry.Kind.DATA, ByteString.copyFrom(new byte[300])));
+        log.append(acknowledged.getLast());
+        Calls.finish(log::sync);
+      }
+      log.compact(FLUSHED, 0);
+      assertThat(log.base().getIndex()).isPositive();
+    }
+    // A compaction would add a record at a moment of its own choosing.
+    try (Options options = new Options().setDisableAutoCompactions(true);
+        RocksDB db = RocksDB.open(options, storeIn(data()).toString())) {
+      applyAndFlush(db, acknowledged.subList(0, FLUSHED));
+      syncedBytes = (int) Files.size(manifestIn(data()));
+      applyAndFlush(db, acknowledged.subList(FLUSHED, LAST));
+    }
+    manifest = Files.readAllBytes(manifestIn(data()));
+  }
+
+  @Test
+  void aTornRecordIsDroppedInACopyAndTheOriginalIsKept() throws IOException {
+    byte[] torn = tear(data(), syncedBytes + 20, manifest.length);
+    Path name = manifestIn(data()).getFileName();
+
+    assertHoldsEveryKey(data());
+
+    Path original = data().resolve("damaged/before-repair");
+    assertThat(original.resolve(name)).hasBinaryContent(torn);
+    assertThat(Tables.in(original)).hasSize(2);
+    assertThat(data().resolve("state").toFile().list()).containsOnly("live", "rocksdb-2");
+  }
+
+  @Test
+  @Tag("slow")
+  void noTearOfTheLastAppendLosesAKey() throws IOException {
+    Path copy = temp.resolve("copy");
+    for (int at = syncedBytes; at < manifest.length; at += at < syncedBytes + 9 ? 1 : 7) {
+      for (int length : new int[] {at, manifest.length}) {
+        Calls.copyTree(data(), copy);
+        tear(copy, at, length);
+        assertHoldsEveryKey(copy);
+      }
+    }
+  }
+
+  @Test
+  void aRecordWhoseTableWasDeletedAfterAFailedSyncIsDropped() throws IOException {
+    Files.delete(Tables.in(storeIn(data())).getLast());
+    assertHoldsEveryKey(data());
+  }
+
+  /** RocksDB refuses a record that is half zeros, and passes over one that is all zeros. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aRecordWhoseLogIsTrimmedIsNeverDropped(int bytesLeft) throws IOException {
+    trimWholeLog();
+    byte[] torn = tear(data(), syncedBytes + bytesLeft, manifest.length);
+
+    assertIsSetAside(2);
+    assertThat(manifestIn(data().resolve("damaged"))).hasBinaryContent(torn);
+  }
+
+  @Test
+  void aFlippedLengthDeletesNoTableOfARestoredVoter() throws IOException {
+    startLogAt(positionAt(LAST));
+    Calls.flipBit(manifestIn(data()), syncedBytes + 5);
+    assertIsSetAside(2);
+  }
+
+  @Test
+  void aMissingTableWhoseLogIsTrimmedIsDamage() throws IOException {
+    trimWholeLog();
+    Files.delete(Tables.in(storeIn(data())).getLast());
+    assertIsSetAside(1);
+  }
+
+  @Test
+  void aLogWithAnotherHashProvesNothing() throws IOException {
+    Files.delete(Tables.in(storeIn(data())).getLast());
+    startLogAt(positionAt(FLUSHED).toBuilder().setHash(1).build());
+    assertIsSetAside(1);
+  }
+
+  @Test
+  void aLogThatEndsBeforeTheDroppedTableProvesNothing() throws IOException {
+    tear(data(), syncedBytes + 20, manifest.length);
+    startLogAt(positionAt(FLUSHED));
+    assertIsSetAside(2);
+  }
+
+  @Test
+  @Tag("slow")
+  void aRepairGoesOnAfterAnyFailedSync() throws IOException {
+    tear(data(), syncedBytes + 20, manifest.length);
+    Path copy = temp.resolve("copy");
+    for (int goodSyncs = 0; ; goodSyncs++) {
+      Calls.copyTree(data(), copy);
+      FailingDisk disk = new FailingDisk(goodSyncs);
+      try {
+        repair(copy, disk);
+        assertThat(disk.hasFailed()).isFalse();
+        assertThat(goodSyncs).isGreaterThan(10);
+        return;
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("Input/output error");
+      }
+      assertHoldsEveryKey(copy);
+      assertThat(Tables.in(copy.resolve("damaged/before-repair"))).hasSize(2);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aRepairGoesOnAfterAPowerCutAtAnyStep() throws IOException {
+    tear(data(), syncedBytes + 20, manifest.length);
+    try (CrashDisk disk = new CrashDisk(data(), temp.resolve("images"), 1);
+        Stream<Path> paths = Files.walk(data())) {
+      for (Path path : paths.toList()) {
+        if (Files.isDirectory(path)) {
+          disk.syncFolder(path);
+        } else {
+          disk.syncFile(path);
+        }
+      }
+      disk.startCutting(() -> LAST);
+      repair(data(), disk);
+      disk.cutPower();
+
+      assertThat(disk.images()).hasSizeGreaterThan(20);
+      for (CrashDisk.Image image : disk.images()) {
+        assertHoldsEveryKey(image.folder());
+        assertThat(Tables.in(image.folder().resolve("damaged/before-repair"))).hasSize(2);
+      }
+    }
+  }
+
+  /** Release 0.4.0 set such a store aside. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRescueReadsATornStoreWithoutChangingIt(boolean isSetAside) throws IOException {
+    byte[] torn = tear(data(), syncedBytes + 20, manifest.length);
+    Path parent = isSetAside ? Files.createDirectory(data().resolve("damaged")) : data();
+    if (isSetAside) {
+      Files.move(data().resolve("state"), parent.resolve("state"));
+      new TestReplica(data(), true).close();
+    }
+
+    try (StoppedFolder folder = new StoppedFolder(data());
+        OrderedStore rows = folder.openRows(temp.resolve("scratch"))) {
+      assertHoldsKeysUpTo(rows, FLUSHED);
+    }
+    assertThat(manifestIn(parent)).hasBinaryContent(torn);
+  }
+
+  @Test
+  void recordsAreFoundAcrossTheManifestsBlocks() throws IOException {
+    Path folder = temp.resolve("long-keys");
+    try (RocksStore store = RocksStore.create(storeIn(folder), StoreOptions.SMALL)) {
+      store.write(List.of(new Row(new byte[40_000], new byte[1])));
+      store.flush();
+    }
+    int bytes = (int) Files.size(manifestIn(folder));
+    assertThat(new RocksManifest(storeIn(folder)).recordEnds())
+        .endsWith(bytes)
+        .noneMatch(end -> end > 1000 && end < 80_000);
+  }
+
+  private static void applyAndFlush(RocksDB db, List<Entry> entries) throws RocksDBException {
+    try (WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+        FlushOptions waiting = new FlushOptions()) {
+      for (Entry entry : entries) {
+        byte[] state =
+            StateMetadata.newBuilder()
+                .setPosition(HashChain.positionOf(entry))
+                .build()
+                .toByteArray();
+        Row position = new StorePosition(entry.getIndex(), state, Totals.EMPTY, 0).toRow();
+        db.put(unlogged, keyOf(entry), entry.toByteArray());
+        db.put(unlogged, position.key(), position.value());
+      }
+      db.flush(waiting);
+    }
+  }
+
+  private static byte[] keyOf(Entry entry) {
+    return ("key" + entry.getIndex()).getBytes(StandardCharsets.UTF_8);
+  }
+
+  private void assertHoldsEveryKey(Path folder) throws IOException {
+    new TestReplica(folder, true).close();
+    Path live = StateFolder.liveIn(folder.resolve("state"));
+    Position stored = ClosedStore.in(live).position();
+    try (RocksStore store = RocksStore.inspect(live)) {
+      assertHoldsKeysUpTo(store, (int) stored.getIndex());
+    }
+    List<Entry> logged = new ArrayList<>();
+    StoppedLog.replay(folder.resolve("log"), stored, logged::add);
+    assertThat(logged).isEqualTo(acknowledged.subList((int) stored.getIndex(), LAST));
+  }
+
+  private void assertHoldsKeysUpTo(OrderedStore store, int index) {
+    try (StoreView view = store.view()) {
+      for (Entry entry : acknowledged.subList(0, index)) {
+        assertThat(view.get(keyOf(entry))).isEqualTo(entry.toByteArray());
+      }
+    }
+  }
+
+  private void assertIsSetAside(int tables) throws IOException {
+    try (TestReplica voter = new TestReplica(data(), true)) {
+      assertThat(voter.rows()).isEmpty();
+    }
+    assertThat(Tables.in(storeIn(data().resolve("damaged")))).hasSize(tables);
+  }
+
+  private static void repair(Path folder, Disk disk) throws IOException {
+    StateFolder state = new StateFolder(disk, folder.resolve("state"), Engine.ROCKSDB);
+    ManifestRepair.beforeOpening(disk, state, folder.resolve("log"));
+  }
+
+  /** In a copy, since an opening starts a new manifest. */
+  private void trimWholeLog() throws IOException {
+    Path copy = temp.resolve("copy");
+    Calls.copyTree(data(), copy);
+    try (TestReplica voter = new TestReplica(copy, true)) {
+      voter.storage.log().compact(LAST, 0);
+      assertThat(voter.storage.log().base().getIndex()).isGreaterThan(FLUSHED);
+    }
+    Calls.copyTree(copy.resolve("log"), data().resolve("log"));
+  }
+
+  private void startLogAt(Position base) throws IOException {
+    Disk.deleteTree(data().resolve("log"));
+    FileLog.create(CrashDisk.withoutSyncs(), data().resolve("log"), base);
+  }
+
+  private Position positionAt(int index) {
+    return HashChain.positionOf(acknowledged.get(index - 1));
+  }
+
+  /** Leaves the manifest's first bytes, and then zeros up to a length. */
+  private byte[] tear(Path folder, int keptBytes, int length) throws IOException {
+    byte[] torn = Arrays.copyOf(Arrays.copyOf(manifest, keptBytes), length);
+    Files.write(manifestIn(folder), torn);
+    return torn;
+  }
+
+  private static Path manifestIn(Path folder) throws IOException {
+    return storeIn(folder).resolve(Files.readString(storeIn(folder).resolve("CURRENT")).strip());
+  }
+
+  private static Path storeIn(Path folder) {
+    return folder.resolve("state/rocksdb-1");
+  }
+
+  private Path data() {
+    return temp.resolve("data");
+  }
+}
