@@ -144,10 +144,9 @@ class JsonClient(Client):
         self.buckets = []
 
     def call(self, op, body, **fields):
-        headers = self.cluster.bearer | {
-            "Content-Type": "application/json",
-            "Idempotency-Key": str(uuid.uuid4()),
-        }
+        headers = self.cluster.bearer | {"Content-Type": "application/json"}
+        if self.level == 3:
+            headers["Idempotency-Key"] = str(uuid.uuid4())
         start = time.monotonic_ns()
         status, _, content = self.send(
             7101,

@@ -27,6 +27,7 @@ import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -34,6 +35,7 @@ import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.WriteResult;
 
 /** The client on real sockets and threads. */
 class QuarryClientTest {
@@ -76,6 +78,31 @@ class QuarryClientTest {
     write.getDecideByBuilder().setClock(beforeAPause);
 
     assertThat(client.async().send(write.build())).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  /** The bound is the timeout, but at least 5 s, less a tenth and a second. */
+  @ParameterizedTest
+  @CsvSource({"60, 53000", "4, 3500"})
+  void aWriteNamesATimeAfterWhichTheLeaderMustRefuseIt(int timeoutSeconds, long boundMs) {
+    LeaderTime reading = LeaderTime.newBuilder().setClock(7).build();
+    CompletableFuture<LeaderTime> bound = new CompletableFuture<>();
+    node.script =
+        request -> {
+          if (request.getWrite().hasDelete()) {
+            bound.complete(request.getDecideBy());
+          }
+          return Replies.ok(1, WriteResult.newBuilder().setSession(1).build()).toBuilder()
+              .setLeaderTime(reading)
+              .build();
+        };
+    long start = System.nanoTime();
+    client.createBucket("bucket");
+
+    client.withTimeout(Duration.ofSeconds(timeoutSeconds)).delete("bucket", "k");
+
+    long tookMs = 1 + (System.nanoTime() - start) / 1_000_000;
+    assertThat(bound.join().getClock()).isEqualTo(7);
+    assertThat(bound.join().getNanos() / 1_000_000).isBetween(boundMs - tookMs, boundMs + tookMs);
   }
 
   /** With over 100,000 the node cannot give them in one page, nor can 0.2.0 with over 10,000. */

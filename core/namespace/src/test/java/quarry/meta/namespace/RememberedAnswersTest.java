@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,10 +21,16 @@ import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.IdempotencyKeys;
+import quarry.meta.protocol.NewFields;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.SdkAttempt;
+import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
 
 /** Attempts that share an idempotency key take effect once, and all get the first answer. */
@@ -160,13 +167,56 @@ class RememberedAnswersTest {
   }
 
   @Test
-  void belowTheThirdLevelEachAttemptIsAWriteAndNothingNewIsLogged() {
-    node.formatLevel = FormatLevel.SECOND;
+  void aRetryMayOrderItsMetadataAndSettingsAnotherWay() {
+    List<Function<String, Write.Builder>> writes =
+        List.of(RememberedAnswersTest::batchWithMetadata, RememberedAnswersTest::withSettings);
+    for (Function<String, Write.Builder> write : writes) {
+      for (String firstOrder : List.of("abc", "cab")) {
+        String key = firstOrder + writes.indexOf(write);
+        Reply first = node.write(keyed(key, write.apply(firstOrder)));
 
-    assertThat(node.write(LOCK).getError()).isEqualTo(ErrorCode.OK);
-    assertThat(node.write(LOCK).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+        assertThat(List.of("abc", "cab", "bca"))
+            .allSatisfy(
+                order -> assertThat(node.write(keyed(key, write.apply(order)))).isEqualTo(first));
+        assertThat(node.write(keyed(key, write.apply("dab"))).getCause())
+            .isEqualTo(Cause.IDEMPOTENCY_KEY_REUSED);
+      }
+    }
+  }
+
+  @Test
+  void belowTheThirdLevelAChosenKeyIsRefusedAndAnSdksIdIsNotLogged() {
+    node.formatLevel = FormatLevel.SECOND;
+    Request ofSdk =
+        LOCK.toBuilder()
+            .setIdempotency(
+                IdempotencyKeys.ofInvocation("id", SdkAttempt.LATER_ATTEMPT, LOCK.getWrite(), ""))
+            .build();
+
+    assertThat(node.write(LOCK))
+        .isEqualTo(NewFields.refusalOf(LOCK))
+        .returns(ErrorCode.UPGRADE_REQUIRED, Reply::getError);
+    assertThat(NewFields.refusalOf(ofSdk)).isNull();
+    assertThat(node.write(ofSdk).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(node.write(ofSdk).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
     assertThat(node.log)
         .allMatch(entry -> Payload.decode(entry.bytes()).extension().answers().isEmpty());
+  }
+
+  private static Write.Builder batchWithMetadata(String names) {
+    Put.Builder put = Requests.putOf("k", "e");
+    names
+        .chars()
+        .forEach(
+            name ->
+                put.getRecordBuilder().addUserMetadataBuilder().setName(Character.toString(name)));
+    return Requests.write().setBatch(Batch.newBuilder().addOps(BatchOp.newBuilder().setPut(put)));
+  }
+
+  private static Write.Builder withSettings(String names) {
+    UpdateBucket.Builder update = UpdateBucket.newBuilder();
+    names.chars().forEach(name -> update.putSettings(Character.toString(name), utf8("v")));
+    return Requests.write().setUpdateBucket(update);
   }
 
   private static Request keyed(String key, Write.Builder write) {

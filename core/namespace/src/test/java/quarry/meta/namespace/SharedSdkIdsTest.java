@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quarry.meta.protocol.IdempotencyKeys;
+import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.BeginMigration;
@@ -152,6 +153,15 @@ class SharedSdkIdsTest {
     node.settle();
 
     assertThat(retry.join()).isEqualTo(second.join()).isNotEqualTo(first.join());
+  }
+
+  @Test
+  void aLeaderOfTheFourthReleaseIsAskedToMarkEveryRepeat() {
+    Request request = NewFields.forFourthRelease(attempt(put("k", "mine"), FIRST_ATTEMPT));
+
+    assertThat(request.getIdempotency().getAttempt()).isEqualTo(SdkAttempt.UNNUMBERED_ATTEMPT);
+    assertThat(node.write(request).getCause()).isEqualTo(Cause.NO_CAUSE);
+    assertThat(node.write(request).getCause()).isEqualTo(Cause.REPEATED);
   }
 
   private static Write.Builder copy() {

@@ -1,10 +1,18 @@
 package quarry.meta.protocol;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
+import quarry.meta.protocol.wire.MetadataEntry;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.SdkAttempt;
 import quarry.meta.protocol.wire.Write;
@@ -16,12 +24,48 @@ import quarry.meta.protocol.wire.Write;
 public final class IdempotencyKeys {
   public static final int MAX_BYTES = 255;
 
+  /** For a chosen key that would not be remembered. An SDK sends its id unasked, and is served. */
+  public static final Reply NEEDS_UPGRADE =
+      Replies.error(
+          ErrorCode.UPGRADE_REQUIRED,
+          "Idempotency-Key needs format level 3; run 'quarry-meta upgrade'");
+
   private IdempotencyKeys() {}
 
   /** For a key that the caller chose. Another write with the same key is refused. */
   public static Idempotency chosen(ByteString key, Write write) {
     long contentHash = hash(write.toByteString()).getLong();
-    return Idempotency.newBuilder().setKey(key).setContentHash(contentHash).build();
+    long sortedHash = hash(sorted(write).toByteString()).getLong();
+    return Idempotency.newBuilder()
+        .setKey(key)
+        .setContentHash(contentHash)
+        .setSortedHash(sortedHash == contentHash ? 0 : sortedHash)
+        .build();
+  }
+
+  /** Puts all user metadata and maps in order of name. JSON gives an object's members no order. */
+  private static Message sorted(Message message) {
+    Message.Builder out = message.toBuilder();
+    message
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+                out.setField(
+                    field,
+                    value instanceof List<?> all ? sorted(field, all) : sorted((Message) value));
+              }
+            });
+    return out.build();
+  }
+
+  private static List<Message> sorted(FieldDescriptor field, List<?> values) {
+    Stream<Message> all = values.stream().map(Message.class::cast);
+    if (field.isMapField() || field.getMessageType().equals(MetadataEntry.getDescriptor())) {
+      FieldDescriptor name = field.getMessageType().findFieldByNumber(1);
+      return all.sorted(Comparator.comparing(entry -> (String) entry.getField(name))).toList();
+    }
+    return all.map(IdempotencyKeys::sorted).toList();
   }
 
   /**

@@ -78,6 +78,9 @@ public final class NewFields {
 
   /** Returns the refusal of a request by a cluster at level 2, or null if it may be served. */
   public static @Nullable Reply refusalOf(Request request) {
+    if (request.hasIdempotency() && !IdempotencyKeys.isOfSdk(request)) {
+      return IdempotencyKeys.NEEDS_UPGRADE;
+    }
     FieldDescriptor field = find(request);
     return field == null
         ? null

@@ -95,6 +95,11 @@ public abstract class Call {
     return submittedAt;
   }
 
+  /** Whether it is a write that the leader must refuse once the call has run out of time. */
+  protected boolean expires() {
+    return false;
+  }
+
   /** Whether nobody waits for it any longer, so that it must not be sent again. */
   protected boolean isAbandoned() {
     return false;

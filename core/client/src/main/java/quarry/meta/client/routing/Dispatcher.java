@@ -316,9 +316,10 @@ public final class Dispatcher {
     giveUp(call, "Gave up after " + call.timeoutNanos / 1_000_000 + " ms; " + problem);
   }
 
-  /** A write with a {@code decide_by} may still be decided until the call's deadline. */
+  /** A forwarded write is not called unknown while it can still be decided. */
   private void giveUp(Call call, String why) {
-    boolean isBounded = call.kind == Call.Kind.WRITE && call.request.hasDecideBy();
+    boolean isBounded =
+        call.kind == Call.Kind.WRITE && call.request.hasDecideBy() && !call.expires();
     if (isBounded && call.mayHappen() && !closed && now - call.deadline < 0) {
       call.lastProblem = why;
       router.hold(call);

@@ -8,8 +8,10 @@ import quarry.meta.protocol.wire.Reply;
 
 /**
  * Turns a call's deadline into a time that the leader's clock will have passed by then. A write
- * that carries it as {@code decide_by} is decided before the call ends, or never. However long the
- * call waits for its outcome, that is also within {@link Limits#HTTP_WRITE_TIME} of its start.
+ * that carries it as {@code decide_by} is decided before the call ends, or never. However long a
+ * forwarded write waits for its outcome, that is also within {@link Limits#HTTP_WRITE_TIME} of its
+ * start. The client's own writes get at least that long, since the margin would leave a shorter
+ * call no time.
  *
  * <p>This assumes that over any interval the leader's clock falls behind this one by at most a
  * second and a tenth of the interval. Nothing is assumed of what either clock reads.
@@ -41,8 +43,9 @@ final class LeaderClock {
   }
 
   private long allowanceNanos(Call call) {
-    long onlyWaiting = Math.max(0, call.timeoutNanos - Limits.HTTP_WRITE_TIME.toNanos());
-    long interval = call.deadline - onlyWaiting - heardAt;
+    long beyondHttp = call.timeoutNanos - Limits.HTTP_WRITE_TIME.toNanos();
+    long end = call.deadline - (call.expires() ? Math.min(0, beyondHttp) : Math.max(0, beyondHttp));
+    long interval = end - heardAt;
     return interval - interval / DRIFT_DIVISOR - MARGIN_NANOS;
   }
 }

@@ -145,7 +145,7 @@ final class Router {
     }
     if (call.pass != null) {
       call.request = call.request.toBuilder().setDecideBy(call.pass.value()).build();
-    } else if (call.request.hasDecideBy()) {
+    } else if (call.request.hasDecideBy() || call.expires()) {
       call.request = call.request.toBuilder().setDecideBy(leaderClock.boundFor(call)).build();
     }
     link.send(inFlight.add(call, link, now));

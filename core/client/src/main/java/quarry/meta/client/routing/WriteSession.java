@@ -155,6 +155,12 @@ final class WriteSession {
     long named = write.request.getHistoryId();
     submit.accept(
         new Call(OPEN.toBuilder().setHistoryId(named).build(), OPEN_TIMEOUT_NANOS) {
+          // The reply then brings the reading of the leader's clock that the write needs.
+          @Override
+          protected boolean expires() {
+            return write.expires();
+          }
+
           @Override
           protected void complete(Reply reply, String address) {
             opening = false;

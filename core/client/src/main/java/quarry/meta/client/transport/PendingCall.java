@@ -18,6 +18,7 @@ public abstract class PendingCall<T> extends Call {
   final long startNanos = System.nanoTime();
   final long deadlineNanos;
   private final long countedFromNanos;
+  private final boolean expires;
   @Nullable IoThread lane;
 
   // The neighbours among its lane's unfinished calls.
@@ -38,6 +39,8 @@ public abstract class PendingCall<T> extends Call {
     long measuredAt = request.getDecideBy().getClock();
     this.deadlineNanos = (measuredAt != 0 ? measuredAt : startNanos) + timeoutNanos;
     this.countedFromNanos = deadlineNanos - timeoutNanos;
+    // A forwarded write brings a bound of its own.
+    this.expires = request.hasWrite() && !request.hasDecideBy();
   }
 
   /** Turns the final reply into the caller's result, or throws the caller's exception. */
@@ -46,6 +49,11 @@ public abstract class PendingCall<T> extends Call {
   @Override
   protected final long startedAt(long submittedAt) {
     return countedFromNanos;
+  }
+
+  @Override
+  protected final boolean expires() {
+    return expires;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
@@ -388,6 +389,20 @@ class WriteRoutingTest {
 
     assertThat(cluster.finish(write).code()).isEqualTo(late);
     assertThat(second.writes).containsOnly(first.writes.get(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, INVALID_ARGUMENT", "false, OUTCOME_UNKNOWN"})
+  void onlyALoggedRefusalSettlesAWriteInDoubt(boolean isLogged, ErrorCode told) {
+    first.script = request -> null;
+    Result write = cluster.start(WRITE);
+    first.kill();
+    second.script =
+        request ->
+            Reply.newBuilder().setError(ErrorCode.INVALID_ARGUMENT).setDecided(isLogged).build();
+    cluster.elect("v2");
+
+    assertThat(cluster.finish(write).code()).isEqualTo(told);
   }
 
   @Test

@@ -7,6 +7,7 @@ import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.EpochStart;
 import quarry.meta.protocol.Feature;
+import quarry.meta.protocol.IdempotencyKeys;
 
 /**
  * One spell of leadership, on the pipeline's thread. A write is read, decided in the order of
@@ -100,6 +101,10 @@ public final class Epoch {
       return;
     }
     if (attempt.answerRead != null && !Feature.REMEMBERED_ANSWERS.isOnAt(host.formatLevel())) {
+      if (!IdempotencyKeys.isOfSdk(attempt.request)) {
+        attempt.done().accept(IdempotencyKeys.NEEDS_UPGRADE);
+        return;
+      }
       attempt.answerRead = null;
     }
     heldKeys += attempt.weight();

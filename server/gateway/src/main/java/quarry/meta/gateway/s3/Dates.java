@@ -2,10 +2,16 @@ package quarry.meta.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
+import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Date;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.util.Locale;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.rows.Words;
@@ -15,7 +21,6 @@ import quarry.meta.protocol.rows.Words;
  * agree about an object. One is written for each object that is read, so they fill in digits, and
  * avoid the general machinery of a formatter.
  */
-@SuppressWarnings("JavaUtilDate") // Netty's parser gives nothing else.
 final class Dates {
   private static final int SECONDS_PER_DAY = 86_400;
   private static final byte[] HTTP_FORM = "Thu, 01 Jan 1970 00:00:00 GMT".getBytes(US_ASCII);
@@ -23,6 +28,17 @@ final class Dates {
   private static final byte[] MONTHS = "JanFebMarAprMayJunJulAugSepOctNovDec".getBytes(US_ASCII);
 
   private static final long MIDNIGHT = Words.get("00:00:00".getBytes(US_ASCII), 0);
+
+  // The two obsolete forms that HTTP still requires a server to read.
+  private static final DateTimeFormatter ASCTIME =
+      DateTimeFormatter.ofPattern("EEE MMM ppd HH:mm:ss uuuu", Locale.US).withZone(ZoneOffset.UTC);
+  private static final DateTimeFormatter RFC_850 =
+      new DateTimeFormatterBuilder()
+          .appendPattern("EEEE, dd-MMM-")
+          .appendValueReduced(ChronoField.YEAR, 2, 2, 1970)
+          .appendPattern(" HH:mm:ss 'GMT'")
+          .toFormatter(Locale.US)
+          .withZone(ZoneOffset.UTC);
 
   private Dates() {}
 
@@ -42,10 +58,25 @@ final class Dates {
     return new AsciiString(out, false);
   }
 
-  /** Reads a date header as epoch seconds. HTTP says to ignore one that is malformed. */
+  /** Reads a date header as epoch seconds, or returns nothing if it is absent or malformed. */
   static OptionalLong parseHttp(@Nullable String header) {
-    Date date = header == null ? null : DateFormatter.parseHttpDate(header);
-    return date == null ? OptionalLong.empty() : OptionalLong.of(seconds(date.getTime()));
+    if (header == null) {
+      return OptionalLong.empty();
+    }
+    DateTimeFormatter form =
+        switch (header.indexOf(',')) {
+          case -1 -> ASCTIME;
+          case 3 -> DateTimeFormatter.RFC_1123_DATE_TIME;
+          default -> RFC_850;
+        };
+    try {
+      return OptionalLong.of(
+          form.withResolverStyle(ResolverStyle.STRICT)
+              .parse(header.replace(" UTC", " GMT"), Instant::from)
+              .getEpochSecond());
+    } catch (DateTimeParseException _) {
+      return OptionalLong.empty();
+    }
   }
 
   /** Formats a listing's times. Neighbours are mostly of one day, so the last date is kept. */

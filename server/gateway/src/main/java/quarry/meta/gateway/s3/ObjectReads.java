@@ -43,9 +43,9 @@ final class ObjectReads {
                 call,
                 record,
                 part,
-                found ->
+                (current, found) ->
                     call.respond(
-                        answer(request, record, found)
+                        answer(request, current, found)
                             .add("x-amz-mp-parts-count", record.getPartCount())),
                 () -> serve(call));
           } else {

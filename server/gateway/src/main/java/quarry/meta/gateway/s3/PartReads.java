@@ -1,7 +1,7 @@
 package quarry.meta.gateway.s3;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import quarry.meta.gateway.http.UploadIds;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
@@ -56,10 +56,15 @@ final class PartReads {
    * Finds the part of an object that comes at a place, from 1. Uploads may skip numbers, yet
    * downloaders ask for each from 1 to the count of parts.
    *
+   * @param then takes the record as the last read found it, since a put can keep the parts
    * @param onReplaced runs instead if the key has meanwhile got another object
    */
   static void find(
-      S3Call call, ObjectRecord object, int place, Consumer<Part> then, Runnable onReplaced) {
+      S3Call call,
+      ObjectRecord object,
+      int place,
+      BiConsumer<ObjectRecord, Part> then,
+      Runnable onReplaced) {
     if (place <= Limits.PAGE_KEYS) {
       findAfter(0, call, object, place, then, onReplaced);
       return;
@@ -79,7 +84,7 @@ final class PartReads {
       S3Call call,
       ObjectRecord object,
       int place,
-      Consumer<Part> then,
+      BiConsumer<ObjectRecord, Part> then,
       Runnable onReplaced) {
     call.ask(
         Request.newBuilder()
@@ -89,7 +94,7 @@ final class PartReads {
           if (page.getRecord().getUploadId() != object.getUploadId()) {
             onReplaced.run();
           } else if (page.getPartsCount() == place) {
-            then.accept(page.getPartsList().getLast());
+            then.accept(page.getRecord(), page.getPartsList().getLast());
           } else {
             int last = page.getPartsList().getLast().getNumber();
             findAfter(last, call, object, place - page.getPartsCount(), then, onReplaced);
