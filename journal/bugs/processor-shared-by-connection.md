@@ -30,4 +30,4 @@ That is about 4% of a stat, which is near the noise. A loop that is both shared 
 ## What remains
 
 Worker threads, which answer scans and all of a voter's reads, still take connections in turn. So do the parsing of requests, TLS, and the disk.
-A list is priced by the keys that it asks for. A credential that uses several ports has a share on each.
+A list is priced by the keys that it asks for.

@@ -72,7 +72,7 @@ final class Http2Frames {
     return frame(Http2FrameTypes.WINDOW_UPDATE, 0, stream, Unpooled.copyInt(1 << 20));
   }
 
-  Http2Frames frame(byte type, int flags, int stream, ByteBuf payload) {
+  private Http2Frames frame(byte type, int flags, int stream, ByteBuf payload) {
     unsent.writeMedium(payload.readableBytes()).writeByte(type).writeByte(flags);
     unsent.writeInt(stream).writeBytes(payload);
     return this;

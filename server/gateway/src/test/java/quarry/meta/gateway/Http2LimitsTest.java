@@ -4,50 +4,19 @@ import static io.netty.handler.codec.http2.Http2Flags.END_HEADERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.gateway.Http2Frames.post;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quarry.meta.gateway.http.Drain;
 import quarry.meta.protocol.ChannelBudgets;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.budget.Account;
-import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.protocol.call.Call;
 
-/** What the streams of one connection can make a small node hold. Time moves when told to. */
-class Http2LimitsTest {
-  private static final String KEY = "{\"bucket\":\"logs\",\"key\":\"k\"}";
+/** What the streams of one connection can make a small node hold. */
+class Http2LimitsTest extends Http2Fixture {
   private static final int LARGE = 16_000_000;
-
-  private final Budget budget = new Budget(BudgetLimits.of(256 << 20, 64));
-  private final ArrayDeque<Call> unanswered = new ArrayDeque<>();
-  private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final Http2Frames frames = new Http2Frames();
-  private final StallingSocket socket = new StallingSocket();
-  private int lastStream = -1;
-
-  @BeforeEach
-  void connect() {
-    channel.freezeTime();
-    channel.pipeline().addFirst(socket);
-    new JsonApi(unanswered::add, new TestCredentials(), new PrometheusRegistry())
-        .install(channel.pipeline(), ChannelBudgets.open(budget, channel));
-  }
-
-  @AfterEach
-  void aClosedConnectionHoldsNothing() {
-    channel.close();
-    answerAll();
-    assertThat(budget.usedBytes()).isZero();
-  }
 
   @Test
   void streamsAreAnsweredInAnyOrder() {
@@ -143,7 +112,7 @@ class Http2LimitsTest {
     frames.head(1, post("batch", "writer"), END_HEADERS).data(1, "{", false);
 
     assertThat(secondsOfOtherReads()).isBetween(60, 61);
-    assertOnlyThatStreamHasEnded();
+    assertEveryStreamIsFree();
   }
 
   @Test
@@ -152,7 +121,7 @@ class Http2LimitsTest {
     ask("stat", "writer");
 
     assertThat(secondsOfOtherReads()).isBetween(60, 61);
-    assertOnlyThatStreamHasEnded();
+    assertEveryStreamIsFree();
   }
 
   @Test
@@ -307,54 +276,9 @@ class Http2LimitsTest {
   private int secondsOfOtherReads() {
     int seconds = 0;
     for (; seconds < 100 && !exchange().contains("1: CANCEL"); seconds++) {
-      ask("stat", "writer");
-      frames.openWindow(lastStream);
-      exchange();
-      answerAll();
-      assertThat(exchange()).contains(lastStream + ": body");
+      assertAReadIsAnswered();
       pass(1);
     }
     return seconds;
-  }
-
-  private void assertOnlyThatStreamHasEnded() {
-    assertThat(secondsOfOtherReads()).isEqualTo(100);
-    for (int i = 0; i < 100; i++) {
-      ask("stat", "writer");
-    }
-    assertThat(exchange()).isEmpty();
-    assertThat(unanswered).hasSize(100);
-  }
-
-  private void ask(String operation, String token) {
-    lastStream += 2;
-    frames.request(lastStream, post(operation, token), KEY);
-  }
-
-  private void answerAll() {
-    while (!unanswered.isEmpty()) {
-      unanswered.remove().finish(Replies.ok(1));
-    }
-  }
-
-  /** Sends the frames so far, and returns what the node has written since the last call. */
-  private List<String> exchange() {
-    if (channel.isOpen()) {
-      channel.writeInbound(Unpooled.wrappedBuffer(frames.take()));
-    }
-    channel.runPendingTasks();
-    ByteBuf written = Unpooled.buffer();
-    for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
-      written.writeBytes(part);
-      part.release();
-    }
-    return frames.read(written);
-  }
-
-  private void pass(int seconds) {
-    for (long ms = 0; ms < seconds * 1000L; ms += BudgetLimits.TICK_MS) {
-      channel.advanceTimeBy(BudgetLimits.TICK_MS, TimeUnit.MILLISECONDS);
-      channel.runPendingTasks();
-    }
   }
 }

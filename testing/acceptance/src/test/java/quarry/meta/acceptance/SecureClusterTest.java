@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +79,12 @@ class SecureClusterTest {
     assertThat(cluster.post("stat", STAT, cluster.token("reader")).statusCode()).isEqualTo(200);
     assertThat(cluster.post("put", PUT, cluster.token("reader")).statusCode()).isEqualTo(403);
     assertThat(cluster.post("put", PUT, cluster.token("writer")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aCallerThatOffersBothVersionsOfHttpGetsTheOneWithoutALimitOnStreams() throws Exception {
+    assertThat(cluster.post("stat", STAT, cluster.token("admin")).version())
+        .isEqualTo(HttpClient.Version.HTTP_1_1);
   }
 
   @Test

@@ -53,6 +53,7 @@ public final class ControlRequests implements RequestHandler {
   private final LoggedAdmin logged;
   private final NodeUsage usage;
   private final @Nullable VoterReplica voter;
+  private final Probes probes;
   private final AtomicInteger queued = new AtomicInteger();
 
   /** First requests that this node is seeing through, though their callers may have gone. */
@@ -73,12 +74,13 @@ public final class ControlRequests implements RequestHandler {
     this.reporter = reporter;
     this.discovery = discovery;
     this.voter = voter;
+    this.probes = new Probes(core, this::statusReply);
   }
 
   @Override
   public void handle(Call call) {
     Request request = call.request();
-    if (request.hasAdmin() && logged.start(request, naming(call::finish))) {
+    if (probes.offer(call) || (request.hasAdmin() && logged.start(request, naming(call::finish)))) {
       return;
     }
     if (request.getDiscover().getPing()) {
@@ -108,12 +110,10 @@ public final class ControlRequests implements RequestHandler {
   }
 
   private void answer(Request request, Consumer<Reply> done) {
-    long index = reporter.appliedIndex();
     if (request.hasGetStatus()) {
-      done.accept(
-          Replies.ok(index, usage.describe(status(request.getGetStatus().getTree()), request)));
+      done.accept(statusReply(request));
     } else if (request.hasDiscover()) {
-      done.accept(Replies.ok(index, discovery.directory()));
+      done.accept(Replies.ok(reporter.appliedIndex(), discovery.directory()));
     } else if (voter == null) {
       done.accept(notLeader());
     } else if (unanswered.stream().anyMatch(earlier -> areOpposite(earlier, request.getAdmin()))) {
@@ -174,6 +174,11 @@ public final class ControlRequests implements RequestHandler {
       boolean certain = repeats == 0 || verdict.outcome() == AdminResult.Outcome.ACCEPTED;
       done.accept(certain ? reply(verdict) : IN_DOUBT);
     }
+  }
+
+  private Reply statusReply(Request request) {
+    long index = reporter.appliedIndex();
+    return Replies.ok(index, usage.describe(status(request.getGetStatus().getTree()), request));
   }
 
   private NodeStatus status(boolean withTree) {
