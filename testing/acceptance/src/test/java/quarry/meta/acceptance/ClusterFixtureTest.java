@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
@@ -53,12 +53,13 @@ class ClusterFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0-three-voters", "0.3.0"})
-  void theClusterServesItsDataAndReachesTheNewestLevel(String fixture) throws IOException {
+  @CsvSource({"0.1.0-three-voters, 2", "0.3.0, 2", "0.4.0, 3"})
+  void theClusterServesItsDataAndReachesTheNewestLevel(String fixture, int level)
+      throws IOException {
     start(fixture);
 
     assertServes(NODES);
-    assertThat(status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.SECOND);
+    assertThat(status("voter-1").getFormatLevel()).isEqualTo(level);
     await().atMost(PATIENCE).ignoreExceptions().untilAsserted(client.admin()::upgrade);
     assertServes(NODES);
     assertThat(status("listener-1").getFormatLevel()).isEqualTo(FormatLevel.NEWEST);

@@ -3,6 +3,7 @@ package quarry.meta.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -33,8 +34,10 @@ import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
@@ -49,7 +52,7 @@ import quarry.meta.storage.runs.RunOptions;
 
 /** Opens files that an earlier build wrote. A failure here means that an upgrade would fail too. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.1.0-three-voters", "0.2.0", "0.3.0"})
+@ValueSource(strings = {"0.1.0", "0.1.0-three-voters", "0.2.0", "0.3.0", "0.4.0"})
 class FixtureTest {
   private final String release;
 
@@ -157,7 +160,7 @@ class FixtureTest {
     return namespace;
   }
 
-  private static void assertContents(Namespace namespace) throws IOException {
+  private void assertContents(Namespace namespace) throws IOException {
     ObjectInfo note =
         ObjectInfo.of(ObjectRecord.parseFrom(stat(namespace, "2026/é.txt").getBody()));
     assertThat(note.body()).contains(ByteString.copyFromUtf8("hello"));
@@ -167,10 +170,32 @@ class FixtureTest {
         .extracting(ObjectRecord::getSize, ObjectRecord::getEtag, ObjectRecord::getStorageClass)
         .containsExactly(1000L, "abc", "GLACIER");
     assertThat(stat(namespace, "gone").getError()).isEqualTo(ErrorCode.NO_SUCH_KEY);
-    assertThat(namespace.totals().objects()).isEqualTo(2);
+    boolean hasLevelThree = release.compareTo("0.4.0") >= 0;
+    assertThat(namespace.totals().objects()).isEqualTo(hasLevelThree ? 5 : 2);
+    if (hasLevelThree) {
+      assertLevelThree(namespace);
+    }
     try (Audit audit = namespace.startAudit()) {
       assertThat(audit.step(100)).isEqualTo(Audit.Verdict.MATCHES);
     }
+  }
+
+  /** The audit proves that no other row of data is missing. */
+  private static void assertLevelThree(Namespace namespace) throws IOException {
+    assertThat(
+            BucketRecord.parseFrom(read(namespace, "stat_bucket {bucket: 'shared' details: true}")))
+        .asString()
+        .contains("acme", "quota_objects: 9", "count_blobs: true", "policy");
+    assertThat(ObjectRecord.parseFrom(read(namespace, "stat {bucket: 'shared' key: 'second'}")))
+        .asString()
+        .contains("blob-1", "hello");
+    assertThat(PartPage.parseFrom(read(namespace, "list_parts {bucket: 'shared' key: 'parts'}")))
+        .asString()
+        .contains("blob-whole");
+  }
+
+  private static ByteString read(Namespace namespace, String request) throws IOException {
+    return namespace.read(TextFormat.parse(request, Request.class)).getBody();
   }
 
   private static Reply stat(Namespace namespace, String key) {
