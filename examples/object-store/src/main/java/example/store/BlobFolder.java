@@ -1,7 +1,10 @@
 package example.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.Optional;
+import java.util.UUID;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.Session;
 
@@ -48,6 +51,14 @@ final class BlobFolder {
     if (!recognize()) {
       throw blobs.unmarked();
     }
+  }
+
+  /**
+   * How the names of this store's blobs begin. Other files may belong to a store that is moving in,
+   * whose records are yet to come or lie in another bucket.
+   */
+  String ownPrefix() {
+    return "blob-" + UUID.nameUUIDFromBytes(owner().getBytes(UTF_8)) + "-";
   }
 
   /** The marks of release 0.3.0 are empty, and name no owner. */

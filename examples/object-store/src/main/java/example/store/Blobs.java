@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import quarry.meta.client.ObjectInfo;
@@ -28,8 +27,6 @@ import quarry.meta.protocol.wire.PartPage;
  * name. No name is used twice, so deleting one again is harmless. Thread-safe.
  */
 final class Blobs {
-  private static final String OWN_PREFIX = "blob-";
-
   /** Anyone who can write a record can set its location, so it must not lead out of the folder. */
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,200}");
 
@@ -40,10 +37,6 @@ final class Blobs {
 
   Blobs(Path folder) {
     this.folder = folder;
-  }
-
-  static String newLocation() {
-    return OWN_PREFIX + UUID.randomUUID();
   }
 
   /** Returns an object's or an upload's blobs in order. One that has moved in has no parts. */
@@ -121,10 +114,9 @@ final class Blobs {
     sync();
   }
 
-  /** Leaves out the files of a store that is moving in, whose records may be yet to come. */
-  Set<String> listOwn() throws IOException {
+  Set<String> list(String prefix) throws IOException {
     Set<String> locations = new HashSet<>();
-    try (var files = Files.newDirectoryStream(folder, OWN_PREFIX + "*")) {
+    try (var files = Files.newDirectoryStream(folder, prefix + "*")) {
       files.forEach(file -> locations.add(file.getFileName().toString()));
     }
     return locations;

@@ -161,7 +161,7 @@ public final class Collector {
   private Cursor sweep() throws IOException {
     metadata.readIndex();
     Cursor start = metadata.cursor();
-    Set<String> dead = blobs.listOwn();
+    Set<String> dead = blobs.list(folder.ownPrefix());
     try (Snapshot snapshot = metadata.snapshot()) {
       Uploads uploads = snapshot.uploads();
       snapshot

@@ -63,18 +63,15 @@ public final class ObjectStore {
   public PendingObject begin(String key) throws IOException {
     folder.require();
     Uploads uploads = metadata.uploads();
-    return new PendingObject(uploads, uploads.begin(bucket, PutOp.of(key, 0, "")), blobs);
+    return new PendingObject(
+        uploads, uploads.begin(bucket, PutOp.of(key, 0, "")), blobs, folder.ownPrefix());
   }
 
   public Optional<byte[]> get(String key) throws IOException {
     Optional<PartPage> object = find(key);
     while (object.isPresent()) {
       try {
-        ByteArrayOutputStream data = new ByteArrayOutputStream();
-        for (String location : Blobs.locationsIn(object.get())) {
-          data.writeBytes(blobs.read(location));
-        }
-        return Optional.of(data.toByteArray());
+        return Optional.of(read(object.get()));
       } catch (NoSuchFileException missing) {
         // The object may have been replaced, and its blobs collected, since it was found.
         long version = object.get().getRecord().getVersion();
@@ -85,6 +82,20 @@ public final class ObjectStore {
       }
     }
     return Optional.empty();
+  }
+
+  private byte[] read(PartPage object) throws IOException {
+    ByteArrayOutputStream data = new ByteArrayOutputStream();
+    object.getRecord().getBody().writeTo(data);
+    for (String location : Blobs.locationsIn(object)) {
+      data.writeBytes(blobs.read(location));
+    }
+    if (data.size() != object.getRecord().getSize()) {
+      throw new IOException(
+          "the record has a size of %d, but names %d bytes of data"
+              .formatted(object.getRecord().getSize(), data.size()));
+    }
+    return data.toByteArray();
   }
 
   private Optional<PartPage> find(String key) {

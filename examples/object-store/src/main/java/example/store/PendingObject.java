@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.zip.CRC32C;
 import quarry.meta.client.CompleteOp;
 import quarry.meta.client.Upload;
@@ -18,18 +19,20 @@ public final class PendingObject {
   private final Uploads uploads;
   private final Upload upload;
   private final Blobs blobs;
+  private final String blobPrefix;
   private final List<Part> parts = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
 
-  PendingObject(Uploads uploads, Upload upload, Blobs blobs) {
+  PendingObject(Uploads uploads, Upload upload, Blobs blobs, String blobPrefix) {
     this.uploads = uploads;
     this.upload = upload;
     this.blobs = blobs;
+    this.blobPrefix = blobPrefix;
   }
 
   /** Adds a part. If this fails, it may be called again. */
   public PendingObject append(byte[] data) throws IOException {
-    String location = Blobs.newLocation();
+    String location = blobPrefix + UUID.randomUUID();
     // The etag differs for each attempt, so a commit cannot take one whose blob was never written.
     Part part =
         Part.newBuilder()

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -301,6 +302,32 @@ class ObjectStoreMishapsTest {
 
     awaitCollector();
     assertThat(files()).doesNotContain("7.dat");
+  }
+
+  @Test
+  void aSweepDeletesOnlyWhatThisStoreNamed() throws Exception {
+    store.put("k", DATA);
+    store.delete("k");
+    List<String> others = List.of("blob-17", "blob-" + UUID.randomUUID());
+    for (String name : others) {
+      Files.write(blobs.resolve(name), DATA);
+    }
+
+    startCollector();
+    awaitCollector();
+
+    assertThat(files())
+        .filteredOn(name -> name.startsWith("blob-"))
+        .containsExactlyInAnyOrderElementsOf(others);
+  }
+
+  @Test
+  void anObjectIsReadWholeOrNotAtAll() throws IOException {
+    client.put(bucket, PutOp.of("inline", DATA.length, "e").body(DATA));
+    client.put(bucket, PutOp.of("no data", DATA.length, "e"));
+
+    assertThat(store.get("inline")).hasValue(DATA);
+    assertThatIOException().isThrownBy(() -> store.get("no data"));
   }
 
   @Test
