@@ -157,6 +157,7 @@ final class WriteRules {
     Batch batch = known(write.getBatch());
     count("operations", batch.getOpsCount());
     Map<String, Set<ByteString>> keysByBucket = new HashMap<>();
+    Set<Map.Entry<String, ByteString>> checked = new HashSet<>();
     keysByBucket.put(write.getBucket(), new HashSet<>(2 * batch.getOpsCount()));
     for (int i = 0; i < batch.getOpsCount(); i++) {
       try {
@@ -169,6 +170,18 @@ final class WriteRules {
             keysByBucket.computeIfAbsent(Writes.bucket(write, op), any -> new HashSet<>());
         if (op.hasRename()) {
           addDistinct(op.getRename().getKey(), keys);
+        }
+        if (op.hasCopy()) {
+          Copy copy = op.getCopy();
+          String from = copy.hasFromBucket() ? copy.getFromBucket() : Writes.bucket(write, op);
+          if (keysByBucket.getOrDefault(from, Set.of()).contains(copy.getKey())
+              && !checked.contains(Map.entry(from, copy.getKey()))) {
+            throw new InvalidRequest(
+                "an earlier operation of this batch changes the source "
+                    + Texts.quote(copy.getKey().toStringUtf8()));
+          }
+        } else if (op.hasCheck()) {
+          checked.add(Map.entry(Writes.bucket(write, op), Writes.target(op)));
         }
         addDistinct(Writes.target(op), keys);
       } catch (InvalidRequest e) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -173,6 +174,14 @@ final class BufferedTransaction implements Transaction {
           row.current = value;
         });
     return rows;
+  }
+
+  @Override
+  public void loadRanges(Map<KeyRange, Integer> limits) {
+    limits.forEach((keys, limit) -> reads.range(keys).limit = limit);
+    if (!reads.ranges().stream().allMatch(range -> range.isRead(pending))) {
+      throw new Unread();
+    }
   }
 
   @Override

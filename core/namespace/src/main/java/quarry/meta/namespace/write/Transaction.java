@@ -2,6 +2,7 @@ package quarry.meta.namespace.write;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public interface Transaction {
 
   /** Returns the first rows of a range. Call it before changing any row in the range. */
   NavigableMap<RowKey, byte[]> range(KeyRange keys, int limit);
+
+  /** Has the first rows of all these ranges read in one round, up to each range's limit. */
+  void loadRanges(Map<KeyRange, Integer> limits);
 
   /** Sets a row to a value, which is never empty. */
   void put(RowKey key, byte[] value);

@@ -2,16 +2,11 @@ package quarry.meta.namespace.write.op;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
-import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
@@ -25,8 +20,8 @@ import quarry.meta.protocol.wire.ErrorCode;
 /** Changes distinct objects of one or more buckets, all or none. They all get one version. */
 final class BatchWriteOp implements WriteOp {
   private final RowKey bucket;
-  private final ByteString name;
   private final Batch batch;
+  private final BlobMoves moves;
   private final List<ObjectChange> changes;
 
   /** The buckets that operations name for themselves, each with the first position that does. */
@@ -39,8 +34,8 @@ final class BatchWriteOp implements WriteOp {
 
   BatchWriteOp(ByteString bucket, Batch batch) {
     this.bucket = new RowKey(Keys.bucket(bucket));
-    this.name = bucket;
     this.batch = batch;
+    this.moves = new BlobMoves(bucket, batch.getOpsList());
     this.changes =
         batch.getOpsList().stream().map(op -> changeOf(bucketOf(op, bucket), op)).toList();
     this.hasMarker = batch.getOpsList().stream().anyMatch(op -> op.getDelete().hasMarkerMs());
@@ -62,6 +57,7 @@ final class BatchWriteOp implements WriteOp {
     reads.shared(bucket);
     otherBuckets.keySet().forEach(reads::shared);
     changes.forEach(change -> change.declare(reads));
+    moves.declare(reads);
   }
 
   @Override
@@ -76,9 +72,7 @@ final class BatchWriteOp implements WriteOp {
     }
     importedKeys.forEach(
         (owner, keys) -> new DeleteTracker(owner).loadTombstones(txn, keys, hasMarker));
-    if (!otherBuckets.isEmpty()) {
-      refuseBlobsThatChangeBucket(txn);
-    }
+    moves.check(txn);
     long version = txn.newVersion();
     for (int i = 0; i < changes.size(); i++) {
       ErrorCode error = changes.get(i).apply(txn, version);
@@ -88,39 +82,6 @@ final class BatchWriteOp implements WriteOp {
     }
     importedKeys.keySet().forEach(owner -> new DeleteTracker(owner).onImported(txn, version));
     return new Outcome(ErrorCode.OK, version, storedMs(txn));
-  }
-
-  /**
-   * A collector may follow one bucket alone. It would see the record go, and free the blob that the
-   * other bucket now names, unless all of them count blobs.
-   */
-  private void refuseBlobsThatChangeBucket(Transaction txn) throws WriteRefusal {
-    Map<ByteString, Set<ByteString>> bucketsByNewBlob = new HashMap<>();
-    for (BatchOp op : batch.getOpsList()) {
-      ByteString blob = op.getPut().getRecord().getLocation();
-      if (!blob.isEmpty()) {
-        bucketsByNewBlob.computeIfAbsent(blob, _ -> new HashSet<>()).add(bucketOf(op, name));
-      }
-    }
-    for (int i = 0; i < batch.getOpsCount() && !bucketsByNewBlob.isEmpty(); i++) {
-      BatchOp op = batch.getOps(i);
-      ByteString own = bucketOf(op, name);
-      byte[] old =
-          op.hasCheck() || op.hasPatch()
-              ? null
-              : txn.get(new RowKey(Keys.object(own, Writes.target(op))));
-      Set<ByteString> takers =
-          old == null ? null : bucketsByNewBlob.get(Records.decode(old).getLocation());
-      if (takers != null
-          && !takers.equals(Set.of(own))
-          && !Stream.concat(Stream.of(own), takers.stream())
-              .allMatch(each -> new BlobSharing(each).countsBlobs(txn))) {
-        throw new WriteRefusal(
-            ErrorCode.INVALID_ARGUMENT,
-            "ops[%d]: the batch would pass this record's location to another bucket, and this bucket's collector would free it"
-                .formatted(i));
-      }
-    }
   }
 
   /** A time that the batch has stored: the log's, unless every record brings its own. */

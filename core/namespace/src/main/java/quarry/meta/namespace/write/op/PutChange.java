@@ -47,6 +47,9 @@ final class PutChange implements ObjectChange {
   @Override
   public void declare(ReadSet reads) {
     reads.exclusive(key);
+    if (parts != null) {
+      parts.declare(reads);
+    }
     if (deletes != null) {
       deletes.declare(reads);
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -19,6 +20,10 @@ final class PutParts {
   PutParts(ByteString bucket, ObjectRecord record) {
     this.record = record;
     this.sharing = new BlobSharing(bucket);
+  }
+
+  void declare(ReadSet reads) {
+    sharing.declare(reads);
   }
 
   /**
