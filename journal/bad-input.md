@@ -16,6 +16,8 @@ The sound caller may be refused while the listener lags on a busy machine, but n
 ## Results
 
 `Http2BystanderTest` passed 5,000 seeds. After 12,000 connections of `BadInputTest`, the live heap had grown by 5 MiB and direct memory by 1.3 MiB, and the sound caller was never refused.
-That run found one more fault: a date header of more than 64 characters got 500, from the lenient parser that also dropped time zones.
+That run found one more fault: a date header of more than 64 characters got 500, from the lenient parser that also dropped time zones. With that parser replaced, the same seeds pass.
+
+Without the fixes, the default 600 seeds end the node with `OutOfMemoryError` within seconds. But they pass if a stream merely keeps its refused head again, so that fault depends on `Http2RefusedHeadTest`.
 
 The tenant may only read, so that the node's data does not grow. Writes are parsed and then denied, and the leader's decisions are not covered.
