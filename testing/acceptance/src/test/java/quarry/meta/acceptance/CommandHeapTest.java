@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -16,7 +17,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.Commands;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.ObjectRecord;
 
 /** What an import needs of its heap, and how a command ends that has too little. */
 @Tag("slow")
@@ -39,6 +45,42 @@ class CommandHeapTest {
     assertThat(dir.resolve("out")).content().contains("Would import 20,000 objects");
   }
 
+  @Test
+  void shortRowsOverRecordsWithManyMetadataEntriesFitTheHeap() throws Exception {
+    ObjectRecord.Builder rich = ObjectRecord.newBuilder().setSize(1).setEtag("e");
+    IntStream.range(0, 250)
+        .forEach(i -> rich.addUserMetadataBuilder().setName("t" + i).setValue("v"));
+    List<String> keys = IntStream.range(0, 32_000).mapToObj(i -> "k" + i).toList();
+    String rest = ",1,e,GLACIER\n";
+    Files.writeString(
+        dir.resolve("k.csv"), "key,size,etag,storageClass\n" + String.join(rest, keys) + rest);
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
+    try (LocalCluster cluster = LocalCluster.start(spec.small().withoutLedgerview());
+        QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      client.createBucket("logs");
+      for (int from = 0; from < keys.size(); from += 200) {
+        client.batch(
+            "logs",
+            keys.subList(from, from + 200).stream()
+                .map(key -> PutOp.of(rich.setKey(ByteString.copyFromUtf8(key)).build()))
+                .toList());
+      }
+
+      assertThat(
+              run(
+                  "command",
+                  "-Xmx768m",
+                  "import",
+                  "k.csv",
+                  "--bucket=logs",
+                  "--reclassify",
+                  "--dir=c"))
+          .as(this::errors)
+          .isZero();
+      assertThat(dir.resolve("out")).content().contains("Imported 32,000 objects");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"command", "ledgerview", "load"})
   void anExhaustedHeapGivesNoCodeThatSaysWhatHappened(String profile) throws Exception {
@@ -53,8 +95,12 @@ class CommandHeapTest {
 
   private int check(String profile, String heap, String file)
       throws IOException, InterruptedException {
-    List<String> command =
-        Commands.build(null, profile, List.of(heap), "import", file, "--bucket=logs", "--dry-run");
+    return run(profile, heap, "import", file, "--bucket=logs", "--dry-run");
+  }
+
+  private int run(String profile, String heap, String... words)
+      throws IOException, InterruptedException {
+    List<String> command = Commands.build(null, profile, List.of(heap), words);
     Process process =
         new ProcessBuilder(command)
             .directory(dir.toFile())

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.meta.client.AsyncSession;
@@ -28,11 +30,18 @@ final class ImportWriter {
   /** Ten halvings leave single keys, and each then has ten more tries. */
   private static final int MAX_ROUNDS = FIRST_HALVED_ROUND + 20;
 
+  /** So many batches may hold stored records, which can take 50 MB each once decoded. */
+  private static final int MAX_READERS = 6;
+
+  /** One call of {@link #store}, whose attempts follow one another, and whether it is a reader. */
+  private record Job(String bucket, AtomicBoolean reads) {}
+
   /** Keys of which a row has a storage class that the cluster does not know. */
   record Refused(String bucket, List<KeyRows> keys) {}
 
   final HeldBack heldBack = new HeldBack();
 
+  private final Semaphore readers = new Semaphore(MAX_READERS);
   private final Queue<Refused> refused = new ConcurrentLinkedQueue<>();
   private final AsyncSession cluster;
   private final StoredKeys stored;
@@ -60,7 +69,8 @@ final class ImportWriter {
 
   /** Ends once every row is durable, or has been left out, held back, or set aside as refused. */
   CompletableFuture<Void> store(String bucket, List<KeyRows> keys) {
-    return attempt(bucket, keys, 1);
+    Job job = new Job(bucket, new AtomicBoolean());
+    return attempt(job, keys, 1).whenComplete((_, _) -> readers.release(job.reads.get() ? 1 : 0));
   }
 
   /** Hands over what was set aside. Call it while no batch is under way. */
@@ -83,32 +93,38 @@ final class ImportWriter {
     this.holdsBack = holdsBack;
   }
 
-  private CompletableFuture<Void> attempt(String bucket, List<KeyRows> keys, int round) {
+  private CompletableFuture<Void> attempt(Job job, List<KeyRows> keys, int round) {
     if (round > MAX_ROUNDS) {
       ImportCounts busy = new ImportCounts();
       places(keys).forEach(row -> busy.unsettled(row, "other writers keep changing the key"));
       counted.accept(busy);
       return completedFuture(null);
     }
-    Plan unread = new Plan(bucket, deletes, deletes.trackingOf(bucket), overwrite);
+    Plan unread = new Plan(job.bucket, deletes, deletes.trackingOf(job.bucket), overwrite);
     if (round == 1
         && keys.stream().noneMatch(KeyRows::found)
         && unread.unseen(keys).pending.size() == keys.size()) {
-      return send(bucket, unread, round);
+      return send(job, unread, round);
     }
     // A batch's receipt covers all of its records, so those of clients go in another.
-    return stored
-        .read(bucket, keys)
+    return CompletableFuture.supplyAsync(() -> read(job, keys), Thread::startVirtualThread)
         .thenCompose(
             found ->
-                send(bucket, plan(bucket, found, false), round)
-                    .thenCompose(_ -> send(bucket, plan(bucket, found, true), round)));
+                send(job, plan(job, found, false), round)
+                    .thenCompose(_ -> send(job, plan(job, found, true), round)));
   }
 
-  private Plan plan(String bucket, StoredKeys.Found found, boolean ofClients) {
+  private StoredKeys.Found read(Job job, List<KeyRows> keys) {
+    if (!job.reads.getAndSet(true)) {
+      readers.acquireUninterruptibly();
+    }
+    return stored.read(job.bucket, keys);
+  }
+
+  private Plan plan(Job job, StoredKeys.Found found, boolean ofClients) {
     Plan.Drops ofCounted = holdsBack ? Plan.Drops.HELD_BACK : Plan.Drops.MADE;
     ofCounted = blobsKept ? ofCounted : Plan.Drops.REFUSED;
-    return new Plan(bucket, deletes, found.tracking(), overwrite)
+    return new Plan(job.bucket, deletes, found.tracking(), overwrite)
         .against(
             found.keys().stream().filter(key -> key.isClients() == ofClients).toList(),
             found.hasCountedBlobs() ? ofCounted : Plan.Drops.MADE);
@@ -118,52 +134,52 @@ final class ImportWriter {
     return keys.stream().flatMap(key -> key.rows().stream()).map(Row::place);
   }
 
-  private CompletableFuture<Void> send(String bucket, Plan plan, int round) {
+  private CompletableFuture<Void> send(Job job, Plan plan, int round) {
     counted.accept(plan.settled);
     plan.heldBack.forEach(heldBack::add);
     if (plan.ops.isEmpty()) {
       return completedFuture(null);
     }
     return cluster
-        .batch(bucket, plan.ops)
+        .batch(job.bucket, plan.ops)
         .handle(
             (_, thrown) -> {
               if (thrown != null) {
-                return recover(thrown, bucket, plan.pending, round + 1);
+                return recover(thrown, job, plan.pending, round + 1);
               }
               counted.accept(plan.ifStored);
               return plan.unfinished.isEmpty()
                   ? CompletableFuture.<Void>completedFuture(null)
-                  : attempt(bucket, plan.unfinished, round);
+                  : attempt(job, plan.unfinished, round);
             })
         .thenCompose(rest -> rest);
   }
 
   private CompletableFuture<Void> recover(
-      Throwable thrown, String bucket, List<KeyRows> keys, int round) {
+      Throwable thrown, Job job, List<KeyRows> keys, int round) {
     if (!(thrown instanceof QuarryException failure)) {
       return failedFuture(thrown);
     }
     ErrorCode code = failure.code();
     if (failure.isUnknownStorageClass() && setsAside) {
-      refused.add(new Refused(bucket, keys));
+      refused.add(new Refused(job.bucket, keys));
       return completedFuture(null);
     } else if (code == ErrorCode.INVALID_ARGUMENT) {
-      return splitOrLeaveOut(failure, bucket, keys, round - 1);
+      return splitOrLeaveOut(failure, job, keys, round - 1);
     } else if (code != ErrorCode.PRECONDITION_FAILED && code != ErrorCode.NO_SUCH_KEY) {
       return failedFuture(thrown);
     }
     if (round < FIRST_HALVED_ROUND || keys.size() == 1) {
-      return attempt(bucket, keys, round);
+      return attempt(job, keys, round);
     }
-    return inHalves(bucket, keys, round);
+    return inHalves(job, keys, round);
   }
 
   /** The batch is too heavy, or one of its rows is at fault. Neither uses up a round. */
   private CompletableFuture<Void> splitOrLeaveOut(
-      QuarryException refusal, String bucket, List<KeyRows> keys, int round) {
+      QuarryException refusal, Job job, List<KeyRows> keys, int round) {
     if (keys.size() > 1) {
-      return inHalves(bucket, keys, round);
+      return inHalves(job, keys, round);
     }
     ImportCounts bad = new ImportCounts();
     places(keys).forEach(row -> bad.bad(row, String.valueOf(refusal.getMessage())));
@@ -171,9 +187,9 @@ final class ImportWriter {
     return completedFuture(null);
   }
 
-  private CompletableFuture<Void> inHalves(String bucket, List<KeyRows> keys, int round) {
+  private CompletableFuture<Void> inHalves(Job job, List<KeyRows> keys, int round) {
     int half = keys.size() / 2;
-    return attempt(bucket, keys.subList(0, half), round)
-        .thenCompose(_ -> attempt(bucket, keys.subList(half, keys.size()), round));
+    return attempt(job, keys.subList(0, half), round)
+        .thenCompose(_ -> attempt(job, keys.subList(half, keys.size()), round));
   }
 }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +48,8 @@ final class StoredKeys {
     this.deletes = deletes;
   }
 
-  CompletableFuture<Found> read(String bucket, List<KeyRows> keys) {
-    return CompletableFuture.supplyAsync(() -> find(bucket, keys), Thread::startVirtualThread);
-  }
-
-  private Found find(String bucket, List<KeyRows> keys) {
+  /** Blocks. */
+  Found read(String bucket, List<KeyRows> keys) {
     List<String> names = keys.stream().map(key -> key.key().toStringUtf8()).toList();
     List<Optional<ObjectInfo>> objects = client.statMany(bucket, names).value();
     Tombstones deleted = deletes.read(bucket, names).join();
