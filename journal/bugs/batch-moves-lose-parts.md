@@ -1,0 +1,35 @@
+# A batch that moved a multipart object had its blobs freed
+
+- **Kind:** lost data
+- **State:** narrowed
+- **Found by:** independent model-run testing of upgrades, and of untried leads
+
+## How it showed
+
+- A program of 0.3.0 committed a job by a stat, and then a batch with a delete and a put. It sees no parts, so the new record had no data, and `frees` named both blobs.
+- A batch deleted a one-part object, and put that part's location into a bucket without `countBlobs`. The blob was freed.
+- A batch that moved locations among 17 buckets got 503 for ever.
+
+## Cause
+
+`BatchWriteOp` compared only the records' own locations, and only across buckets. It also read each bucket's configuration in a round of its own, and a write gets 16.
+
+## Fix
+
+`BlobMoves` takes a record's blobs to be its location and its parts, both for what a batch drops and for what it puts. It reads the parts only where a blob could leave its collector's sight, and all in one round.
+It also refuses a put with no data that has the size and etag of a multipart object which the batch drops.
+
+Moving the parts to the new key was rejected: an equal size and etag are a hint, and no proof. Looking up the new location's count would be cheaper than reading parts, but says nothing of buckets that count no blobs.
+Refusing an old program's stat would break reads that the manual allows.
+
+## Cost
+
+A batch that puts locations into one bucket may drop at most 10,000 parts in others, unless the buckets count blobs. Every batch looks at each old record's flags once more.
+
+## What remains
+
+A put and a delete in two calls are not recognised as a move, and an old program's put still drops attributes. See [old programs](old-programs-drop-what-they-cannot-see.md).
+
+## Tests
+
+`BlobMovesTest` tries every pair of kinds of bucket, of record and of dropping.
