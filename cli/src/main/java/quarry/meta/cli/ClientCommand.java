@@ -8,7 +8,7 @@ import quarry.meta.client.QuarryClient;
 
 /** A command that works through a client, and has the options common to those. */
 abstract class ClientCommand implements Callable<Integer> {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   @Mixin ClientOptions cluster;
   @Mixin Output output;

@@ -114,13 +114,7 @@ record Revoker(Authority authority, QuarryClient client) {
   }
 
   private NodeStatus leaderStatus() {
-    // Waits out an election, and fails if there is no leader.
     client.readIndex();
-    String address = client.admin().directory().getLeader().getAddress();
-    NodeStatus status = address.isEmpty() ? null : client.admin().status(address);
-    if (status == null || !status.getRole().equals("leader")) {
-      throw new IllegalStateException("the leader is changing; run this again");
-    }
-    return status;
+    return client.admin().leaderStatus();
   }
 }

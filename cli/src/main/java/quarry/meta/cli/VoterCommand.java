@@ -41,13 +41,10 @@ final class VoterCommand {
     }
 
     /** Returns all the voters, if this is one. */
-    static List<VoterStatus> requireVoter(ClusterAdmin admin, String id) {
+    final List<VoterStatus> requireVoter(QuarryClient client, String id) {
       // Only the leader's status is sure to name a voter that is still joining.
-      String leader = admin.directory().getLeader().getAddress();
-      if (leader.isEmpty()) {
-        throw QuarryException.of(Replies.unavailable("The cluster has no leader; see 'status'"));
-      }
-      List<VoterStatus> voters = admin.status(leader).getVotersList();
+      List<VoterStatus> voters =
+          client.withTimeout(cluster.timeoutOr(TIMEOUT)).admin().leaderStatus().getVotersList();
       if (voters.stream().noneMatch(v -> v.getId().equals(id))) {
         throw new IllegalArgumentException(Texts.quote(id) + " is not a voter");
       }
@@ -142,7 +139,7 @@ final class VoterCommand {
     @Override
     String change(QuarryClient client) {
       ClusterAdmin admin = client.admin();
-      requireVoter(admin, id);
+      requireVoter(client, id);
       admin.removeVoter(id);
       return "Removed " + id;
     }
@@ -169,7 +166,7 @@ final class VoterCommand {
       }
       ClusterAdmin admin = client.withTimeout(cluster.timeoutOr(Patience.LIMIT)).admin();
       String rest = "'quarry-meta voter remove " + oldId + "'";
-      if (requireVoter(admin, oldId).stream()
+      if (requireVoter(client, oldId).stream()
           .anyMatch(voter -> voter.getId().equals(newId) && !voter.getJoining())) {
         throw new IllegalArgumentException(
             "%s already votes, so this would leave one voter fewer. To finish a replacement, run %s"

@@ -48,6 +48,11 @@ public final class ClusterAdmin {
             (reply, from) -> NodeStatus.parseFrom(reply.getBody()));
   }
 
+  /** Returns the status of a leader that most voters follow, and waits out an election for it. */
+  public NodeStatus leaderStatus() {
+    return new LeaderLookup(scope).awaitCurrent();
+  }
+
   /** Asks any node for the leader, the voters and a sample of the listeners. */
   public Directory directory() {
     return scope.await(
@@ -171,10 +176,7 @@ public final class ClusterAdmin {
 
   /** Returns the storage classes that puts may name, in order. */
   public SortedSet<String> storageClasses() {
-    String leader = directory().getLeader().getAddress();
-    if (leader.isEmpty()) {
-      throw new UnavailableException("The cluster has no leader").withCallersStack();
-    }
+    String leader = leaderStatus().getLeader().getAddress();
     SortedSet<String> classes = new TreeSet<>(StorageClasses.OF_S3);
     // Once this read is answered, the leader has applied every change that was acknowledged.
     new Session(scope.at(leader)).readIndex();

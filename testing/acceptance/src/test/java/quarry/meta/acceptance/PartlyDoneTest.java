@@ -1,6 +1,7 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.File;
 import java.io.IOException;
@@ -10,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
@@ -116,6 +120,36 @@ class PartlyDoneTest {
 
       assertThat(run.code()).as(run.out()).isEqualTo(2);
       assertThat(run.err()).contains("already votes", "voter remove voter-3");
+    } finally {
+      own.discard();
+    }
+  }
+
+  @Test
+  void aCommandThatAsksTheLeaderWaitsOutAnElection() throws Exception {
+    LocalCluster own =
+        LocalCluster.start(new ClusterSpec(dir).voters(3).listeners(0).withoutLedgerview().small());
+    String survivor = own.describe().node("voter-3").address();
+    try (QuarryClient watcher = QuarryClient.builder(List.of(survivor)).build()) {
+      List<ChildProcess> others = List.of(own.process("voter-1"), own.process("voter-2"));
+      others.forEach(ChildProcess::kill);
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .until(() -> watcher.admin().directory().getLeader().getAddress().isEmpty());
+      Function<String, CompletableFuture<Cli.Run>> start =
+          words ->
+              CompletableFuture.supplyAsync(
+                  () ->
+                      Cli.PLAIN.run(
+                          (Object[]) (words + " --timeout=120 -s " + survivor).split(" ")),
+                  Thread::startVirtualThread);
+      var removal = start.apply("voter remove voter-9");
+      var classes = start.apply("storage-class list");
+
+      others.getFirst().restart();
+
+      assertThat(removal.join().err()).contains("is not a voter");
+      assertThat(classes.join().out()).contains("GLACIER");
     } finally {
       own.discard();
     }
