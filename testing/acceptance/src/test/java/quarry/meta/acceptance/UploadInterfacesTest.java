@@ -77,9 +77,15 @@ class UploadInterfacesTest {
   }
 
   @Test
-  void compareJudgesAMultipartObjectByItsSizeEtagAndNumberOfParts(@TempDir Path dir)
-      throws IOException {
-    List.of("same", "no-parts-listed", "other-count", "other-size", "other-etag", "deleted")
+  void compareJudgesAMultipartObjectByItsSizeEtagAndParts(@TempDir Path dir) throws IOException {
+    List.of(
+            "same",
+            "no-parts-listed",
+            "other-count",
+            "other-size",
+            "other-etag",
+            "other-blobs",
+            "deleted")
         .forEach(this::completeTwoParts);
     client.put(bucket, PutOp.of("in-one-piece", 2, "e-2"));
     client.uploads().begin(bucket, PutOp.of("still-open", 0, ""));
@@ -102,19 +108,21 @@ class UploadInterfacesTest {
         {'key':'in-one-piece','size':2,'etag':'e-2'%2$s}
         {'key':'other-size','size':1,'etag':'e-2'}
         {'key':'other-etag','size':2,'etag':'f-2'%2$s}
+        {'key':'other-blobs','size':2,'etag':'e-2'%3$s}
         """
-            .formatted(one, two);
+            .formatted(one, two, two.replace("eA==", "eQ=="));
     Path file = Files.writeString(dir.resolve("inventory.jsonl"), rows.replace('\'', '"'));
 
     Cli.Run run = cli.run("compare", file, "--bucket", bucket, "--as-of", asOf, "--state-dir", dir);
 
     assertThat(run.out())
         .as(run.err())
-        .contains("2 the same, 2 changed since the inventory, 4 different");
+        .contains("2 the same, 2 changed since the inventory, 5 different");
     assertThat(run.err())
         .contains(
             "other-count' has another number of parts",
             "in-one-piece' has another number of parts",
+            "other-blobs' has other parts",
             "other-size' has another size",
             "other-etag' has another etag");
     assertThat(run.code()).isEqualTo(4);
@@ -124,7 +132,14 @@ class UploadInterfacesTest {
     Upload upload = client.uploads().begin(bucket, PutOp.of(key, 0, ""));
     List<Part> parts =
         Stream.of(1, 2)
-            .map(number -> Part.newBuilder().setNumber(number).setSize(1).setEtag("p").build())
+            .map(
+                number ->
+                    Part.newBuilder()
+                        .setNumber(number)
+                        .setSize(1)
+                        .setEtag("p")
+                        .setLocation(ByteString.copyFromUtf8("x"))
+                        .build())
             .toList();
     parts.forEach(part -> client.uploads().putPart(upload, part));
     client.uploads().complete(upload, CompleteOp.of("e-2", parts));
