@@ -181,14 +181,17 @@ static void flush(Thread *t, Connection *c) {
   while ((n = BIO_read(c->w, t->raw, sizeof t->raw)) > 0) send_all(c, t->raw, n);
 }
 
+/* Through the proxy, listeners answer a HEAD only for such a record. */
+#define WHOLE_HEADERS ",\"contentType\":\"text/plain\",\"userMetadata\":{\":headers\":\"whole\"}"
+
 static int json_request(Thread *t, Connection *c) {
   char *b = t->raw, *p = bucket(PUT_TEXT(b, "{\"bucket\":\""), c->item);
   const char *op;
   if (c->kind == WRITE && c->id == 0) {
     op = "put";
     c->floor = *canary + 1;
-    p = b + sprintf(b, "{\"bucket\":\"tenant-00\",\"key\":\"canary\",\"etag\":\"e\",\"size\":%ld}",
-                    c->floor);
+    p = b + sprintf(b, "{\"bucket\":\"tenant-00\",\"key\":\"canary\",\"etag\":\"e\",\"size\":%ld%s}",
+                    c->floor, WHOLE_HEADERS);
   } else {
     op = "batch";
     p = PUT_TEXT(p, "\",\"ops\":[");
@@ -205,7 +208,7 @@ static int json_request(Thread *t, Connection *c) {
                              i),
                         ",\"etag\":\""),
                i),
-          "\"},");
+          "\"" WHOLE_HEADERS "},");
     }
     p = PUT_TEXT(p - 1, "]}");
   }

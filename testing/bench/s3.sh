@@ -85,7 +85,7 @@ start_build() {
   sed "s|:443 ssl|127.0.0.1:$((port + proxied)) ssl curves X25519:P-256|; /listener-2/d
     s|10.0.1.1:7102|127.0.0.1:$((port + listener_s3)) port $((port + listener_json))|; s|10.0.2.1:443|127.0.0.1:$quarry_port|
     s|quarry-meta-ca.pem|$name/admin/ca.pem|; s|quarry-ca.pem|s3.pem|; s|/etc/haproxy|$work|" "$2/deploy/haproxy/site.cfg" >"$dir/site.cfg"
-  S3_DOMAIN=s3.test PROXY_NAME=bench-$port start "$name-proxy" "$PROXY_CORES" haproxy -db -f "$2/deploy/haproxy/haproxy.cfg" -f "$dir/site.cfg"
+  S3_DOMAIN=s3.test PROXY_NAME=$dir/proxy start "$name-proxy" "$PROXY_CORES" haproxy -db -f "$2/deploy/haproxy/haproxy.cfg" -f "$dir/site.cfg"
   proxy[$name]=$!
 }
 

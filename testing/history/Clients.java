@@ -124,7 +124,14 @@ public final class Clients {
     var sent =
         delete
             ? client.async().delete(BUCKET, key)
-            : client.async().put(BUCKET, PutOp.of(key, size, "e").location(location));
+            : client
+                .async()
+                .put(
+                    BUCKET,
+                    PutOp.of(key, size, "e")
+                        .location(location)
+                        .contentType("text/plain")
+                        .metadata(":headers", "whole"));
     call.after(sent.thenAccept(call::answer))
         .thenAccept(
             outcome -> {

@@ -134,14 +134,16 @@ def routes(style):
             response = error.response
         report(name, note, response["ResponseMetadata"]["HTTPStatusCode"], headers(response))
 
-    def presigned(name, method, note="presigned", via=s3):
-        url = via.generate_presigned_url(name, {"Bucket": BUCKET, "Key": key})
+    def presigned(name, method, note="presigned", via=s3, of=key):
+        url = via.generate_presigned_url(name, {"Bucket": BUCKET, "Key": of})
         with urllib.request.urlopen(urllib.request.Request(url, method=method)) as response:
             report(name, note, response.status, response.headers)
 
-    call("head_object", Key=key)
+    call("head_object", Key="whole")
+    call("head_object", "imported", Key=key)
+    call("head_object", "with a header of the caller's", Key="whole", ResponseContentDisposition="a")
     call("head_object", "missing", Key="a b+c?uploads/../é")
-    presigned("head_object", "HEAD")
+    presigned("head_object", "HEAD", of="whole")
     call("head_bucket")
     call("head_bucket", "which only the store can judge", Bucket="other")
     call("head_bucket", "unknown key", unknown)
@@ -194,7 +196,7 @@ def list_while_killing(pid):
 
     def head_until_listed():
         while not listed.is_set():
-            once.head_object(Bucket=BUCKET, Key="many/00000")
+            once.head_object(Bucket=BUCKET, Key="whole")
 
     with ThreadPoolExecutor(2 * partway.parties) as pool:
         heads = [pool.submit(head_until_listed) for _ in range(partway.parties)]

@@ -6,6 +6,7 @@ The arguments are its own port and the HTTP ports of nodes. Run it in the site's
 import http.client
 import json
 import os
+import re
 import ssl
 import sys
 import threading
@@ -27,6 +28,11 @@ TLS = ssl.create_default_context()
 STORE = boto3.client(
     "s3", endpoint_url=f"https://127.0.0.1:{STORE_PORT}", region_name=os.environ["AWS_REGION"])
 
+# Headers that have a place of their own in a record, or that describe the reply and not the object.
+NO_ENTRY = re.compile(
+    "content-(length|type)|etag|last-modified|x-amz-(meta-.*|storage-class|request-id|id-2)"
+    "|accept-ranges|connection|date|server|vary|(x-)?seaweed.*")
+
 # Held from the look at the store until the record is written, so that the newest state wins.
 RECORDING = threading.Lock()
 
@@ -39,6 +45,15 @@ def call(port, method, path, body, headers, timeout=None):
         return reply, reply.read()
 
 
+def metadata_of(head):
+    """The user metadata, with every other header and the word that they are whole, if all that fits."""
+    plain = {name.lower(): value for name, value in head["Metadata"].items()}
+    sent = head["ResponseMetadata"]["HTTPHeaders"]
+    whole = plain | {":" + name: value for name, value in sent.items() if not NO_ENTRY.fullmatch(name)}
+    whole[":headers"] = "whole"
+    return whole if len("".join([*whole, *whole.values()]).encode()) <= 2048 else plain
+
+
 def record(bucket, key):
     try:
         head = STORE.head_object(Bucket=bucket, Key=key)
@@ -46,7 +61,9 @@ def record(bucket, key):
             "size": head["ContentLength"],
             "etag": head.get("ETag", "").strip('"'),
             "contentType": head.get("ContentType", ""),
-            "userMetadata": {name.lower(): value for name, value in head["Metadata"].items()}}
+            "modifiedMs": int(head["LastModified"].timestamp() * 1000),
+            "storageClass": head.get("StorageClass", "STANDARD"),
+            "userMetadata": metadata_of(head)}
     except ClientError as error:
         if error.response["Error"]["Code"] != "404":
             raise

@@ -125,7 +125,7 @@ class ListedPageTest extends S3Fixture {
                     r ->
                         tuple(
                             r.getKey().toStringUtf8(),
-                            '"' + r.getEtag() + '"',
+                            r.getEtag().isEmpty() ? null : '"' + r.getEtag() + '"',
                             r.getSize(),
                             StorageClasses.of(r),
                             shownTime(r)))

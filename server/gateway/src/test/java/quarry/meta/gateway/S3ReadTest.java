@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -31,6 +32,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 class S3ReadTest extends S3Fixture {
   private static final Instant MODIFIED = Instant.parse("2025-03-01T09:08:07Z");
   private static final String RECORD = "etag:'e' modified_ms:" + (MODIFIED.toEpochMilli() + 500);
+  private static final String DECLARED = "user_metadata {name:':headers' value:'whole'} ";
+  private static final String WHOLE = DECLARED + "etag:'e' content_type:'a/b' ";
   private static final List<String> AWKWARD_KEYS =
       List.of(
           "a/../b",
@@ -62,12 +65,54 @@ class S3ReadTest extends S3Fixture {
   @Test
   void theProxysReadsRequireTheMarkWhichNoBucketHasBeforeTheUpgrade() {
     node.refuse(ErrorCode.UPGRADE_REQUIRED);
-    assertStatus(
-        () ->
-            head(r -> r.overrideConfiguration(c -> c.putHeader("x-quarry-require-complete", "1"))),
-        421);
+    assertStatus(this::proxiedHead, 421);
     assertThat(node.requests)
         .containsExactly(request("require_complete:true stat {bucket:'logs' key:'k'}"));
+  }
+
+  @Test
+  void aProxiedHeadGivesWholeHeadersWithTheirEncryption() {
+    node.answer(
+        ObjectRecord.class,
+        WHOLE
+            + "user_metadata {name:':x-amz-server-side-encryption' value:'aws:kms'}"
+            + "user_metadata {name:':x-amz-server-side-encryption-aws-kms-key-id' value:'k1'}");
+    HeadObjectResponse head = proxiedHead();
+    assertThat(head.serverSideEncryptionAsString()).isEqualTo("aws:kms");
+    assertThat(head.ssekmsKeyId()).isEqualTo("k1");
+    assertThat(head.metadata()).isEmpty();
+    assertThat(head.missingMeta()).isNull();
+    assertThat(head.sdkHttpResponse().firstMatchingHeader("x-quarry-headers")).hasValue("whole");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "etag:'e' content_type:'a/b'",
+        DECLARED + "etag:'e'",
+        DECLARED + "content_type:'a/b'",
+        WHOLE + "user_metadata {name:':x-amz-new' value:'1'}",
+        WHOLE + "user_metadata {name:'a b' value:'1'}",
+        WHOLE + "user_metadata {name:':content-disposition' value:'é'}"
+      })
+  void aProxiedHeadIsDeclinedIfAnyHeaderMayDifferFromQuarrys(String record) {
+    node.answer(ObjectRecord.class, record);
+    assertStatus(this::proxiedHead, 421);
+  }
+
+  private HeadObjectResponse proxiedHead() {
+    return head(r -> r.overrideConfiguration(c -> c.putHeader("x-quarry-require-complete", "1")));
+  }
+
+  @Test
+  void noEtagIsInvented() {
+    node.answer(ObjectRecord.class, "size:1");
+    assertThat(head(r -> {}).eTag()).isNull();
+    node.answer(ObjectPage.class, "objects {key:'k' size:3 modified_ms:1000}");
+    S3Object listed = s3.listObjectsV2(r -> r.bucket(BUCKET)).contents().getFirst();
+    assertThat(listed.eTag()).isNull();
+    assertThat(listed.size()).isEqualTo(3);
+    assertThat(listed.lastModified()).isEqualTo(Instant.ofEpochSecond(1));
   }
 
   @Test

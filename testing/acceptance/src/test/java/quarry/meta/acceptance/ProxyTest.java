@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real clients at the one endpoint of {@link ProxySite}. The later tests kill its listeners. */
 @Tag("slow")
@@ -52,6 +51,7 @@ class ProxyTest {
             + IntStream.range(0, MANY).mapToObj("many/%05d,1,e\n"::formatted).collect(joining());
     Path file = Files.writeString(dir.resolve("inventory.csv"), inventory);
     site.admin("import", file, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
+    record(ProxySite.BUCKET + "/whole");
     site.admin("update-bucket", ProxySite.BUCKET, "--complete");
     site.python("await_listeners", ProxySite.BUCKET);
   }
@@ -81,13 +81,15 @@ class ProxyTest {
         .isEqualTo(
             """
             head_object: listener 200
+            head_object, imported: store 200
+            head_object, with a header of the caller's: store 404
             head_object, missing: listener 404
             head_object, presigned: listener 200
             head_bucket: listener 200
             head_bucket, which only the store can judge: store 404
-            head_bucket, unknown key: listener 403
+            head_bucket, unknown key: store 403
             list_objects_v2: listener 200
-            list_objects: listener 200
+            list_objects: store 200
             list_object_versions: store 200
             list_buckets: store 200
             head_object, limited key: store 200
@@ -135,23 +137,29 @@ class ProxyTest {
     assertThat(site.python("read_commits", bucket, style, 2)).isEqualTo(fromStore);
   }
 
-  private void record(String object) {
-    site.admin("put", object, "--size=1", "--etag=e", "--meta=:cache-control=max-age=60");
+  /** Records an object with its headers declared whole, so that listeners answer its HEAD. */
+  private void record(String object, String... options) {
+    Stream<String> put =
+        Stream.of(
+            "put",
+            object,
+            "--size=1",
+            "--etag=e",
+            "--content-type=text/plain",
+            "--meta=:cache-control=max-age=60",
+            "--meta=:headers=whole");
+    site.admin(Stream.concat(put, Stream.of(options)).toArray());
   }
 
   @Test
   @Order(1)
   void aHeadGivesEveryEntryOfUserMetadata() throws IOException {
-    Stream<String> put = Stream.of("put", ProxySite.BUCKET + "/entries", "--size=1", "--etag=e");
     Stream<String> entries = IntStream.range(0, 400).mapToObj("--meta=m%d=v"::formatted);
-    site.admin(Stream.concat(put, entries).toArray());
+    record(ProxySite.BUCKET + "/entries", entries.toArray(String[]::new));
     assertThat(site.python("head_many_entries")).isEqualTo("400 entries\n");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/head-lacks-the-stores-headers.md",
-      withExceptions = AssertionError.class)
   @Order(1)
   void aHeadGivesTheStoresHeadersThoughNobodyRecordedThem() throws IOException {
     site.admin("put", ProxySite.BUCKET + "/cached", "--size=1", "--etag=e");

@@ -19,6 +19,7 @@ final class ListedEntries {
     private final byte[] opening;
     private final int timeAt;
     private final byte[] keyToEtag;
+    private final byte[] keyToSizeWithoutEtag;
 
     /** Has room for the digits of an MD5. */
     private final byte[] keyToSize;
@@ -32,6 +33,7 @@ final class ListedEntries {
       String beforeEtag = beforeTime + Dates.IsoWriter.FORM + "</LastModified><ETag>&quot;";
       timeAt = beforeTime.length();
       keyToEtag = ascii(beforeEtag);
+      keyToSizeWithoutEtag = ascii(beforeTime + Dates.IsoWriter.FORM + "</LastModified><Size>");
       keyToSize = ascii(beforeEtag + "0".repeat(ListedPage.MD5_DIGITS) + AFTER_ETAG);
       String afterClass = "</StorageClass>" + owner + "</" + element + '>';
       closing = ascii(afterClass);
@@ -83,8 +85,15 @@ final class ListedEntries {
       page.fillMd5(out.add(template.keyToSize).array(), keyEnd + template.keyToEtag.length);
       out.addDecimal(page.size()).add(template.standardClosing);
     } else {
-      writeText(page.etag(), out.add(template.keyToEtag));
-      out.add(AFTER_ETAG).addDecimal(page.size());
+      ListedPage.Span etag = page.etag();
+      if (etag.length() == 0) {
+        // A client would send an empty etag to Quarry in If-Match.
+        out.add(template.keyToSizeWithoutEtag);
+      } else {
+        writeText(etag, out.add(template.keyToEtag));
+        out.add(AFTER_ETAG);
+      }
+      out.addDecimal(page.size());
       writeText(page.storageClass(), out.add(AFTER_SIZE));
       out.add(template.closing);
     }

@@ -48,6 +48,8 @@ final class ObjectReads {
                         answer(request, current, found)
                             .add("x-amz-mp-parts-count", record.getPartCount())),
                 () -> serve(call));
+          } else if (call.isProxied() && request.operation() == Operation.HEAD_OBJECT) {
+            call.respond(ProxiedHead.answer(record, () -> answer(request, record, null)));
           } else {
             call.respond(answer(request, record, null));
           }
@@ -62,7 +64,9 @@ final class ObjectReads {
         ReadConditions.OF_OBJECT.isCurrentAtCaller(request, record)
             ? Response.empty(HttpResponseStatus.NOT_MODIFIED)
             : content(request, record, part);
-    response.add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
+    if (!record.getEtag().isEmpty()) {
+      response.add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
+    }
     response.add(HttpHeaderNames.LAST_MODIFIED, Dates.http(record.getModifiedMs()));
     response.add(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     String storageClass = StorageClasses.of(record);

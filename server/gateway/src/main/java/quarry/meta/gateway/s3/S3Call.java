@@ -66,9 +66,12 @@ final class S3Call {
   }
 
   private Request build(Request.Builder question) {
-    return question
-        .setRequireComplete(exchange.head().headers().contains(REQUIRE_COMPLETE))
-        .build();
+    return question.setRequireComplete(isProxied()).build();
+  }
+
+  /** Whether the caller takes the answer for Quarry's own. */
+  boolean isProxied() {
+    return exchange.head().headers().contains(REQUIRE_COMPLETE);
   }
 
   /** Looks up the request's object. A missing one ends the call. */

@@ -2,7 +2,7 @@ package quarry.meta.gateway.s3;
 
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import java.util.List;
-import java.util.Set;
+import java.util.regex.Pattern;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.wire.MetadataEntry;
 
@@ -14,13 +14,16 @@ final class UserMetadata {
   static final String PREFIX = "x-amz-meta-";
 
   /** No S3 caller can send such a name, so the data layer records these headers under them. */
-  private static final Set<String> RECORDED_HEADERS =
-      Set.of(
-          ":cache-control",
-          ":content-disposition",
-          ":content-encoding",
-          ":content-language",
-          ":expires");
+  private static final Pattern RECORDED_HEADER =
+      Pattern.compile(
+          ":(cache-control|content-(disposition|encoding|language)|expires"
+              + "|x-amz-(server-side-encryption[a-z-]*|object-lock-[a-z-]+|version-id|restore"
+              + "|archive-status|expiration|replication-status|tagging-count"
+              + "|website-redirect-location))");
+
+  /** With this entry, the data layer states that the record has every header of its own HEAD. */
+  private static final MetadataEntry WHOLE =
+      MetadataEntry.newBuilder().setName(":headers").setValue("whole").build();
 
   private UserMetadata() {}
 
@@ -35,17 +38,38 @@ final class UserMetadata {
         .toList();
   }
 
+  /** Whether the entries are declared whole, and {@link #write} sends each as it is stored. */
+  static boolean isWhole(List<MetadataEntry> metadata) {
+    return metadata.contains(WHOLE)
+        && metadata.stream()
+            .allMatch(
+                entry ->
+                    (entry.equals(WHOLE) || isRecordedHeader(entry) || hasHeaderName(entry))
+                        && isSentAsStored(entry.getValue()));
+  }
+
+  static boolean isSentAsStored(String value) {
+    return value.contentEquals(EncodedWords.encodeIfNeeded(value));
+  }
+
+  private static boolean isRecordedHeader(MetadataEntry entry) {
+    return entry.getName().startsWith(":") && RECORDED_HEADER.matcher(entry.getName()).matches();
+  }
+
+  private static boolean hasHeaderName(MetadataEntry entry) {
+    return EncodedWords.isPrintableAscii(PREFIX + entry.getName())
+        && HttpHeaderValidationUtil.validateToken(entry.getName()) < 0;
+  }
+
   /** As in S3, names that cannot be headers are counted in {@code x-amz-missing-meta}. */
   static void write(List<MetadataEntry> metadata, Response response) {
     int missing = 0;
     for (MetadataEntry entry : metadata) {
-      String name = PREFIX + entry.getName();
-      if (RECORDED_HEADERS.contains(entry.getName())) {
+      if (isRecordedHeader(entry)) {
         response.set(entry.getName().substring(1), EncodedWords.encodeIfNeeded(entry.getValue()));
-      } else if (EncodedWords.isPrintableAscii(name)
-          && HttpHeaderValidationUtil.validateToken(name) < 0) {
-        response.add(name, EncodedWords.encodeIfNeeded(entry.getValue()));
-      } else {
+      } else if (hasHeaderName(entry)) {
+        response.add(PREFIX + entry.getName(), EncodedWords.encodeIfNeeded(entry.getValue()));
+      } else if (!entry.equals(WHOLE)) {
         missing++;
       }
     }

@@ -35,6 +35,11 @@ final class BucketRaces implements Actor {
   private static final int RACERS = 3;
   private static final int CALLS_PER_RACER = 4;
   private static final String KEY = "key";
+
+  /** Nodes answer the proxy's HEAD only for such a record. */
+  private static final PutOp WHOLE_RECORD =
+      PutOp.of(KEY, 1, "e").contentType("text/plain").metadata(":headers", "whole");
+
   private static final List<Duration> TIMEOUTS =
       List.of(Duration.ofMillis(150), Duration.ofSeconds(2));
 
@@ -127,7 +132,7 @@ final class BucketRaces implements Actor {
     return switch (action) {
       case CREATE -> new Indexed<>(session.createBucket(bucket).index(), false);
       case DELETE -> new Indexed<>(session.deleteBucket(bucket).index(), false);
-      case PUT -> new Indexed<>(session.put(bucket, PutOp.of(KEY, 1, "e")).index(), false);
+      case PUT -> new Indexed<>(session.put(bucket, WHOLE_RECORD).index(), false);
       case REMOVE -> new Indexed<>(session.delete(bucket, KEY).index(), false);
       case LIST -> list(session, node, bucket);
       case MARK, UNMARK -> {
