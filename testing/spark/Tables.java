@@ -14,6 +14,10 @@ public class Tables {
       SparkSession.builder()
           .config("spark.sql.shuffle.partitions", 2)
           .config("spark.databricks.delta.snapshotPartitions", 2)
+          // The connector must make this harmless.
+          .config("spark.hadoop.delta.enableFastS3AListFrom", true)
+          .config("spark.databricks.delta.retentionDurationCheck.enabled", false)
+          .config("spark.sql.sources.parallelPartitionDiscovery.parallelism", 2)
           .config("spark.sql.extensions", "io.delta.sql.DeltaSparkSessionExtension")
           .config(
               "spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog")
@@ -73,6 +77,8 @@ public class Tables {
     SPARK.sql("DELETE FROM delta.`" + path + "` WHERE id < 10");
     expect(SPARK.read().format("delta").load(path), "[90,4905]");
     expect(SPARK.read().format("delta").option("versionAsOf", 0).load(path), "[50,1225]");
+    SPARK.sql("VACUUM delta.`" + path + "` RETAIN 0 HOURS");
+    expect(SPARK.read().format("delta").load(path), "[90,4905]");
   }
 
   private static void iceberg() {

@@ -17,6 +17,9 @@ import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.s3a.S3AFileStatus;
 import org.apache.hadoop.fs.s3a.S3AFileSystem;
 import org.apache.hadoop.fs.s3a.S3ALocatedFileStatus;
+import org.apache.hadoop.fs.s3a.S3ListRequest;
+import org.apache.hadoop.fs.s3a.S3ListResult;
+import org.apache.hadoop.fs.statistics.DurationTrackerFactory;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,7 @@ public class QuarryFileSystem extends S3AFileSystem {
   public void initialize(URI name, Configuration original) throws IOException {
     super.initialize(name, original);
     try {
-      Optional<String> reason = Settings.reasonForPlainS3a(this, original);
+      Optional<String> reason = Settings.reasonForPlainS3a(this);
       if (reason.isPresent()) {
         Routing.logPlainS3a(getBucket(), reason.get());
       } else {
@@ -127,6 +130,19 @@ public class QuarryFileSystem extends S3AFileSystem {
   public ContentSummary getContentSummary(Path path) throws IOException {
     return route(
         path, tree -> tree.summary(makeQualified(path)), () -> super.getContentSummary(path));
+  }
+
+  @Override
+  protected S3ListResult listObjects(
+      S3ListRequest request, @Nullable DurationTrackerFactory tracker) throws IOException {
+    return super.listObjects(DeltaListing.corrected(request, this), tracker);
+  }
+
+  @Override
+  protected S3ListResult continueListObjects(
+      S3ListRequest request, S3ListResult previous, DurationTrackerFactory tracker)
+      throws IOException {
+    return super.continueListObjects(DeltaListing.corrected(request, this), previous, tracker);
   }
 
   @Override

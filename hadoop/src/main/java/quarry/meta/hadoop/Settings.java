@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.s3a.S3AFileSystem;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connector's settings for one bucket.
@@ -18,6 +19,7 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
   static final String PREFIX = "fs.s3a.quarry.";
   private static final String SEEDS = PREFIX + "seeds";
   private static final String ENDPOINT = "fs.s3a.endpoint";
+  private static final String SEEDS_ENDPOINT = PREFIX + "endpoint";
 
   static Settings of(Configuration conf) {
     long retryMs =
@@ -31,13 +33,8 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
         Duration.ofMillis(retryMs));
   }
 
-  /**
-   * Says why quarry-meta must not answer for a file system, if so.
-   *
-   * @param original the configuration before S3A applied the bucket's own settings to it
-   */
-  static Optional<String> reasonForPlainS3a(S3AFileSystem fs, Configuration original)
-      throws IOException {
+  /** Says why quarry-meta must not answer for a file system, if so. */
+  static Optional<String> reasonForPlainS3a(S3AFileSystem fs) throws IOException {
     Configuration conf = fs.getConf();
     String encryption = fs.getS3EncryptionAlgorithm().getMethod();
     if (!isSet(conf, SEEDS)) {
@@ -46,14 +43,30 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
       return Optional.of("the job has its own encryption keys");
     } else if (hasTemporaryKeys(conf)) {
       return Optional.of("the job uses a session token");
+    } else if (conf.getTrimmed("fs.s3a.change.detection.source", "")
+        .equalsIgnoreCase("versionid")) {
+      return Optional.of("the job reads by version ids");
     }
     // Another store's bucket may have the same name as a bucket of Quarry's.
-    String ownSeeds = "fs.s3a.bucket." + fs.getBucket() + ".quarry.seeds";
-    boolean hasOwnEndpoint =
-        !conf.getTrimmed(ENDPOINT, "").equals(original.getTrimmed(ENDPOINT, ""));
-    return hasOwnEndpoint && !isSet(conf, ownSeeds)
-        ? Optional.of("it has an endpoint of its own, and " + ownSeeds + " is not set")
-        : Optional.empty();
+    String quarrys = endpointOfSeeds(conf, "fs.s3a.bucket." + fs.getBucket());
+    return conf.getTrimmed(ENDPOINT, "").equals(quarrys)
+        ? Optional.empty()
+        : Optional.of(SEEDS_ENDPOINT + " does not name its endpoint");
+  }
+
+  /**
+   * The endpoint whose store the seeds describe, or null if that is unknown. Unless it is named, it
+   * is the one that was set beside them: for the bucket, in Hadoop's files, or by the job.
+   */
+  private static @Nullable String endpointOfSeeds(Configuration conf, String ofBucket) {
+    if (isSet(conf, SEEDS_ENDPOINT)) {
+      return conf.getTrimmed(SEEDS_ENDPOINT);
+    } else if (isSet(conf, ofBucket + ".endpoint")) {
+      return isSet(conf, ofBucket + ".quarry.seeds") ? conf.getTrimmed(ENDPOINT) : null;
+    }
+    Configuration site = new Configuration();
+    boolean isOfSite = isSet(site, SEEDS) || isSet(site, ofBucket + ".quarry.seeds");
+    return (isOfSite ? site : conf).getTrimmed(ENDPOINT, "");
   }
 
   private static boolean hasTemporaryKeys(Configuration conf) throws IOException {

@@ -19,7 +19,7 @@ import quarry.meta.client.ObjectInfo;
 /** Maps paths to keys, and records to the statuses that S3A would make of S3's replies. */
 record Statuses(S3AFileSystem fs) {
   /** Hadoop 3.3 uses version 1 of the AWS SDK, which removes the quotes around etags. */
-  private static final boolean HAS_FIRST_SDK =
+  static final boolean HAS_FIRST_SDK =
       Arrays.stream(AWSCredentialProviderList.class.getInterfaces())
           .anyMatch(type -> type.getName().startsWith("com.amazonaws."));
 

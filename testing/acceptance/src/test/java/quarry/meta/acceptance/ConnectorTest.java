@@ -178,6 +178,8 @@ class ConnectorTest {
   @ParameterizedTest
   @CsvSource({
     "fs.s3a.quarry.seeds, ''",
+    "fs.s3a.quarry.endpoint, https://another.test",
+    "fs.s3a.change.detection.source, versionid",
     "fs.s3a.session.token, token",
     "fs.s3a.encryption.algorithm, SSE-C"
   })
@@ -199,6 +201,9 @@ class ConnectorTest {
     settings.set(own + ".endpoint", cluster.describe().listeners().getLast().s3());
     try (S3AFileSystem files = HadoopFiles.open(bucket, settings)) {
       assertThat(usesS3(files)).isTrue();
+      try (S3AFileSystem second = HadoopFiles.open(bucket, files.getConf())) {
+        assertThat(usesS3(second)).isTrue();
+      }
     }
     settings.set(own + ".quarry.seeds", settings.get("fs.s3a.quarry.seeds"));
     try (S3AFileSystem files = HadoopFiles.open(bucket, settings)) {

@@ -30,8 +30,8 @@ import quarry.meta.storage.StorageOptions;
 final class ProxySite implements AutoCloseable {
   static final String DOMAIN = "s3.test";
   static final String BUCKET = "lake";
-  private static final String ACCESS_KEY = "AKIAQUARRYTENANT0001";
-  private static final String SECRET = "issued/by+Quarry";
+  static final String ACCESS_KEY = "AKIAQUARRYTENANT0001";
+  static final String SECRET = "issued/by+Quarry";
   private static final String LIMITED_KEY = "AKIAQUARRYLIMITED001";
   private static final Path DEPLOY = Path.of("../../deploy/haproxy").toAbsolutePath();
 
@@ -169,6 +169,11 @@ final class ProxySite implements AutoCloseable {
   /** Likewise for proxy_load.py. */
   String load(String function) throws IOException {
     return script("proxy_load.py", function);
+  }
+
+  /** Likewise for proxy_answers.py. */
+  String answers(Object... arguments) throws IOException {
+    return script("proxy_answers.py", arguments);
   }
 
   private String script(String name, Object... arguments) throws IOException {
