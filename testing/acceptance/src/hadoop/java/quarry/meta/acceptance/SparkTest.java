@@ -34,7 +34,9 @@ class SparkTest {
 
       String printed = site.run(command.stream(), Duration.ofMinutes(8));
 
-      assertThat(printed.lines()).containsExactly(tables.split(" "));
+      // VACUUM prints a line of its own.
+      assertThat(printed.lines().filter(line -> !line.startsWith("Deleted ")))
+          .containsExactly(tables.split(" "));
       assertThat(Files.readString(dir.resolve("job.err")))
           .contains("Bucket lake uses quarry-meta")
           .doesNotContain("uses plain S3A");
