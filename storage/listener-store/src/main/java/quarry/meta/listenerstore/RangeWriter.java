@@ -39,6 +39,7 @@ public final class RangeWriter implements AutoCloseable {
   private final List<RunSummary> runs = new ArrayList<>();
   private byte @Nullable [] lastDurableKey;
   private boolean finished;
+  private long rootBytes;
   private @Nullable RunWriter writer;
 
   private RangeWriter(Folder folder, int range, StoreLimits limits, LongSupplier random) {
@@ -126,6 +127,11 @@ public final class RangeWriter implements AutoCloseable {
     return finished;
   }
 
+  /** The heap that it takes to open the runs that were ended since this writer was opened. */
+  public long rootBytes() {
+    return rootBytes;
+  }
+
   /** Returns the runs that a crash would keep. */
   public List<FileInfo> files() {
     return runs.stream().map(FileInfo::of).toList();
@@ -175,6 +181,7 @@ public final class RangeWriter implements AutoCloseable {
     if (writer != null) {
       all.add(writer.finish());
       lastKey = writer.lastKey();
+      rootBytes += writer.rootBytes();
       writer = null;
     }
     Manifest.ofBase(all, isLast).write(folder, name);

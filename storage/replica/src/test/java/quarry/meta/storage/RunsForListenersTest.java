@@ -55,7 +55,7 @@ class RunsForListenersTest {
         .containsExactly("live", "rocksdb-1");
   }
 
-  private static Optional<CheckpointManifest> createRuns(TestReplica voter) {
+  static Optional<CheckpointManifest> createRuns(TestReplica voter) {
     return Calls.result(voter.checkpoints::createRuns);
   }
 

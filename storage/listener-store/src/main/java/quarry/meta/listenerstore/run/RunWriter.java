@@ -24,6 +24,9 @@ public final class RunWriter {
 
   private static final int MAX_FOLDERS_PER_ROW_OF_BASE = 1;
 
+  /** The heap that an open run takes for each key of its root, beside the key's bytes. */
+  private static final int ROOT_KEY_OVERHEAD = 48;
+
   private final PageOutput out;
   private final RowPacker packer;
   private final StoreLimits limits;
@@ -36,6 +39,7 @@ public final class RunWriter {
   private final SpareHashes spare;
   private int deletes;
   private int weight;
+  private long rootBytes;
   private KeptKeys kept = KeptKeys.NONE;
   private int keptPages;
 
@@ -144,6 +148,7 @@ public final class RunWriter {
     int rootAt = out.pages();
     root.add(new IndexEntry(Keys.after(lastKey()), 0, 0));
     writeIndex(root);
+    rootBytes = root.stream().mapToLong(entry -> entry.key().length + ROOT_KEY_OVERHEAD).sum();
     return new RunSummary(
         out.id,
         out.finish(),
@@ -155,6 +160,11 @@ public final class RunWriter {
         out.pages(),
         deletes,
         weight);
+  }
+
+  /** The heap that the finished run's root takes while the run is open. */
+  public long rootBytes() {
+    return rootBytes;
   }
 
   public byte[] lastKey() {

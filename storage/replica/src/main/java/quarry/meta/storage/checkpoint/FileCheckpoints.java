@@ -22,19 +22,13 @@ import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
 import quarry.meta.storage.StoreDroppedException;
+import quarry.meta.storage.convert.ConversionBudget;
 
 /**
  * Checkpoints as folders of hard links. Four threads keep slow steps apart: one changes the state
  * folder, one reads whole files to check them, one serves chunks, and one converts for listeners.
  */
 public final class FileCheckpoints implements Checkpoints, AutoCloseable {
-
-  /** A conversion uses no more. */
-  private static final int MAX_CONVERTING_CORES = 8;
-
-  /** So a voter with a small heap leaves converting to the listeners. */
-  private static final long HEAP_BYTES_PER_CORE = 200 << 20;
-
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, KeptCheckpoint> kept = new ConcurrentHashMap<>();
   private final Disk disk;
@@ -102,9 +96,7 @@ public final class FileCheckpoints implements Checkpoints, AutoCloseable {
 
   @Override
   public int convertingCores() {
-    Runtime machine = Runtime.getRuntime();
-    int most = Math.min(machine.availableProcessors(), MAX_CONVERTING_CORES);
-    return Math.clamp(machine.maxMemory() / HEAP_BYTES_PER_CORE, 1, most);
+    return ConversionBudget.ofThisProcess().threads();
   }
 
   @Override

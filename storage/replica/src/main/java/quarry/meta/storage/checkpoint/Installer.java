@@ -53,7 +53,7 @@ final class Installer implements AutoCloseable {
       return null;
     }
     try {
-      Conversion opened = new Conversion(disk, folder.conversion(), state.runLimits());
+      Conversion opened = Conversion.ofOwnStore(disk, folder.conversion(), state.runLimits());
       conversion = opened;
       return opened.stateMetadata();
     } catch (DamagedDataException e) {

@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.convert.Conversion;
+import quarry.meta.storage.convert.ConversionBudget;
 
 /**
  * One conversion of a voter's checkpoint, for listeners to copy. The voter does not depend on it,
@@ -38,7 +38,7 @@ final class RunsForListeners {
       if (disk.freeBytes(checkpoint) > Disk.bytesIn(checkpoint) + KEPT_FREE_BYTES) {
         LOG.info("Converting a checkpoint for listeners");
         Conversion.prepare(disk, checkpoint, work);
-        Conversion started = new Conversion(disk, work, StoreLimits.DEFAULT);
+        Conversion started = Conversion.forListeners(disk, work, ConversionBudget.ofThisProcess());
         conversion = started;
         isDone = !stopped && started.run(checkpoint);
       }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.files.Presence;
@@ -45,13 +46,13 @@ public final class Conversion {
   /** Each range ends in a short run, and leaves a few tables that straddle its ends. */
   private static final int RANGES = 16;
 
-  /** Each holds a table of every level open. The node does little else meanwhile. */
-  private static final int MAX_THREADS = 8;
-
   private final RandomGenerator random = new SecureRandom();
   private final Disk disk;
   private final Path folder;
   private final StoreLimits limits;
+  private final int threads;
+  private final long maxRootBytes;
+  private final AtomicLong rootBytes = new AtomicLong();
   private final ConversionPlan plan;
   private volatile boolean stopped;
 
@@ -73,10 +74,26 @@ public final class Conversion {
     disk.rename(store, sourceIn(folder));
   }
 
-  public Conversion(Disk disk, Path folder, StoreLimits limits) throws IOException {
+  /** A listener's conversion of the store that it will serve. */
+  public static Conversion ofOwnStore(Disk disk, Path folder, StoreLimits limits)
+      throws IOException {
+    return new Conversion(disk, folder, limits, ConversionBudget.ofThisProcess(), Long.MAX_VALUE);
+  }
+
+  /** A voter's conversion. It fails if the runs could not be checked within the budget. */
+  public static Conversion forListeners(Disk disk, Path folder, ConversionBudget budget)
+      throws IOException {
+    return new Conversion(disk, folder, StoreLimits.DEFAULT, budget, budget.heapBytes());
+  }
+
+  private Conversion(
+      Disk disk, Path folder, StoreLimits limits, ConversionBudget budget, long maxRootBytes)
+      throws IOException {
     this.disk = disk;
     this.folder = folder;
-    this.limits = limits;
+    this.limits = budget.fit(limits);
+    this.threads = budget.threads();
+    this.maxRootBytes = maxRootBytes;
     Path planFile = folder.resolve("plan");
     // Once a range has begun, another plan would give its number to other keys.
     if (!Presence.exists(planFile) && !Presence.exists(folder.resolve("runs"))) {
@@ -140,6 +157,11 @@ public final class Conversion {
 
   /** A range whose record is lost begins again, and finds some of its tables dropped. */
   private void requireWhole() throws IOException {
+    if (rootBytes.get() > maxRootBytes) {
+      throw new IOException(
+          "checking the runs would take %d bytes of heap, and only %d are spare"
+              .formatted(rootBytes.get(), maxRootBytes));
+    }
     try (ListenerStore store = ListenerStore.inspect(folder.resolve("runs"));
         ExecutorService pool = newPool()) {
       List<byte[]> splits = plan.getSplitsList().stream().map(ByteString::toByteArray).toList();
@@ -175,14 +197,14 @@ public final class Conversion {
     try (RangeWriter writer = RangeWriter.open(runs, range, limits, random::nextLong)) {
       new RangeConverter(source, bounds.get(range), bounds.get(range + 1), writer)
           .run(() -> stopped);
+      rootBytes.addAndGet(writer.rootBytes());
     } catch (RuntimeException | Error e) {
       stop();
       throw e;
     }
   }
 
-  private static ExecutorService newPool() {
-    int threads = Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREADS);
+  private ExecutorService newPool() {
     return Executors.newFixedThreadPool(
         threads, Thread.ofPlatform().name("convert").daemon().factory());
   }
