@@ -1,7 +1,7 @@
 # A client's queued reads shut out its writes
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** [a recorded history](../last-histories-of-0.4.0.md#after-the-last-fixes), model-labelled
 
 ## How it showed
@@ -12,13 +12,19 @@ Until then, no put or delete in that outage had taken over 370 ms. It showed in 
 
 ## Cause
 
-Reads and writes share `maxInFlight`, which is 65,536 by default. Queued reads can take all of it before their deadline of 10 s.
-So a failure of listeners can fail that client's writes, although the voters go on committing.
+Reads and writes shared `maxInFlight`, which is 65,536 by default. Queued reads could take all of it before their deadline of 10 s.
+So a failure of listeners could fail that client's writes, although the voters went on committing.
 
 ## Fix
 
-Not yet made. The client should keep part of its room for writes. A second client for writes has a limit of its own.
+Reads and writes are counted apart, and each may reach `maxInFlight`.
+
+Keeping part of the one limit for writes was the first plan. It would refuse reads of a program that keeps exactly `maxInFlight` of them going, and an outage of listeners would still shrink the room for writes.
+
+## Cost
+
+A client that is full of both holds twice as many calls.
 
 ## Tests
 
-None yet. The run was `testing/history/run.py ranges` with `--writes 3000 --reads 12000 --location-bytes 600 --memory 24MiB`.
+`QuarryClientTest.readsThatFillTheClientShutOutNoWrite`. The run was `testing/history/run.py ranges` with `--writes 3000 --reads 12000 --location-bytes 600 --memory 24MiB`.

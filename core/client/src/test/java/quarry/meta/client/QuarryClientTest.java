@@ -364,10 +364,29 @@ class QuarryClientTest {
   }
 
   @Test
+  void readsThatFillTheClientShutOutNoWrite() {
+    node.script = request -> request.hasWrite() ? Replies.ok(1) : null;
+    try (QuarryClient small = builder().maxInFlight(64).build()) {
+      Session patient = small.withTimeout(Duration.ofMinutes(2));
+      for (int i = 0; i < 64; i++) {
+        assertThat(patient.async().stat("bucket", "waits")).isNotDone();
+      }
+      assertThat(patient.async().stat("bucket", "one too many")).isCompletedExceptionally();
+      assertThat(patient.async().delete("bucket", "key")).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
   void fullClientRefusesAtOnceAndClosingEndsEveryCall() {
     node.script = request -> null;
     QuarryClient small = builder().maxInFlight(2).build();
-    var held = List.of(small.async().stat("bucket", "a"), small.async().stat("bucket", "b"));
+    List<CompletableFuture<?>> held =
+        List.of(
+            small.async().stat("bucket", "a"),
+            small.async().stat("bucket", "b"),
+            small.async().delete("bucket", "a"),
+            small.async().delete("bucket", "b"));
+    assertThat(small.async().stat("bucket", "c")).isCompletedExceptionally();
     assertThat(small.async().delete("bucket", "c")).isCompletedExceptionally();
     assertThat(held).noneMatch(CompletableFuture::isDone);
 

@@ -44,7 +44,10 @@ final class IoThread implements ReadTurn.Lane {
   private final EventLoop loop;
   private final Dispatcher dispatcher;
   private final int capacity;
-  private final AtomicInteger admitted = new AtomicInteger();
+
+  // Each has the whole capacity, so that reads which wait for listeners never shut out a write.
+  private final AtomicInteger admittedReads = new AtomicInteger();
+  private final AtomicInteger admittedWrites = new AtomicInteger();
 
   /** Whoever takes a call out of here owns it. So one that another thread takes is never sent. */
   private final Queue<PendingCall<?>> inbox = new ConcurrentLinkedQueue<>();
@@ -89,7 +92,7 @@ final class IoThread implements ReadTurn.Lane {
 
   @Override
   public int inFlight() {
-    return admitted.get();
+    return admittedReads.get() + admittedWrites.get();
   }
 
   @Override
@@ -109,10 +112,13 @@ final class IoThread implements ReadTurn.Lane {
 
   /** Hands the call to the loop, or returns false if the lane is full. Any thread. */
   boolean offer(PendingCall<?> call) {
+    AtomicInteger admitted = admittedLike(call);
     int before = admitted.getAndAdd(call.weight);
     if (before > 0 && before + call.weight > capacity) {
       admitted.getAndAdd(-call.weight);
-      turnedAway = true;
+      if (call.isRead()) {
+        turnedAway = true;
+      }
       return false;
     }
     call.lane = this;
@@ -145,7 +151,7 @@ final class IoThread implements ReadTurn.Lane {
    */
   void forEachUnfinished(long madeBefore, Consumer<PendingCall<?>> action) {
     // The loop changes this count before each callback, so reading it makes the list visible.
-    if (admitted.get() == 0) {
+    if (inFlight() == 0) {
       return;
     }
     for (PendingCall<?> call = oldest; call != null && call.startNanos - madeBefore < 0; ) {
@@ -174,7 +180,7 @@ final class IoThread implements ReadTurn.Lane {
     }
     call.older = null;
     call.newer = null;
-    admitted.getAndAdd(-call.weight);
+    admittedLike(call).getAndAdd(-call.weight);
   }
 
   void close() {
@@ -191,11 +197,15 @@ final class IoThread implements ReadTurn.Lane {
         });
   }
 
+  private AtomicInteger admittedLike(PendingCall<?> call) {
+    return call.isRead() ? admittedReads : admittedWrites;
+  }
+
   private boolean withdraw(PendingCall<?> call, String why) {
     if (!inbox.remove(call)) {
       return false;
     }
-    admitted.getAndAdd(-call.weight);
+    admittedLike(call).getAndAdd(-call.weight);
     call.refuse(why);
     return true;
   }
