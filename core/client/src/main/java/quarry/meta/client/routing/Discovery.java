@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -54,6 +53,7 @@ final class Discovery {
   private final RandomGenerator random;
   private final Consumer<Call> submit;
   private final Topologies topologies;
+  private final SeedSweep sweep;
   private final int order;
   private final Set<String> beingAsked = new HashSet<>();
 
@@ -75,9 +75,10 @@ final class Discovery {
       LongSupplier boundHistory,
       RandomGenerator random,
       Consumer<Call> submit,
-      BiConsumer<String, List<String>> hint) {
+      Remotes remotes) {
     this.seeds = seeds;
-    this.topologies = new Topologies(seeds, boundHistory, hint);
+    this.sweep = new SeedSweep(seeds, remotes::addressesBehind, random);
+    this.topologies = new Topologies(seeds, sweep::includes, boundHistory, remotes::hint);
     this.random = random;
     this.order = random.nextInt();
     this.submit = submit;
@@ -163,6 +164,7 @@ final class Discovery {
     if (!searching) {
       searching = true;
       searchingSince = now;
+      sweep.onSearchBegun(now);
     }
     askedAt = now;
     if (answers == 0
@@ -178,6 +180,10 @@ final class Discovery {
     targets.addAll(topologies.leaders());
     if (!listeners().isEmpty()) {
       targets.add(anyOf(listeners()));
+    }
+    String behindName = sweep.next(awaitsGreeting, now);
+    if (behindName != null) {
+      targets.add(behindName);
     }
     targets.forEach(this::ask);
   }
@@ -251,6 +257,9 @@ final class Discovery {
       Directory directory = Directory.parseFrom(reply.getBody());
       answers++;
       topologies.onDirectory(address, directory);
+      if (voters().contains(address)) {
+        sweep.onVoterAnswered();
+      }
     } catch (InvalidProtocolBufferException e) {
       problem = address + ": " + e.getMessage();
     }

@@ -18,6 +18,14 @@ public interface Network {
   /** Names more places to try for an address, besides those that its name resolves to. */
   default void hint(String address, List<String> ips) {}
 
+  /**
+   * If a seed's name was last found to have several IP addresses, returns for each an address at
+   * which {@link #open} reaches only that one.
+   */
+  default List<String> addressesBehind(String seed) {
+    return List.of();
+  }
+
   /** One connection to a node. */
   interface Connection {
     /** Sends the request under the given id, whatever id it carries. Only after {@code onOpen}. */

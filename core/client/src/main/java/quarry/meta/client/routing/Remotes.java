@@ -48,6 +48,10 @@ final class Remotes {
     network.hint(address, ips);
   }
 
+  List<String> addressesBehind(String seed) {
+    return network.addressesBehind(seed);
+  }
+
   /** Returns a copy, so that the caller may cause nodes to be added. */
   List<Remote> all() {
     return new ArrayList<>(byAddress.values());

@@ -59,8 +59,7 @@ final class Router {
     this.session = new WriteSession(this::start, this::failWaitingWrites);
     LongSupplier boundHistory =
         () -> identity.historyId() != 0 ? identity.historyId() : session.historyId();
-    this.discovery =
-        new Discovery(options.seeds(), boundHistory, random, this::start, remotes::hint);
+    this.discovery = new Discovery(options.seeds(), boundHistory, random, this::start, remotes);
     this.balancer = new Balancer(options, remotes, discovery, hedging, random, now);
     OwnerLinks owners = new OwnerLinks(options.connectionsPerNode(), remotes, hedging, random);
     this.ranges = new RangeRouter(options, discovery, owners, random, this::start, now);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import quarry.meta.protocol.wire.Directory;
 
 /**
@@ -16,6 +17,7 @@ import quarry.meta.protocol.wire.Directory;
  */
 final class Topologies {
   private final List<String> seeds;
+  private final Predicate<String> isBehindSeed;
   private final LongSupplier boundHistory;
   private final BiConsumer<String, List<String>> hint;
   private final Map<Long, Topology> byHistory = new LinkedHashMap<>();
@@ -29,8 +31,13 @@ final class Topologies {
   /**
    * @param boundHistory the history that the client's calls name, or 0 while any will do
    */
-  Topologies(List<String> seeds, LongSupplier boundHistory, BiConsumer<String, List<String>> hint) {
+  Topologies(
+      List<String> seeds,
+      Predicate<String> isBehindSeed,
+      LongSupplier boundHistory,
+      BiConsumer<String, List<String>> hint) {
     this.seeds = seeds;
+    this.isBehindSeed = isBehindSeed;
     this.boundHistory = boundHistory;
     this.hint = hint;
     this.chosen = new Topology(hint);
@@ -95,7 +102,10 @@ final class Topologies {
         .keySet()
         .removeIf(
             each ->
-                !seeds.contains(each) && !leaders.contains(each) && chosen.nodeAt(each) == null);
+                !seeds.contains(each)
+                    && !isBehindSeed.test(each)
+                    && !leaders.contains(each)
+                    && chosen.nodeAt(each) == null);
     byHistory.keySet().removeIf(each -> each != chosenHistory && !historyAt.containsValue(each));
   }
 }

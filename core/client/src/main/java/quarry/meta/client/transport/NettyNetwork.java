@@ -112,6 +112,11 @@ final class NettyNetwork implements Network {
     targets.hint(address, ips);
   }
 
+  @Override
+  public List<String> addressesBehind(String seed) {
+    return targets.addressesBehind(seed);
+  }
+
   private void flushSoon(NettyConnection connection) {
     if (unflushed.isEmpty()) {
       loop.execute(flushTask);

@@ -3,6 +3,7 @@ package quarry.meta.client.transport;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.HashSet;
@@ -26,6 +27,9 @@ final class Targets {
   record Target(
       InetSocketAddress named, Set<InetSocketAddress> addresses, @Nullable SslContext tls) {}
 
+  /** In {@code name:port/ip}, which stands for one of a name's addresses. TLS sees the name. */
+  private static final char ONLY_AT = '/';
+
   private final Executor helpers;
   private final @Nullable Supplier<SslContext> tls;
 
@@ -34,6 +38,8 @@ final class Targets {
 
   /** What the nodes say that a name stands for, which may be newer than the JVM's cached answer. */
   private final Map<String, List<String>> hints = new ConcurrentHashMap<>();
+
+  private final Map<String, List<InetSocketAddress>> lastFound = new ConcurrentHashMap<>();
 
   Targets(Executor helpers, @Nullable Supplier<SslContext> tls) {
     this.helpers = helpers;
@@ -56,7 +62,27 @@ final class Targets {
     hints.put(address, ips);
   }
 
+  /** See {@link quarry.meta.client.routing.Network#addressesBehind}. */
+  List<String> addressesBehind(String seed) {
+    var unused = find(seed); // For the next call, since the name may have gained addresses.
+    return lastFound.getOrDefault(seed, List.of()).stream()
+        .map(each -> seed + ONLY_AT + NetUtil.toAddressString(each.getAddress()))
+        .toList();
+  }
+
   private Target lookUp(String address) {
+    int split = address.indexOf(ONLY_AT);
+    if (split < 0) {
+      return lookUpName(address);
+    }
+    InetSocketAddress named = Addresses.parse(address.substring(0, split));
+    InetAddress ip = NetUtil.createInetAddressFromIpAddressString(address.substring(split + 1));
+    InetSocketAddress only =
+        new InetSocketAddress(Objects.requireNonNull(ip, address), named.getPort());
+    return new Target(named, Set.of(only), tls == null ? null : tls.get());
+  }
+
+  private Target lookUpName(String address) {
     InetSocketAddress named = Addresses.parse(address);
     Set<InetSocketAddress> found = new HashSet<>();
     hints.getOrDefault(address, List.of()).stream()
@@ -64,7 +90,9 @@ final class Targets {
         .filter(Objects::nonNull)
         .forEach(ip -> found.add(new InetSocketAddress(ip, named.getPort())));
     try {
-      found.addAll(Dialing.lookUp(address));
+      List<InetSocketAddress> resolved = Dialing.lookUp(address);
+      lastFound.compute(address, (name, before) -> resolved.size() > 1 ? resolved : null);
+      found.addAll(resolved);
     } catch (UnknownHostException e) {
       if (found.isEmpty()) {
         throw new UncheckedIOException(e);

@@ -281,6 +281,11 @@ final class ScriptedCluster implements Network {
   }
 
   @Override
+  public List<String> addressesBehind(String seed) {
+    return reached.keySet().stream().filter(address -> address.startsWith(seed + "/")).toList();
+  }
+
+  @Override
   public Connection open(String address, Events events) {
     Node node = node(reached.getOrDefault(address, address));
     node.dials++;

@@ -50,6 +50,7 @@ public final class PeerNetwork implements Transport {
   private final PeerDialer dialer;
   private final UnnamedReleases unnamedReleases;
   private final AddressBook addresses;
+  private final SeedAddresses seeds = new SeedAddresses();
   private final boolean listener;
   private final Access access;
   private final PolledLoop core;
@@ -96,7 +97,7 @@ public final class PeerNetwork implements Transport {
 
   @Override
   public void send(Peer to, Lane lane, PeerMessage message) {
-    Route route = new Route(addresses.locate(to), lane);
+    Route route = new Route(to.id().isEmpty() ? seeds.next(to) : addresses.locate(to), lane);
     PeerLink link = links.get(route);
     if (link == null) {
       if (recentlyFailed.containsKey(route)) {
