@@ -44,6 +44,17 @@ public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
     return doubts.stream().filter(ClockDoubt::isOpen).findAny().orElse(null);
   }
 
+  /** The sum of the steps that are {@link #open}. */
+  public long openStepsMs() {
+    ClockDoubt open = open();
+    return open == null ? 0 : open.netMs();
+  }
+
+  /** When the clocks were last taken as right: at a confirmation, or after a time unwatched. */
+  public long baselineMs() {
+    return restarts.isEmpty() ? 0 : restarts.get(restarts.size() - 1).toMs();
+  }
+
   /** The latest known reading of the clocks. It is the log's time, unless that is stuck ahead. */
   public long lastClockMs(long logMs) {
     ClockDoubt last = doubts.isEmpty() ? null : doubts.get(doubts.size() - 1);

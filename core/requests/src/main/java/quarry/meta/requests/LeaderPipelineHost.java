@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Clock;
 import quarry.meta.namespace.WritePipeline;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.PipelineHost;
+import quarry.meta.protocol.ClockReference;
 
 /** Connects one epoch's {@link WritePipeline} to the node's threads and to the voter that leads. */
 final class LeaderPipelineHost implements PipelineHost {
@@ -89,6 +91,16 @@ final class LeaderPipelineHost implements PipelineHost {
   @Override
   public OptionalLong clockStepSince(long millis) {
     return leadership.clocks().stepSince(millis);
+  }
+
+  @Override
+  public @Nullable ClockReference clockReference() {
+    return leadership.clocks().reference();
+  }
+
+  @Override
+  public void shareClockReference(ClockReference reference) {
+    leadership.clocks().setReference(reference);
   }
 
   @Override

@@ -81,7 +81,8 @@ public final class VoterReplica extends AbstractReplica {
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::probeState);
     this.latencyMonitor =
-        new LatencyMonitor(options, host.clock(), parts.fence(), parts.backgroundRate());
+        new LatencyMonitor(
+            options, host.clock(), clocks.stamping(parts.fence()), parts.backgroundRate());
     voters.learn(0, "", options.startupMembership(), 0);
   }
 
@@ -196,6 +197,7 @@ public final class VoterReplica extends AbstractReplica {
       } else if (message.hasPing()) {
         latencyMonitor.onPing(from, message.getPing());
       } else if (message.hasPong()) {
+        clocks.onMessage(from, message);
         latencyMonitor.onPong(from, message.getPong());
       } else if (message.getCatchUp().hasRequest()) {
         // Without a leader, the voter that is catching up may be alone in knowing of this commit.

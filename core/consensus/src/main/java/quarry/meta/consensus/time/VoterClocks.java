@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Clock;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport;
@@ -19,6 +20,7 @@ import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.protocol.ClockReference;
 import quarry.meta.protocol.TimeStep;
 
 /**
@@ -27,7 +29,8 @@ import quarry.meta.protocol.TimeStep;
  *
  * <p>Each ack carries its sender's clock. So a leader that has committed anything has heard a
  * majority, and a late ack can only make a clock seem behind, which holds the log's time and never
- * advances it. Safe on any thread.
+ * advances it. Pongs tell such a delay from a clock that is behind, and spread the leader's {@link
+ * ClockReference} among the voters. Safe on any thread.
  */
 public final class VoterClocks {
   /** The leader uses its own clock while it is this near the others: it has no network jitter. */
@@ -52,7 +55,9 @@ public final class VoterClocks {
   private final LostTime lostTime;
   private final OwnClockSteps ownSteps;
   private final Map<String, Reading> readings = new TreeMap<>();
+  private final TimedReadings timed = new TimedReadings();
   private Set<String> others = Set.of();
+  private @Nullable ClockReference reference;
 
   /**
    * The last time that was agreed or won a dispute as the later, carried forward on the monotonic
@@ -65,7 +70,7 @@ public final class VoterClocks {
   /** The clock in the last ack that had one, however old. */
   private long lastHeardMillis = Long.MAX_VALUE;
 
-  /** When a follower last reported that its clock had stepped back. */
+  /** When a follower with no timed reading last reported that its clock had stepped back. */
   private long stepBackHeardAt;
 
   /** When this voter last gave way because of its certificate. The term is 0 if it never has. */
@@ -82,12 +87,13 @@ public final class VoterClocks {
     this.stepBackHeardAt = expectedAt - MAX_AGE_NANOS;
   }
 
-  /** Returns a transport that adds this voter's clock to its acks. */
+  /** Returns a transport that adds this voter's clock to its acks and pongs. */
   public Transport stamping(Transport transport) {
     return new Transport() {
       @Override
       public void send(Peer to, Lane lane, PeerMessage message) {
-        transport.send(to, lane, message.getRaft().hasAck() ? stamped(message) : message);
+        boolean isAnswer = message.getRaft().hasAck() || message.hasPong();
+        transport.send(to, lane, isAnswer ? stamped(message) : message);
       }
 
       @Override
@@ -97,8 +103,27 @@ public final class VoterClocks {
     };
   }
 
-  private synchronized PeerMessage stamped(PeerMessage ack) {
-    return ack.toBuilder().setWallMs(ownSteps.read()).setWallLostMs(lostTime.ownMillis()).build();
+  private synchronized PeerMessage stamped(PeerMessage answer) {
+    PeerMessage.Builder stamped =
+        answer.toBuilder().setWallMs(ownSteps.read()).setWallLostMs(lostTime.ownMillis());
+    if (answer.hasPong() && reference != null) {
+      stamped
+          .getClockReferenceBuilder()
+          .setEntryNumber(reference.entryNumber())
+          .setEntryMs(reference.entryMs())
+          .setBaselineMs(reference.baselineMs())
+          .setMillis(reference.millisAt(clock.nanos()));
+    }
+    return stamped.build();
+  }
+
+  /** The newest that this voter has made as leader, or heard of from any other. */
+  public synchronized @Nullable ClockReference reference() {
+    return reference;
+  }
+
+  public synchronized void setReference(ClockReference committed) {
+    reference = committed;
   }
 
   public synchronized void setVoters(Membership membership) {
@@ -108,14 +133,19 @@ public final class VoterClocks {
             .filter(id -> !id.equals(self))
             .collect(Collectors.toSet());
     readings.keySet().retainAll(others);
+    timed.setOthers(others);
   }
 
   public synchronized void onMessage(Peer from, PeerMessage message) {
-    if (message.getRaft().hasAck() && others.contains(from.id())) {
+    if (message.hasPong()) {
+      onPong(from.id(), message);
+    } else if (message.getRaft().hasAck() && others.contains(from.id())) {
       long wall = message.getWallMs();
       long now = clock.nanos();
       Reading before = readings.put(from.id(), new Reading(wall, message.getWallLostMs(), now));
-      if (before != null && message.getWallLostMs() - before.lostMillis > NEAR_MILLIS) {
+      if (before != null
+          && message.getWallLostMs() - before.lostMillis > NEAR_MILLIS
+          && !timed.has(from.id(), now)) {
         stepBackHeardAt = now;
       }
       lastHeardMillis = wall;
@@ -123,6 +153,27 @@ public final class VoterClocks {
       if (now - expectedAt > SECONDS.toNanos(1)) {
         logMillis(0);
       }
+    }
+  }
+
+  private void onPong(String from, PeerMessage message) {
+    long askedAt = message.getPong().getPingNanos();
+    long now = clock.nanos();
+    if (!message.hasWallMs() || !TimedReadings.isRecent(askedAt, now)) {
+      return;
+    }
+    if (others.contains(from)) {
+      timed.add(from, message.getWallMs(), askedAt, now);
+    }
+    var heard = message.getClockReference();
+    if (heard.getEntryNumber() > (reference == null ? 0 : reference.entryNumber())) {
+      reference =
+          new ClockReference(
+              heard.getEntryNumber(),
+              heard.getEntryMs(),
+              heard.getBaselineMs(),
+              heard.getMillis(),
+              askedAt + (now - askedAt) / 2);
     }
   }
 
@@ -182,8 +233,9 @@ public final class VoterClocks {
   }
 
   /**
-   * For a new leader: how far the clocks have stepped forward since they read this time. Empty
-   * unless this process has run since then, and its clock agrees with the log's.
+   * For a new leader with no {@link #reference}: how far the clocks have stepped forward since they
+   * read this time. Empty unless this process has run since then, and its clock agrees with the
+   * log's.
    */
   public synchronized OptionalLong stepSince(long millis) {
     return agree(logMillis(millis), clock.wallMillis())
@@ -191,10 +243,12 @@ public final class VoterClocks {
         : OptionalLong.empty();
   }
 
-  /** Whether late acks, and no clock, may be why the log's time is behind this voter's clock. */
+  /** Whether late or missing acks, and no clock, may be why the log's time is as low as this. */
   public synchronized boolean mayBeLate(long logMillis) {
-    return clock.wallMillis() - logMillis > NEAR_MILLIS
-        && clock.nanos() - stepBackHeardAt >= MAX_AGE_NANOS;
+    long own = clock.wallMillis();
+    long now = clock.nanos();
+    return !timed.proveAtMost(logMillis + NEAR_MILLIS, own, now)
+        && now - stepBackHeardAt >= MAX_AGE_NANOS;
   }
 
   /** Returns the time now, if a majority of all voters agrees on it. */

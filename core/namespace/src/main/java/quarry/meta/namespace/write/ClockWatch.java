@@ -5,13 +5,18 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static quarry.meta.protocol.TimeStep.TOLERANCE_MS;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ClockHistory;
+import quarry.meta.protocol.ClockReference;
 import quarry.meta.protocol.Feature;
 
 /**
  * Compares the voters' time with the leader's monotonic clock at each entry. A step of that time
  * goes into the cluster's {@link ClockHistory}, in the first entry that it dates. An outage or a
- * pause of the processes is no step, since both clocks run on.
+ * pause of the processes is no step, since both clocks run on. The comparison outlives a leader in
+ * a {@link ClockReference}.
  */
 final class ClockWatch {
   private static final long SLEW_INTERVAL_MS = 1000;
@@ -30,6 +35,9 @@ final class ClockWatch {
    */
   private static final int SETTLING_INTERVALS = 5;
 
+  /** A reference that the log has left further behind has missed the clocks' drift. */
+  private static final long MAX_REFERENCE_LAG_MS = 60_000;
+
   private final PipelineHost host;
   private final LeaderSettings settings;
 
@@ -44,6 +52,10 @@ final class ClockWatch {
   // What the voters' clocks read at one moment of the monotonic clock.
   private long anchorMs;
   private long anchorNanos;
+
+  // What the last reference was made from.
+  private long sharedNanos;
+  private @Nullable Settings sharedSettings;
 
   ClockWatch(PipelineHost host, LeaderSettings settings) {
     this.host = host;
@@ -62,6 +74,9 @@ final class ClockWatch {
         || (offMs < -TOLERANCE_MS && hasSteppedBack(lastEntryMs, expectedMs))) {
       log(history().stepped(lastEntryMs, clockMs, offMs), draft);
       anchor(clockMs, nanos);
+    } else if (unsettledIntervals > 0 && !host.mayClocksBeLate(clockMs)) {
+      anchor(clockMs, nanos);
+      unsettledIntervals = 0;
     } else if (elapsedMs >= SLEW_INTERVAL_MS) {
       long lossDivisor = host.mayClocksBeLate(clockMs) ? LATE_DRIFT_DIVISOR : DRIFT_DIVISOR;
       long driftMs = Math.clamp(offMs, -elapsedMs / lossDivisor, elapsedMs / DRIFT_DIVISOR);
@@ -81,8 +96,39 @@ final class ClockWatch {
     anchorNanos = nanos;
   }
 
-  /** Only this voter's own clock tells what happened since the last leader's last entry. */
+  /** For an entry that is being proposed. Null if it would tell the other voters nothing new. */
+  @Nullable ClockReference takeReference(Totals entry) {
+    if (unsettledIntervals > 0
+        || (sharedNanos == anchorNanos && settings.decided().equals(sharedSettings))) {
+      return null;
+    }
+    sharedNanos = anchorNanos;
+    sharedSettings = settings.decided();
+    ClockHistory history = history();
+    return new ClockReference(
+        entry.payloads(),
+        entry.timeMs(),
+        history.baselineMs(),
+        anchorMs - history.openStepsMs(),
+        anchorNanos);
+  }
+
   private void takeOver(long lastEntryMs, long clockMs, long nanos, Draft draft) {
+    ClockReference reference = host.clockReference();
+    ClockHistory history = history();
+    if (reference != null
+        && reference.baselineMs() == history.baselineMs()
+        && lastEntryMs - reference.entryMs()
+            <= MAX_REFERENCE_LAG_MS + Math.max(0, history.openStepsMs())) {
+      anchor(reference.millisAt(nanos) + history.openStepsMs(), nanos);
+      unsettledIntervals = 0;
+    } else {
+      takeOverByOwnClock(lastEntryMs, clockMs, nanos, draft);
+    }
+  }
+
+  /** Every voter within reach has restarted, or the last leader's release shares no reference. */
+  private void takeOverByOwnClock(long lastEntryMs, long clockMs, long nanos, Draft draft) {
     long knownMs = history().lastClockMs(lastEntryMs);
     OptionalLong stepMs = host.clockStepSince(knownMs);
     if (stepMs.isEmpty()) {

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.protocol.ClockReference;
 import quarry.meta.protocol.Limits;
 
 /** One epoch's log entries: when each begins, what time it has, and when it is proposed. */
@@ -148,11 +149,15 @@ final class Drafts {
     totals = payload.totals();
     proposed.add(draft);
     uncommitted++;
+    ClockReference reference = clocks.takeReference(totals);
     host.propose(
         epoch,
         payload,
         index -> {
           uncommitted--;
+          if (reference != null) {
+            host.shareClockReference(reference);
+          }
           draft.committed(index, deadlines);
         });
   }

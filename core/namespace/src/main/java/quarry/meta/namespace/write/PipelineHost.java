@@ -2,7 +2,9 @@ package quarry.meta.namespace.write;
 
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Payload;
+import quarry.meta.protocol.ClockReference;
 
 /** What the write pipeline needs from the node. Called on the pipeline's thread unless stated. */
 public interface PipelineHost {
@@ -55,6 +57,14 @@ public interface PipelineHost {
   default OptionalLong clockStepSince(long millis) {
     return OptionalLong.empty();
   }
+
+  /** The newest that any leader has shared, if this voter has heard of one. */
+  default @Nullable ClockReference clockReference() {
+    return null;
+  }
+
+  /** Hands later leaders the reference of an entry that has been committed. */
+  default void shareClockReference(ClockReference reference) {}
 
   /** Whether late messages, and no clock, may have made this {@link #logMillis} as low as it is. */
   default boolean mayClocksBeLate(long logMillis) {

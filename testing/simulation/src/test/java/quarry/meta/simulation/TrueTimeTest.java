@@ -1,0 +1,144 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.node;
+import static quarry.meta.simulation.world.World.MILLIS;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.TimeStep;
+import quarry.meta.simulation.cluster.Machine;
+
+/**
+ * Holds the cluster's record of its clocks against true time, while clocks step before and during
+ * elections and outages. One voter's process always survives.
+ */
+@Tag("slow")
+@ParameterizedClass
+@MethodSource("seeds")
+class TrueTimeTest {
+  private static final long HOUR_MS = 3_600_000;
+
+  private final Story story;
+  private final Random random;
+  private final List<Machine> voters;
+  private final long originMs;
+
+  TrueTimeTest(long seed) {
+    story = new Story(seed, seed % 2 == 0 ? 3 : 5, 0);
+    random = new Random(new Random(seed).nextLong());
+    voters = story.cluster.voters();
+    originMs = voters.getFirst().clock().wallMillis() - story.world.now() / MILLIS;
+    run(2);
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, 40);
+  }
+
+  @Test
+  void aWrongTimeIsInDoubt() {
+    for (int round = 0; round < 5; round++) {
+      step(some(random.nextInt(voters.size() / 2 + 1)));
+      run(random.nextInt(9));
+      disturb(() -> step(some(random.nextInt(voters.size() + 1))));
+
+      long logMs = node(story.leader()).namespace().totals().timeMs();
+      long elapsedMs = story.world.now() / MILLIS;
+      long errorMs = logMs - originMs - elapsedMs;
+      // Simulated clocks drift by up to a twentieth.
+      if (Math.abs(errorMs) > TimeStep.TOLERANCE_MS + elapsedMs / 20) {
+        assertThat(doubts())
+            .as("round %d, with the log wrong by %d ms", round, errorMs)
+            .anyMatch(doubt -> doubt.covers(logMs) || doubt.toMs() == logMs);
+      }
+    }
+  }
+
+  @Test
+  void oneWrongClockPutsNothingInDoubt() {
+    List<Machine> wrong = some(1);
+    for (int round = 0; round < 3; round++) {
+      step(wrong);
+      run(random.nextInt(3));
+      disturb(() -> {});
+      assertThat(doubts()).as("round %d", round).isEmpty();
+    }
+  }
+
+  @Test
+  void aStepOfAllClocksCountsOnceWhoeverLeadsNext() {
+    voters.forEach(voter -> voter.clock().stepWall(HOUR_MS * MILLIS));
+    story.world.runFor(random.nextInt(1200) * MILLIS);
+    disturb(() -> {});
+
+    assertThat(doubts())
+        .singleElement()
+        .matches(doubt -> Math.abs(doubt.netMs() - HOUR_MS) < TimeStep.TOLERANCE_MS)
+        .matches(doubt -> doubt.isOpen() && doubt.toMs() == doubt.fromMs());
+  }
+
+  @Test
+  void aPauseUnderALeaderWithASlowClockIsNoStep() {
+    Machine leader = story.leader();
+    leader.clock().stepWall(-30 * SECONDS);
+    run(3);
+    long pauseNanos = (11 + random.nextInt(9)) * SECONDS;
+    for (Machine voter : voters) {
+      long laterNanos = voter.equals(leader) ? 0 : random.nextInt(300) * MILLIS;
+      node(voter).process().pause(pauseNanos + laterNanos, false);
+    }
+    story.workload.writeAt(node(leader), story.workload.putOrCreateBucket(), _ -> {});
+    run(23);
+
+    assertThat(doubts()).isEmpty();
+  }
+
+  /** Makes a fault, does something during it, and lets the cluster recover. */
+  private void disturb(Runnable meanwhile) {
+    int seconds = 1 + random.nextInt(12);
+    List<Machine> killed = new ArrayList<>();
+    switch (random.nextInt(5)) {
+      case 0 -> story.ask(story.leader(), voter -> voter.transferLeadership(null));
+      case 1 -> voters.forEach(voter -> story.isolate(List.of(voter)));
+      case 2 -> voters.forEach(voter -> node(voter).process().pause(seconds * SECONDS, false));
+      case 3 -> killed.add(story.leader());
+      default -> killed.addAll(some(1 + random.nextInt(voters.size() - 1)));
+    }
+    killed.forEach(Machine::kill);
+    meanwhile.run();
+    run(seconds);
+    story.heal();
+    killed.forEach(Machine::start);
+    story.write();
+    run(3);
+  }
+
+  private List<Machine> some(int count) {
+    List<Machine> shuffled = new ArrayList<>(voters);
+    Collections.shuffle(shuffled, random);
+    return shuffled.subList(0, count);
+  }
+
+  private void step(List<Machine> machines) {
+    long stepMs = random.nextBoolean() ? HOUR_MS : -HOUR_MS;
+    machines.forEach(machine -> machine.clock().stepWall(stepMs * MILLIS));
+  }
+
+  private List<ClockDoubt> doubts() {
+    return ClockDoubt.in(node(story.leader()).namespace().settings().ofData());
+  }
+
+  private void run(int seconds) {
+    story.world.runFor(seconds * SECONDS);
+  }
+}
