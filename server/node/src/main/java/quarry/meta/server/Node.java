@@ -49,6 +49,7 @@ public final class Node {
   private final AccessChoice accessChoice = new AccessChoice();
   private final FailureNotice notice = new FailureNotice(accessChoice);
   private long diskErrors;
+  private boolean hasFailed;
 
   /** Whether the last life ended because {@code bootstrap} has made this voter a founder. */
   private boolean isFounding;
@@ -130,7 +131,15 @@ public final class Node {
     try {
       node.awaitOwnAddress();
       for (Vouching now = vouching; !node.stopAsked.isDone(); now = now.afterFailure()) {
-        NodeConfig config = node.currentConfig();
+        NodeConfig config;
+        try {
+          config = node.currentConfig();
+        } catch (IOException e) {
+          // It was read at the start, and may share the disk that is failing.
+          LOG.error("Cannot read {}, and will try again: {}", node.configFile, e.toString());
+          node.pause();
+          continue;
+        }
         node.live(config, now).ifPresent(failure -> node.onFailure(config, failure));
         if (node.isFounding) {
           node.becomeFounder(config);
@@ -153,6 +162,7 @@ public final class Node {
 
   /** A disk error that outlasts a reopening may be a bad sector, which no reopening mends. */
   private void onFailure(NodeConfig config, Throwable failure) {
+    hasFailed = true;
     notice.show(config, failure);
     if (isDiskError(failure) && ++diskErrors % 2 == 0) {
       try {
@@ -197,7 +207,16 @@ public final class Node {
   /** One life: from opening the folder until the node is stopped or fails. Returns the failure. */
   private Optional<Throwable> live(NodeConfig config, Vouching vouching) throws IOException {
     try (OpenParts openParts = new OpenParts()) {
-      Access access = openParts.keep(accessChoice.open(config));
+      Access access;
+      try {
+        access = openParts.keep(accessChoice.open(config));
+      } catch (IOException e) {
+        if (!hasFailed) {
+          throw e;
+        }
+        LOG.error("Cannot read this node's keys, and will try again: {}", e.toString());
+        return Optional.of(e);
+      }
       ReplicaHost host;
       try {
         UpgradePath.check(config, access);

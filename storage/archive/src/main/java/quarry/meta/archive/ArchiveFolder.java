@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -133,7 +134,9 @@ record ArchiveFolder(Path path) implements ArchiveStore {
   private Path unusedNextManifest() throws IOException {
     Path next = path.resolve("manifest.next");
     Files.deleteIfExists(next);
-    return next;
+    // The token of a base's pin holds objects' keys.
+    return Files.createFile(
+        next, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
   private static DurableFiles.Contents<Manifest> encode(Manifest manifest) {

@@ -40,6 +40,7 @@ class ArchiverTest extends ArchiveFixture {
       Archive archive = churn(archiver, 3);
       for (Path file :
           List.of(
+              folderOf(archive).manifest(),
               folderOf(archive).pathOf(archive.files().getFirst()),
               folderOf(archive).pathOf(archive.manifest.getBases(0)))) {
         assertThat(Files.getPosixFilePermissions(file)).containsOnly(OWNER_READ, OWNER_WRITE);

@@ -27,7 +27,7 @@ final class DataFolder implements AutoCloseable {
   private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
 
   /** The identity's version keeps out a release that could misread any part of the folder. */
-  private static final StoredFile<Identity> FORMAT = formatAt(FormatLevel.NEWEST);
+  static final StoredFile<Identity> FORMAT = formatAt(FormatLevel.NEWEST);
 
   /** Makes a part at a path. */
   interface Creator {

@@ -31,12 +31,12 @@ public final class StoppedFolder implements AutoCloseable {
 
   public StoppedFolder(Path root) throws IOException {
     this.root = root;
-    this.identity =
-        DataFolder.identityIn(root)
-            .orElseThrow(
-                () ->
-                    new IOException(
-                        root + " is not a node's data folder: it has no readable 'identity'"));
+    try {
+      this.identity = DataFolder.FORMAT.readForRescue(root.resolve(DataFolder.IDENTITY));
+    } catch (DamagedDataException e) {
+      throw new IOException(
+          root + " is not a node's data folder: it has no readable 'identity'", e);
+    }
     Path lockFile = root.resolve(DataFolder.LOCK);
     this.lock = Presence.exists(lockFile) ? share(lockFile) : null;
   }

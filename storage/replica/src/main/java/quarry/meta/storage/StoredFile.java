@@ -20,6 +20,8 @@ public final class StoredFile<M extends MessageLite> {
   /** The largest such file is a manifest, at about 40 bytes for each file of a checkpoint. */
   private static final int MAX_BYTES = 16 << 20;
 
+  private static final int MAX_MENDED_BYTES = 512;
+
   private final int magic;
   private final int version;
   private final Parser<M> parser;
@@ -50,6 +52,28 @@ public final class StoredFile<M extends MessageLite> {
       throw new DamagedDataException(file + " is far too long");
     }
     return decode(ByteBuffer.wrap(Files.readAllBytes(file)), file.toString());
+  }
+
+  /** As {@link #read}, but mends one flipped bit of a tiny file, which its checksum identifies. */
+  public M readForRescue(Path file) throws IOException {
+    try {
+      return read(file);
+    } catch (DamagedDataException damage) {
+      if (Files.notExists(file) || Files.size(file) > MAX_MENDED_BYTES) {
+        throw damage;
+      }
+      byte[] stored = Files.readAllBytes(file);
+      for (int bit = 0; bit < Byte.SIZE * stored.length; bit++) {
+        byte[] mended = stored.clone();
+        mended[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+        try {
+          return decode(ByteBuffer.wrap(mended), file.toString());
+        } catch (DamagedDataException _) {
+          // It was not this bit.
+        }
+      }
+      throw damage;
+    }
   }
 
   public ByteBuffer encode(M message) {

@@ -30,6 +30,7 @@ import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.storage.DamagedDataException;
@@ -55,7 +56,8 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
    * @param committedIndex the last entry that is known to be committed. Those after it may never
    *     have been acknowledged, and the cluster may have acknowledged others in their place
    * @param changesInDoubt how many changes to buckets and objects those entries make
-   * @param committedMs the log's time at that entry, or 0 if it had none yet
+   * @param committedMs the log's time at that entry, or the start of any doubt about that time. 0
+   *     if it had none yet
    * @param problems what was found that could hide later entries
    */
   public record Reach(
@@ -155,8 +157,16 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
         reached.getIndex(),
         committedIndex,
         changesInDoubt,
-        committedMs,
+        earliestTrueMs(committedMs),
         List.copyOf(problems));
+  }
+
+  /** While clocks are in doubt, the log's time may be ahead of the writers' own. */
+  private long earliestTrueMs(long logMs) {
+    return ClockDoubt.decode(settings.get(ClockDoubt.SETTING)).stream()
+        .filter(doubt -> doubt.isOpen() || doubt.toMs() >= logMs)
+        .mapToLong(doubt -> Math.max(0, doubt.fromMs()))
+        .reduce(logMs, Math::min);
   }
 
   private void commit(long index) {

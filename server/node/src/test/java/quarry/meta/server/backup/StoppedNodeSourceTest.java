@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ import net.jpountz.lz4.LZ4FrameOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
@@ -45,9 +47,12 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Request;
@@ -186,6 +191,39 @@ class StoppedNodeSourceTest {
     try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
       assertThat(survivor.reach().problems()).anyMatch(problem -> problem.contains("is damaged"));
       assertBackedUp(survivor, 39);
+    }
+  }
+
+  @Test
+  void aTimeInDoubtIsReplacedByTheStartOfThatDoubt() throws IOException {
+    ClockHistory clocks =
+        new ClockHistory(
+            List.of(
+                new ClockDoubt(1000, 2000, false, 0, 0, 0),
+                new ClockDoubt(4000, 10_000, false, 0, 0, 0)),
+            List.of());
+    ByteString doubts = Objects.requireNonNull(clocks.settings().get(ClockDoubt.SETTING));
+    Row row = Settings.toRow(new PayloadExtension.Setting(ClockDoubt.SETTING, doubts));
+    write(true, 40, storage -> storage.store().write(List.of(row)));
+
+    try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
+      assertThat(survivor.reach().committedMs()).isEqualTo(4000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"identity,false", "identity,true", "state/live,false", "state/live,true"})
+  void aFlippedBitInASmallFileHidesNoData(String name, boolean restarted) throws IOException {
+    write(true, 40, storage -> storage.log().compact(STORED_INDEX, 0));
+    byte[] bytes = Files.readAllBytes(data().resolve(name));
+    bytes[9] ^= 4;
+    Files.write(data().resolve(name), bytes);
+    if (restarted) {
+      write(true, 0, _ -> {});
+    }
+
+    try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
+      assertBackedUp(survivor, 40);
     }
   }
 

@@ -48,7 +48,7 @@ public final class StateFolder {
 
   /** Returns the live store of a node that is not running, even a condemned one. Only reads. */
   public static Path liveIn(Path root) throws IOException {
-    long generation = POINTER.read(root.resolve(POINTER_NAME)).getGeneration();
+    long generation = POINTER.readForRescue(root.resolve(POINTER_NAME)).getGeneration();
     if (Conversion.existsIn(conversion(root, generation))) {
       throw new IOException(
           root + " is half converted. Start the listener, which needs no cluster to finish that");

@@ -1,5 +1,6 @@
 package quarry.meta.storage.log;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.files.Presence;
+import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
 
@@ -43,6 +45,8 @@ public final class ColdLog implements AutoCloseable {
 
   /** Not the log's own reader, so that a long backlog here does not hold up a replica. */
   private final DiskWorker reader;
+
+  private final FailedReads failedReads = new FailedReads();
 
   // Guarded by this.
   private final NavigableSet<ColdSegment> joined = new TreeSet<>(ColdSegment.BY_END);
@@ -198,10 +202,15 @@ public final class ColdLog implements AutoCloseable {
       return List.of();
     }
     try {
-      return read(segment, from, maxBytes);
+      List<Entry> entries = read(segment, from, maxBytes);
+      failedReads.forget(from);
+      return entries;
+    } catch (DamagedDataException | EOFException | NoSuchFileException e) {
+      giveUp(segment, e);
+      return List.of();
     } catch (IOException e) {
       // A refusal to open it, as with too many open files, says nothing against the file.
-      if (e instanceof NoSuchFileException || !(e instanceof FileSystemException)) {
+      if (!(e instanceof FileSystemException) && failedReads.isLasting(from, System.nanoTime())) {
         giveUp(segment, e);
       }
       return List.of();

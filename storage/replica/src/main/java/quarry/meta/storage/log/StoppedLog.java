@@ -3,6 +3,7 @@ package quarry.meta.storage.log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,6 +20,8 @@ import quarry.meta.storage.format.SegmentStart;
  * node it passes over damage: the hash chain shows which entries lead on from a position.
  */
 public final class StoppedLog {
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+
   /** A segment whose start could be read, and the index after which its entries follow. */
   private record Part(SegmentFile file, long baseIndex) {}
 
@@ -75,7 +78,7 @@ public final class StoppedLog {
     }
     for (SegmentFile file : files) {
       try {
-        SegmentStart start = scan(file).start();
+        SegmentStart start = new SegmentScan(file, read(file).bytes()).start();
         if (start != null) {
           parts.add(new Part(file, start.getIndex()));
           holdsStart |= isReached(start.getIndex(), start.getHash());
@@ -96,7 +99,12 @@ public final class StoppedLog {
       return;
     }
     try {
-      SegmentScan scan = scan(part.file());
+      PatientRead read = read(part.file());
+      if (!read.unreadable().isEmpty()) {
+        problems.add(
+            part.file().path() + " cannot be read at byte " + read.unreadable().getFirst());
+      }
+      SegmentScan scan = new SegmentScan(part.file(), read.bytes());
       scan.start();
       scan.entries(
           part.baseIndex() + 1,
@@ -123,11 +131,12 @@ public final class StoppedLog {
     return index == reached.getIndex() && hash == reached.getHash();
   }
 
-  private static SegmentScan scan(SegmentFile file) throws IOException {
+  private static PatientRead read(SegmentFile file) throws IOException {
     long size = Files.size(file.path());
     if (size > LogRecovery.MAX_FILE_BYTES) {
       throw file.damagedAt(LogRecovery.MAX_FILE_BYTES);
     }
-    return new SegmentScan(file, Disk.read(file.path(), 0, (int) size));
+    return PatientRead.of(
+        (at, length) -> Disk.read(file.path(), at, length), (int) size, RETRY_PAUSE);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -77,6 +78,27 @@ class ColdLogTest {
       assertThat(read(log, baseOf(files.get(2)) + 1, 4000)).isEmpty();
       assertHoldsAfter(log, baseOf(files.get(3)));
       assertDetached(log, baseOf(files.get(2)));
+    }
+  }
+
+  @Test
+  void aFailedReadDeletesNothing(@TempDir Path elsewhere) throws IOException {
+    Path file = fill().get(2);
+    try (FileLog log = open()) {
+      Path away = Files.move(file, elsewhere.resolve("segment"));
+      // A folder can be opened, but not read.
+      Files.createDirectory(file);
+      assertThat(read(log, baseOf(file) + 1, 4000)).isEmpty();
+      Files.move(away, file, StandardCopyOption.REPLACE_EXISTING);
+      assertHoldsAfter(log, 0);
+    }
+  }
+
+  @Test
+  void anEntryIsGivenUpOnlyAfterFailingInTenDifferentSeconds() {
+    FailedReads reads = new FailedReads();
+    for (long ms = 0; ms <= 9000; ms += 100) {
+      assertThat(reads.isLasting(7, ms * 1_000_000)).isEqualTo(ms == 9000);
     }
   }
 
