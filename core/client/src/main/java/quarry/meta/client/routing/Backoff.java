@@ -23,6 +23,11 @@ final class Backoff {
     this.maxNanos = maxNanos;
   }
 
+  static Backoff afterRefusals(RandomGenerator random) {
+    return new Backoff(
+        TimeUnit.MILLISECONDS.toNanos(2), TimeUnit.MILLISECONDS.toNanos(100), random);
+  }
+
   /** Failures during a pause come from requests sent before it, so they do not lengthen it. */
   void fail(long now) {
     if (!isPausing(now)) {

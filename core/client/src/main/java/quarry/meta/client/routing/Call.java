@@ -59,6 +59,9 @@ public abstract class Call {
   /** Whether its next attempt goes to the owner of its key, and is no hedge. */
   boolean routed;
 
+  /** Set once a leader has refused this write. */
+  @Nullable RefusedWrite refused;
+
   boolean done;
   @Nullable String lastProblem;
 

@@ -300,6 +300,11 @@ public final class Dispatcher {
     if (call.search != null) {
       call.search.onRefused(reply);
     }
+    if (call.kind == Call.Kind.WRITE && reply.getError() == ErrorCode.UNAVAILABLE) {
+      router.onWriteRefused(call, remote);
+    } else if (!call.isRead()) {
+      remote.pauseWrites(now);
+    }
     remote.onRefused(reasonIn(reply), now);
     retry(call, describe(remote, reply));
   }

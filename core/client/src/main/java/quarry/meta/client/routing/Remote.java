@@ -36,6 +36,11 @@ final class Remote {
   private final List<Link> links = new ArrayList<>();
   private final Backoff reconnects;
   private final Backoff refusals;
+
+  /** Leaves out refused reads, which reach a leader when the listeners fail. */
+  private final Backoff writeRefusals;
+
+  private long servedWrites;
   private int turn;
   private boolean everOpen;
   private boolean forCalls;
@@ -65,7 +70,8 @@ final class Remote {
   Remote(
       String address, Network network, Link.Observer observer, RandomGenerator random, long now) {
     this.reconnects = new Backoff(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(250), random);
-    this.refusals = new Backoff(MILLISECONDS.toNanos(2), MILLISECONDS.toNanos(100), random);
+    this.refusals = Backoff.afterRefusals(random);
+    this.writeRefusals = Backoff.afterRefusals(random);
     this.address = address;
     this.network = network;
     this.observer = observer;
@@ -176,6 +182,7 @@ final class Remote {
 
   void onServed(Attempt attempt, long now) {
     if (attempt.call.kind == Call.Kind.WRITE) {
+      servedWrites++;
       gathering.onAnswered(now - attempt.sentAt);
     }
     progressAt = now;
@@ -187,11 +194,30 @@ final class Remote {
     if (!refusals.isPausing(now)) {
       refusals.succeed();
     }
+    if (!writeRefusals.isPausing(now)) {
+      writeRefusals.succeed();
+    }
   }
 
   void onRefused(String reason, long now) {
     refusals.fail(now);
     problem = reason;
+  }
+
+  /** A refusal may hold for every write. */
+  void pauseWrites(long now) {
+    writeRefusals.fail(now);
+  }
+
+  /** As {@link #isRefusing}, for the calls that only a leader takes. */
+  boolean isRefusingWrites(long now) {
+    return wrongNode
+        || writeRefusals.isPausing(now)
+        || (writeRefusals.isFailing() && load > owedReads);
+  }
+
+  long servedWrites() {
+    return servedWrites;
   }
 
   void onHeard(long now) {

@@ -3,6 +3,7 @@ package quarry.meta.client.routing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -23,6 +24,7 @@ final class Router {
   private final InFlight inFlight;
   private final Hedging hedging;
   private final RangeRouter ranges;
+  private final RandomGenerator random;
 
   // Within each of the first three queues, all calls wait for the same thing.
   private final ArrayDeque<Call> reads = new ArrayDeque<>();
@@ -31,13 +33,17 @@ final class Router {
   /** Writes that have their ids. Those that have none may be waiting for these to end. */
   private final ArrayDeque<Call> retries = new ArrayDeque<>();
 
+  /** Writes that have been refused repeatedly. Each waits by itself, and they are tried last. */
+  private final ArrayDeque<Call> aside = new ArrayDeque<>();
+
   private final ArrayDeque<Call> others = new ArrayDeque<>();
   private final ArrayDeque<Call> held = new ArrayDeque<>();
 
   /** Reads and writes may share a connection, and take turns at its room. */
   private boolean readsGoFirst;
 
-  private final List<ArrayDeque<Call>> queues = List.of(others, retries, writes, reads, held);
+  private final List<ArrayDeque<Call>> queues =
+      List.of(others, retries, writes, aside, reads, held);
 
   /** The time of the input being handled. */
   private long now;
@@ -51,6 +57,7 @@ final class Router {
       RandomGenerator random,
       long now) {
     this.remotes = remotes;
+    this.random = random;
     this.inFlight = inFlight;
     this.now = now;
     this.hedging = hedging;
@@ -81,9 +88,25 @@ final class Router {
   void route(Call call) {
     ArrayDeque<Call> queue = queueFor(call);
     boolean mustQueue =
-        (!queue.isEmpty() && !queue.equals(others)) || (queue.equals(writes) && !retries.isEmpty());
+        queue.equals(aside)
+            || (!queue.isEmpty() && !queue.equals(others))
+            || (queue.equals(writes) && !retries.isEmpty());
     if (mustQueue || !trySend(call)) {
       queue.add(call);
+    }
+  }
+
+  /** Decides who waits after a leader has called itself unavailable for a write. */
+  void onWriteRefused(Call call, Remote leader) {
+    RefusedWrite refused = call.refused;
+    if (refused == null || !refused.leader.equals(leader)) {
+      refused = new RefusedWrite(leader, random);
+      call.refused = refused;
+    }
+    if (!refused.onRefused(now)) {
+      leader.pauseWrites(now);
+    } else if (call.stamped && !call.mayHappen()) {
+      session.unstamp(call); // Or the session would fill up behind it.
     }
   }
 
@@ -101,13 +124,27 @@ final class Router {
     if (readsGoFirst && drainReads()) {
       readsGoFirst = false;
     }
-    int waitingWrites = retries.size() + writes.size();
+    int waitingWrites = retries.size() + writes.size() + aside.size();
     drainInOrder(retries);
     if (retries.isEmpty()) {
       drainInOrder(writes);
     }
-    readsGoFirst |= retries.size() + writes.size() < waitingWrites;
+    drainAside();
+    readsGoFirst |= retries.size() + writes.size() + aside.size() < waitingWrites;
     drainReads();
+  }
+
+  private void drainAside() {
+    for (int left = aside.size(); left > 0; left--) {
+      Call call = aside.removeFirst();
+      RefusedWrite refused = Objects.requireNonNull(call.refused);
+      if (refused.isPausing(now) && refused.leader.address.equals(discovery.leader())) {
+        aside.add(call);
+      } else if (!trySend(call)) {
+        aside.add(call);
+        return;
+      }
+    }
   }
 
   /** Returns whether any left. */
@@ -173,7 +210,11 @@ final class Router {
   }
 
   boolean hasWaiting() {
-    return !reads.isEmpty() || !writes.isEmpty() || !retries.isEmpty() || !others.isEmpty();
+    return !reads.isEmpty()
+        || !writes.isEmpty()
+        || !retries.isEmpty()
+        || !aside.isEmpty()
+        || !others.isEmpty();
   }
 
   /** Whether calls wait that a better picture of the cluster could help. */
@@ -188,6 +229,7 @@ final class Router {
   boolean needsVoters() {
     return !writes.isEmpty()
         || !retries.isEmpty()
+        || !aside.isEmpty()
         || (!others.isEmpty()
             && others.stream().anyMatch(call -> call.node == null && !call.isPausing(now)));
   }
@@ -222,6 +264,9 @@ final class Router {
     if (call.isRead()) {
       return call.node == null && call.tooSmall.isEmpty() && call.search == null ? reads : others;
     }
+    if (call.refused != null && call.refused.standsAside()) {
+      return aside;
+    }
     if (call.stamped) {
       return retries;
     }
@@ -249,7 +294,7 @@ final class Router {
       link = call.tooSmall.isEmpty() ? linkForRead(call) : balancer.pickBeyond(call.tooSmall, now);
     } else {
       Remote leader = leader();
-      link = leader == null ? null : linkTo(leader, call, leader.isRefusing(now));
+      link = leader == null ? null : linkTo(leader, call, leader.isRefusingWrites(now));
     }
     if (link == null || link.isFull() || (WriteSession.needsId(call) && !session.stamp(call))) {
       return call.done;

@@ -21,10 +21,22 @@ final class Topology {
   private List<String> listeners = List.of();
   private @Nullable String leader;
   private long term;
+
+  /** Who was said to lead that term. A redirect changes only {@link #leader}. */
+  private String termLeader = "";
+
   private RangeOwners owners = RangeOwners.getDefaultInstance();
 
   /** The address that last named itself as the leader, until it says otherwise or fails. */
   private @Nullable String claimant;
+
+  /** The voters that last named the leader of a lower term than {@link #term}, with that term. */
+  private final Map<String, Long> lowerTerms = new HashMap<>();
+
+  /**
+   * The terms that most voters have contradicted, with their leaders. Listeners may repeat them.
+   */
+  private final Map<Long, String> lostLeaders = new HashMap<>();
 
   /**
    * @param hint takes the IP addresses that a node has found for a name
@@ -72,13 +84,22 @@ final class Topology {
       zones.clear();
       directory.getListenersList().forEach(node -> zones.put(node.getAddress(), node.getZone()));
     }
-    boolean current = directory.getTerm() >= term;
+    if (isOutvoted(from, directory)) {
+      lostLeaders.put(term, termLeader);
+      term = directory.getTerm();
+      lowerTerms.clear();
+    }
+    boolean current = directory.getTerm() >= term && (voters.contains(from) || !isLost(directory));
     if (directory.getVotersCount() > 0 && (current || voters.isEmpty())) {
       voters = addresses(directory.getVotersList());
     }
     // A deposed leader that is cut off still names itself, but under an older term.
     if (current && !directory.getLeader().getAddress().isEmpty()) {
+      if (directory.getTerm() > term) {
+        lowerTerms.clear();
+      }
       term = directory.getTerm();
+      termLeader = directory.getLeader().getAddress();
       follow(directory.getLeader());
       claimant = from.equals(leader) ? from : claimant;
     }
@@ -88,11 +109,31 @@ final class Topology {
             each -> !each.equals(leader) && !voters.contains(each) && !listeners.contains(each));
   }
 
+  /**
+   * Terms fall when all voters go back to old disks. Late answers look the same, but then cost only
+   * a refusal, since any voter can raise the term again. No check of a read depends on this.
+   */
+  private boolean isOutvoted(String from, Directory directory) {
+    long named = directory.getTerm();
+    if (named >= term || directory.getLeader().getAddress().isEmpty() || !voters.contains(from)) {
+      return false;
+    }
+    lowerTerms.put(from, named);
+    long agreeing =
+        voters.stream().filter(each -> lowerTerms.getOrDefault(each, -1L) == named).count();
+    return !hasLiveLeader() && agreeing > voters.size() / 2;
+  }
+
+  private boolean isLost(Directory directory) {
+    return directory.getLeader().getAddress().equals(lostLeaders.get(directory.getTerm()));
+  }
+
   void follow(NodeAddress named) {
     leader = place(named);
   }
 
   void onSilent(String address) {
+    lowerTerms.remove(address);
     if (address.equals(claimant)) {
       claimant = null;
     }

@@ -108,11 +108,15 @@ final class WriteSession {
     return true;
   }
 
-  /** Lets go of finished writes. */
+  /** Lets go of finished writes, and of the ids that {@link #unstamp} took. */
   void dropSettled() {
-    while (!unsettled.isEmpty() && unsettled.getFirst().done) {
+    while (!unsettled.isEmpty() && !holds(unsettled.getFirst(), nextSequence - unsettled.size())) {
       unsettled.removeFirst();
     }
+  }
+
+  private static boolean holds(Call call, long sequence) {
+    return !call.done && call.request.getWriteId().getSequence() == sequence;
   }
 
   /** The cluster has forgotten the session under which this write was sent. */

@@ -27,6 +27,32 @@ class RestoredClusterTest {
   }
 
   @Test
+  void votersOnOldDisksOutvoteTheTermThatAListenerOfTheLostBranchRepeats() {
+    cluster.call(WRITE);
+    cluster.node("l1").staleDirectory = cluster.directory();
+    cluster.restore("v3");
+    cluster.historyId = 1;
+    cluster.node("v1").kill();
+
+    assertThat(cluster.call(WRITE).from).isEqualTo("v3");
+    assertThat(cluster.stream(WRITE, 20_000, 1)).allMatch(write -> write.tookMs == 1);
+  }
+
+  @Test
+  void oneVoterOfALowerTermDrawsNoWrites() {
+    cluster.elect("v3");
+    Directory deposed = cluster.directory();
+    cluster.elect("v1");
+    cluster.call(WRITE);
+    cluster.node("v3").staleDirectory = deposed;
+    cluster.node("l1").staleDirectory = deposed;
+    cluster.node("v1").kill();
+
+    cluster.call(WRITE);
+    assertThat(cluster.node("v3").writes).isEmpty();
+  }
+
+  @Test
   void aListenerThatIsLeftOverDoesNotHideTheNextLeader() {
     cluster.node("l1").staleDirectory = cluster.directory();
     cluster.restore("v1");

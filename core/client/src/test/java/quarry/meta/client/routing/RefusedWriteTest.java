@@ -1,0 +1,68 @@
+package quarry.meta.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Write;
+
+/** A call that the leader keeps refusing holds up no other write. */
+class RefusedWriteTest {
+  private static final Request WRITE =
+      Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();
+  private static final Request BATCH =
+      Request.newBuilder().setWrite(Write.newBuilder().setBatch(Batch.newBuilder())).build();
+
+  private final ScriptedCluster cluster = new ScriptedCluster(0, RoutingOptions.of(List.of("v1")));
+  private final ScriptedCluster.Node leader = cluster.node("v1");
+
+  RefusedWriteTest() {
+    cluster.call(WRITE);
+  }
+
+  @Test
+  void moreWritesThanASessionHoldsPassARefusedBatch() {
+    leader.script = request -> isBatch(request) ? Replies.unavailable("later") : Replies.ok(1);
+    ScriptedCluster.Result batch = cluster.start(BATCH);
+    cluster.run(500);
+
+    assertThat(cluster.call(WRITE).tookMs).isLessThan(130);
+    assertThat(cluster.stream(WRITE, 2000, Limits.UNSETTLED_WRITES / 1000))
+        .allMatch(write -> write.code() == ErrorCode.OK && write.tookMs < 5);
+    assertThat(leader.writes).filteredOn(RefusedWriteTest::isBatch).hasSizeBetween(10, 50);
+    leader.script = request -> Replies.ok(1);
+    assertThat(cluster.finish(batch).code()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void aBatchInDoubtKeepsItsId() {
+    leader.script = request -> Replies.error(ErrorCode.OUTCOME_UNKNOWN, "");
+    ScriptedCluster.Result batch = cluster.start(BATCH);
+    leader.script = request -> isBatch(request) ? Replies.unavailable("later") : Replies.ok(1);
+
+    // Only its first three refusals pause the others, for about 2, 4 and 8 ms.
+    assertThat(cluster.stream(WRITE, 300, 1)).allMatch(write -> write.tookMs < 25);
+    assertThat(cluster.finish(batch).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(leader.writes.stream().filter(RefusedWriteTest::isBatch).distinct()).hasSize(1);
+  }
+
+  @Test
+  void readsThatTheLeaderRefusesDelayNoWrite() {
+    leader.script = request -> request.hasWrite() ? Replies.ok(1) : Replies.overloaded("busy");
+    cluster.start(Request.newBuilder().setStat(Stat.newBuilder()).build(), "v1", true);
+
+    assertThat(cluster.stream(WRITE, 1000, 1)).allMatch(write -> write.tookMs == 1);
+    assertThat(leader.reads).hasSizeGreaterThan(5);
+  }
+
+  private static boolean isBatch(Request request) {
+    return request.getWrite().hasBatch();
+  }
+}
