@@ -28,3 +28,6 @@ A client that is full of both holds twice as many calls.
 ## Tests
 
 `QuarryClientTest.readsThatFillTheClientShutOutNoWrite`. The run was `testing/history/run.py ranges` with `--writes 3000 --reads 12000 --location-bytes 600 --memory 24MiB`.
+
+That run had counted as passed, so both rigs now fail on such a write. Failing on every failed write would fail on busy machines, since some callers wait only 150 ms.
+The fault rig has one writer that waits a minute, and keeps a fault of listeners in force until one of its writes has ended. The recorder excuses a write that waited through a second in which its client, or all writes, stood still.

@@ -159,6 +159,25 @@ def views(history):
                 yield bucket, objects[bucket], total[bucket], view
 
 
+def writes_go_on(history):
+    """No write of this release's Java client fails while only listeners are harmed.
+
+    A busy machine excuses one that waited through a second in which that client ended no call, or nobody's
+    write was answered. HTTP callers are left out, since they may have called the harmed listener.
+    """
+    java = [call for call in history.calls if call["via"] == "java"]
+    lively = {call["end"] // 10**9 for call in java} & {
+        call["end"] // 10**9 for call in history.answered if "effects" in call
+    }
+    failed = [call for call in java if "effects" in call and call["outcome"] in FAILURES]
+    for fault, following in pairwise(history.events["fault"]):
+        for call in failed if fault.get("onlyListeners") else []:
+            waited = range(call["start"] // 10**9 + 1, call["end"] // 10**9)
+            is_during = fault["start"] <= call["start"] and call["end"] <= following["start"]
+            if is_during and lively.issuperset(waited):
+                yield fault["what"], call
+
+
 def lies(events):
     """Yields a name, the rule that must catch it, an event, and what replaces that event."""
 
@@ -202,6 +221,10 @@ def lies(events):
     if entry := last(op="entry", changes=True):
         yield "gap", streams, entry, []
         yield "repeat", streams, entry, [entry, entry]
+    if fault := last(op="fault", onlyListeners=True):
+        times = {"start": fault["start"], "end": fault["start"] + 1}
+        put = {"op": "put", "via": "java", "effects": {}, "outcome": "UnavailableException"} | times
+        yield "a listener fails a write", writes_go_on, fault, [fault, put]
     if view := last(op="view", rows=True):
         yield (
             "view counts twice",
@@ -281,7 +304,7 @@ def check(folder, may_fail=True):
     history = History(events)
     failed = describe(history)
     violations = 0
-    for rule in (outcomes, answers, freshness, sessions, streams, views):
+    for rule in (outcomes, answers, freshness, sessions, streams, views, writes_go_on):
         found = list(rule(history))
         violations += len(found)
         for each in found[:5]:

@@ -45,8 +45,8 @@ class Run:
     def record(self, **event):
         self.events.append(event)
 
-    def note(self, what):
-        self.record(op="fault", what=what, start=time.monotonic_ns())
+    def note(self, what, **fields):
+        self.record(op="fault", what=what, start=time.monotonic_ns(), **fields)
         print(f"{time.strftime('%T')} {time.monotonic() - self.began:5.1f} s  {what}", flush=True)
 
     def repeat(self, step, pause):
@@ -112,7 +112,7 @@ class Run:
 
     def hurt(self, kind, *nodes, seconds=3):
         cluster = self.cluster
-        self.note(f"{kind} {','.join(nodes)}")
+        self.note(f"{kind} {','.join(nodes)}", onlyListeners=set(nodes) <= set(LISTENERS))
         for node in nodes:
             if kind == "cut":
                 cluster.link(node, False)

@@ -4,13 +4,16 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Freshness;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * Writes and default reads go on during a fault that spares a majority, which includes the loss of
- * every listener, and every process serves again after healing.
+ * every listener, and every process serves again after healing. While only listeners are harmed, no
+ * write of the patient writer fails.
  */
 final class Progress extends Checker {
   /** By the time from which each had to serve. They do not overlap. */
@@ -43,7 +46,10 @@ final class Progress extends Checker {
         recovered = true;
       }
       case Event.Audit audit -> require(audit.problem().isEmpty(), "%s", audit);
-      case Event.Write write -> note(write.call(), wrote);
+      case Event.Write write -> {
+        note(write.call(), wrote);
+        requireUnharmedByListeners(write.call());
+      }
       case Event.Read any when any.freshness().equals(Freshness.DEFAULT) -> note(any.call(), read);
       default -> {}
     }
@@ -59,10 +65,24 @@ final class Progress extends Checker {
     require(recovered, "the history ends without a check that the cluster serves");
   }
 
+  private void requireUnharmedByListeners(Call call) {
+    Event.Fault fault = faultAround(call);
+    if (fault != null && fault.harmedOnlyListeners() && call.client().equals(Call.PATIENT_WRITER)) {
+      boolean failed =
+          call.outcome() == ErrorCode.UNAVAILABLE || call.outcome() == ErrorCode.OUTCOME_UNKNOWN;
+      require(!failed, "%s failed during %s", call, fault);
+    }
+  }
+
+  private Event.@Nullable Fault faultAround(Call call) {
+    Map.Entry<Long, Event.Fault> last = mustServe.floorEntry(call.startUs());
+    return last != null && call.endUs() <= last.getValue().endUs() ? last.getValue() : null;
+  }
+
   private void note(Call call, Set<Event.Fault> served) {
-    Map.Entry<Long, Event.Fault> during = mustServe.floorEntry(call.startUs());
-    if (call.answered() && during != null && call.endUs() <= during.getValue().endUs()) {
-      served.add(during.getValue());
+    Event.Fault fault = faultAround(call);
+    if (call.answered() && fault != null) {
+      served.add(fault);
     }
   }
 }

@@ -1,5 +1,6 @@
 package quarry.meta.faults.history;
 
+import java.time.Duration;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -12,6 +13,11 @@ import quarry.meta.protocol.wire.ErrorCode;
 public record Call(
     String client, String node, long startUs, long endUs, ErrorCode outcome, long index) {
   public static final String JAVA = "java";
+
+  /** The writer whose timeout is so long that no busy machine reaches it. */
+  public static final String PATIENT_WRITER = JAVA + "-patient";
+
+  public static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(60);
 
   /** This way in shows no versions or locations. */
   public static final String S3 = "s3";

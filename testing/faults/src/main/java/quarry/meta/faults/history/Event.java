@@ -243,7 +243,16 @@ public sealed interface Event {
       long endUs,
       List<String> cutOff,
       long servingUs)
-      implements Event {}
+      implements Event {
+    /** Whether it was the only fault, and befell only listeners. */
+    public boolean harmedOnlyListeners() {
+      return servingUs > 0 && areListeners(targets);
+    }
+
+    public static boolean areListeners(List<String> targets) {
+      return !targets.isEmpty() && targets.stream().allMatch(id -> id.matches("listener-\\d+"));
+    }
+  }
 
   /** A wait for every process to serve again. The problem is empty if they all did. */
   record Recovery(long startUs, long endUs, String problem) implements Event {}

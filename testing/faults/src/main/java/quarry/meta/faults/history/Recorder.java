@@ -23,6 +23,7 @@ public final class Recorder implements AutoCloseable {
   private final AtomicLong newestWriteUs = new AtomicLong();
   private final AtomicLong newestReadUs = new AtomicLong();
   private final OutputStream out;
+  private volatile long newestPatientWriteUs;
 
   public Recorder(Path file) throws IOException {
     OutputStream raw = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW);
@@ -47,6 +48,9 @@ public final class Recorder implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (event instanceof Event.Write write && write.call().client().equals(Call.PATIENT_WRITER)) {
+      newestPatientWriteUs = write.call().startUs();
+    }
     if (event instanceof Event.Operation operation && operation.call().answered()) {
       note(operation);
     }
@@ -60,6 +64,11 @@ public final class Recorder implements AutoCloseable {
   /** Whether a write and a default read that began at or after this time have been answered. */
   public boolean servedSince(long timeUs) {
     return newestWriteUs.get() >= timeUs && newestReadUs.get() >= timeUs;
+  }
+
+  /** Whether a patient write that began at or after this time has ended, in any way. */
+  public boolean patientWriteEndedSince(long timeUs) {
+    return newestPatientWriteUs >= timeUs;
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Recorder;
 import quarry.meta.faults.workload.Patience;
@@ -96,7 +97,18 @@ public final class Nemesis {
     while (!recorder.servedSince(servingUs) && System.nanoTime() - end < 0) {
       Thread.sleep(POLL);
     }
+    if (servingUs > 0 && Event.Fault.areListeners(fault.injury.targets())) {
+      awaitPatientWrite(servingUs);
+    }
     cure(fault, servingUs);
+  }
+
+  /** Keeps a fault in force until a write that it blocks has failed. */
+  private void awaitPatientWrite(long sinceUs) throws InterruptedException {
+    long end = System.nanoTime() + Call.PATIENT_TIMEOUT.multipliedBy(3).toNanos();
+    while (!recorder.patientWriteEndedSince(sinceUs) && System.nanoTime() - end < 0) {
+      Thread.sleep(POLL);
+    }
   }
 
   private void overlapping(Episode episode) throws IOException, InterruptedException {

@@ -183,6 +183,15 @@ public final class Workload implements AutoCloseable {
             new GapWatcher(archive, node, client.newSession(), recorder), GapWatcher.PERIOD);
       }
     }
+    startPatientWriter();
+  }
+
+  /** It shares its client with the readers, whose troubles must not become its own. */
+  private void startPatientWriter() {
+    Api api = session(client, Call.PATIENT_TIMEOUT);
+    Caller caller = new Caller(Call.PATIENT_WRITER, author(api), api, recorder);
+    Worker.Habits habits = new Worker.Habits(100, List.of(), MAX_UNWITNESSED);
+    traffic.start(new Worker(caller, habits, keyspace, witness, random.split()), HTTP_PROBE_PERIOD);
   }
 
   /** Adds a client that issues and revokes credentials, in the folder that {@code init} made. */

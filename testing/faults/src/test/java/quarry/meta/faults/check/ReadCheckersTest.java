@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Change;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.History;
@@ -222,6 +223,20 @@ class ReadCheckersTest {
   void pagesCannotRepeatPrefixes() throws IOException {
     list("f/d/", Listed.NOTHING);
     thenBreaks("P6", () -> list("f/d/", new Listed(List.of(), List.of("f/d/"), false)));
+  }
+
+  @Test
+  void oneFailedWriteIsTooManyWhileOnlyListenersAreHarmed() throws IOException {
+    long index = 4;
+    for (String victim : List.of("voter-1", NODE)) {
+      long start = story.nowUs;
+      story.stat(DEFAULT, index - 1, "f/a", NEW);
+      story.put(index, item("f/" + victim, victim, index));
+      story.client = Call.PATIENT_WRITER;
+      story.write(ErrorCode.UNAVAILABLE, 0, 0, Step.put(item("f/c", "refused-" + index++, 0)));
+      story.add(new Event.Fault("kill", List.of(victim), start, story.nowUs, List.of(), start));
+      assertThat(story.broken()).isEqualTo(victim.equals(NODE) ? List.of("progress") : List.of());
+    }
   }
 
   @Test
