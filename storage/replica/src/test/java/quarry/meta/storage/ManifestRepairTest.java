@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +127,14 @@ class ManifestRepairTest {
     startLogAt(positionAt(LAST));
     Calls.flipBit(manifestIn(data()), syncedBytes + 5);
     assertIsSetAside(2);
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aFlippedTypeDoesNotHangRocksDb() throws IOException {
+    manifest[syncedBytes + 6] ^= 4;
+    Files.write(manifestIn(data()), manifest);
+    assertHoldsEveryKey(data());
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StoredFile;
@@ -48,21 +49,36 @@ public final class RocksManifest {
 
   /** The offsets at which its records end, up to the first that is not whole. */
   public List<Integer> recordEnds() {
-    ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     List<Integer> ends = new ArrayList<>();
-    for (int at = 0; at + HEADER_BYTES <= bytes.length; ) {
+    walk(ends::add);
+    return ends;
+  }
+
+  /** RocksDB's reader never gets past a type that only its recycled logs have, and spins. */
+  void requireKnownTypes(Path store) throws DamagedDataException {
+    int typeAt = walk(_ -> {}) + HEADER_BYTES - 1;
+    if (typeAt < bytes.length && Byte.toUnsignedInt(bytes[typeAt]) > LAST) {
+      throw new DamagedDataException(store.resolve(name) + " is damaged at byte " + typeAt);
+    }
+  }
+
+  /** Returns the offset after the last fragment that is whole. */
+  private int walk(IntConsumer onRecordEnd) {
+    ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    int at = 0;
+    while (at + HEADER_BYTES <= bytes.length) {
       int typeAt = at + HEADER_BYTES - 1;
       int end = at + HEADER_BYTES + Short.toUnsignedInt(in.getShort(at + Integer.BYTES));
       if (end > bytes.length || in.getInt(at) != maskedChecksum(in.slice(typeAt, end - typeAt))) {
         break;
       }
       if (bytes[typeAt] == FULL || bytes[typeAt] == LAST) {
-        ends.add(end);
+        onRecordEnd.accept(end);
       }
       int restOfBlock = Math.floorMod(-end, BLOCK_BYTES);
       at = restOfBlock < HEADER_BYTES ? end + restOfBlock : end;
     }
-    return ends;
+    return at;
   }
 
   private static int maskedChecksum(ByteBuffer fragment) {
