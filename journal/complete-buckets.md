@@ -3,6 +3,8 @@
 **Problem.** Through the proxy, [a listener's 404 made Spark overwrite a commit](bugs/proxy-answers-for-incomplete-bucket.md) that had not been imported yet.
 Nothing in the cluster said whether a bucket was fully recorded.
 
+**Two choices below were reversed in 0.5.0.** The mark [no longer covers headers](bugs/rename-erases-unknown-headers.md), and [every read goes through the outer backend](bugs/proxy-passes-on-a-listeners-refusal.md).
+
 ## The mark
 
 The mark is a row of its own, outside the digest. Backups and exports carry no such rows, so a restore, or any load that builds a store from files,

@@ -1,7 +1,7 @@
 # Through the proxy, a HEAD lacks headers that the store's GET has
 
 - **Kind:** wrong answer
-- **State:** fixed; an assumption remains
+- **State:** fixed
 - **Found by:** a model-run reading of the manual's caveats
 - **Cases:** none
 
@@ -20,7 +20,7 @@ No S3 caller can send such a name, and nodes used to leave them out.
 
 Fields of their own would have needed a format level, and a change to every tool that carries records.
 
-Since 0.4.0, HEADs go to Quarry unless the bucket is [marked complete](../complete-buckets.md#headers), which covers its headers. `?versions`, and any request with an `x-amz-` header that asks for more, always go there.
+Since 0.4.0, HEADs go to Quarry unless the bucket is [marked complete](../complete-buckets.md#headers). `?versions`, and any request with an `x-amz-` header that asks for more, always go there.
 
 ## Tests
 
@@ -30,8 +30,6 @@ Since 0.4.0, HEADs go to Quarry unless the bucket is [marked complete](../comple
 
 A HEAD that asks for a checksum loads Quarry. The recorded headers count towards the 2 KiB of user metadata.
 
-## What remains
+## Unrecorded headers
 
-If an operator marks a bucket whose headers were not recorded, they are missing, and a listener cannot tell that from an object that has none. The guarantees state this as an assumption.
-
-`ProxyTest.aHeadGivesTheStoresHeadersThoughNobodyRecordedThem` is expected to fail.
+In 0.4.0 the mark covered headers too, and [that lost data](rename-erases-unknown-headers.md). Such a HEAD now goes to Quarry, as `ProxyTest.aHeadGivesTheStoresHeadersThoughNobodyRecordedThem` checks.

@@ -1,0 +1,28 @@
+# The connector answers for another store's bucket
+
+- **Kind:** wrong answer
+- **State:** fixed; seeds in Spark's defaults need the new setting
+- **Found by:** independent model-run testing of analytics jobs
+- **Cases:** `engines/other-stores-bucket-is-listed-from-quarry`, `leads/job-for-another-store-is-answered-from-quarry`
+
+## How it showed
+
+A job with another store's endpoint listed Quarry's bucket of the same name.
+
+## Cause
+
+Nothing tied the seeds to an endpoint. The connector only compared the endpoint before and after S3A applied a bucket's settings.
+
+## Fix
+
+`fs.s3a.quarry.endpoint` names the endpoint of the seeds. Its default is the endpoint that was set beside them.
+
+Requiring it was rejected: every job of 0.4.0 would have fallen back to S3A, and silently lost its listings of one moment. So a site with its seeds in `spark-defaults.conf` must add the setting, since Spark merges that file with a job's own endpoint.
+
+## Cost
+
+One more setting.
+
+## Tests
+
+`ConnectorTest.someJobsStayOnPlainS3a` and `aBucketWithItsOwnEndpointNeedsItsOwnSeeds`. Only the case covers `core-site.xml`.
