@@ -156,6 +156,15 @@ class SharedSdkIdsTest {
   }
 
   @Test
+  void aLateOriginalChangesNothingAfterARetryThroughTheFourthRelease() {
+    send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT);
+    node.write(put("k", "between"));
+
+    assertUnknown(send(put("k", "mine"), FIRST_ATTEMPT));
+    assertThat(held()).isEqualTo("between");
+  }
+
+  @Test
   void aLeaderOfTheFourthReleaseIsAskedToMarkEveryRepeat() {
     Request request = NewFields.forFourthRelease(attempt(put("k", "mine"), FIRST_ATTEMPT));
 
@@ -186,7 +195,7 @@ class SharedSdkIdsTest {
 
   private static void assertUnknown(Reply reply) {
     assertThat(reply)
-        .returns(ErrorCode.OUTCOME_UNKNOWN, Reply::getError)
+        .returns(ErrorCode.INTERNAL, Reply::getError)
         .returns(Cause.REPEATED, Reply::getCause);
   }
 }

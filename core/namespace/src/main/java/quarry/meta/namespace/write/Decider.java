@@ -13,6 +13,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.WriteId;
 
@@ -21,6 +22,13 @@ import quarry.meta.protocol.wire.WriteId;
  * the checks that all kinds of write share, and leaves the rest to the {@link WriteOp}.
  */
 final class Decider {
+  /**
+   * A node of 0.4.0 takes this code for a final unknown outcome. After OUTCOME_UNKNOWN it would
+   * retry, and hold up its other writes. Later releases go by the cause.
+   */
+  private static final Reply AMBIGUOUS_RETRY =
+      Replies.AMBIGUOUS_RETRY.toBuilder().setError(ErrorCode.INTERNAL).build();
+
   private final PipelineHost host;
   private final DeadlineClock deadlines;
   private final Drafts drafts;
@@ -108,7 +116,7 @@ final class Decider {
             ? now.succeeds() && now.txn().onlyRepeats(then.number())
             : then.equals(now.outcome());
     if (!isStillTrue) {
-      return WriteReplies.of(Replies.AMBIGUOUS_RETRY);
+      return WriteReplies.of(AMBIGUOUS_RETRY);
     }
     Draft.Result again = now.reply(attempt, earlier);
     return attempt.request.getIdempotency().getTentative()

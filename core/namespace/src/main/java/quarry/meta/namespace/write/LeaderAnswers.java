@@ -82,7 +82,7 @@ final class LeaderAnswers {
 
   /** Call it before an SDK's attempt is judged by an earlier answer. */
   void noteIfRetry(AnswerRead read, Idempotency key, Draft draft) throws WriteRefusal {
-    if (key.getAttempt() == SdkAttempt.LATER_ATTEMPT && noteOf(read) == null) {
+    if (mayBeSdksRetry(key) && noteOf(read) == null) {
       requireRoom();
       addNote(read, key, draft);
     }
@@ -101,7 +101,7 @@ final class LeaderAnswers {
 
   void remember(AnswerRead read, Idempotency key, LoggedOutcome answer, Draft draft) {
     add(read.id, new Earlier(key.getContentHash(), answer), draft);
-    if (key.getAttempt() == SdkAttempt.LATER_ATTEMPT || key.getSortedHash() != 0) {
+    if (mayBeSdksRetry(key) || key.getSortedHash() != 0) {
       addNote(read, key, draft);
     }
   }
@@ -112,6 +112,11 @@ final class LeaderAnswers {
       pending.computeIfPresent(
           answer.id(), (_, newest) -> newest.draft() == draft.number() ? null : newest);
     }
+  }
+
+  /** A node of 0.4.0 numbers no attempt. */
+  private static boolean mayBeSdksRetry(Idempotency key) {
+    return key.getContentHash() == 0 && key.getAttempt() != SdkAttempt.FIRST_ATTEMPT;
   }
 
   private @Nullable Earlier noteOf(AnswerRead read) {
