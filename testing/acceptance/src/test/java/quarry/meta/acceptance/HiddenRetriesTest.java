@@ -237,8 +237,9 @@ class HiddenRetriesTest {
             .overrideConfiguration(c -> c.addExecutionInterceptor(losing))
             .build()) {
       call.accept(s3);
+    } finally {
+      assertThat(attempts).hasValueGreaterThan(1);
     }
-    assertThat(attempts).hasValueGreaterThan(1);
   }
 
   private static CompletableFuture<String> jsonPut(

@@ -76,6 +76,16 @@ class ImportOrderTest {
   }
 
   @Test
+  void twoInventoriesWithAChangeOfClassCanBeImportedAgain() throws IOException {
+    Object[] both = {inventory(MARCH, "STANDARD"), inventory(JUNE, "GLACIER")};
+
+    assertThat(load(both).code()).isZero();
+    assertThat(load(both).code()).isZero();
+
+    assertThat(stored()).containsExactly("a e GLACIER");
+  }
+
+  @Test
   void rowsOfOneKeyMeetHoweverFarApartTheyAre() throws IOException {
     Path file =
         csv(
@@ -440,6 +450,19 @@ class ImportOrderTest {
   private Path jsonl(String... rows) throws IOException {
     return Files.writeString(
         Files.createTempFile(dir, "all", ".jsonl"), String.join("\n", rows).replace('\'', '"'));
+  }
+
+  private Path inventory(Instant begun, String storageClass) throws IOException {
+    Path folder = Files.createDirectory(dir.resolve(storageClass));
+    Files.writeString(
+        folder.resolve("data.csv"), bucket + ",a,5,e," + JANUARY + "," + storageClass + "\n");
+    return Files.writeString(
+        folder.resolve("manifest.json"),
+        """
+        {"creationTimestamp":"%d","fileFormat":"CSV","files":[{"key":"data.csv"}],
+         "fileSchema":"Bucket, Key, Size, ETag, LastModifiedDate, StorageClass"}
+        """
+            .formatted(begun.toEpochMilli()));
   }
 
   private Path csv(String... rows) throws IOException {

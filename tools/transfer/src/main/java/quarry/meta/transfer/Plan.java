@@ -75,8 +75,8 @@ final class Plan {
       Present object = key.object();
       if (object != null) {
         settleStored(key, object, drops);
-      } else if (key.rows().found() && !overwrite) {
-        settled.superseded(key.rows().rows().size()); // By a delete, made while the import ran.
+      } else if (key.rows().found() && !overwrite && !key.tombstone().getMarker()) {
+        settled.superseded(key.rows().rows().size()); // A client has deleted it meanwhile.
       } else {
         settleFree(key.rows(), key.tombstone());
       }

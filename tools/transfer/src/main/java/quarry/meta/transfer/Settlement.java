@@ -179,6 +179,7 @@ final class Settlement {
   /** Whether it changes the stored object in a way that keeps the time, with no proof of order. */
   private boolean isUndated(Winner change) {
     if (stored == null
+        || change.state.equals(stored.state())
         || Age.ofArrival(change.state, stored.state()) == Age.NEWER
         || evidence.isLater(change.row)) {
       return false;

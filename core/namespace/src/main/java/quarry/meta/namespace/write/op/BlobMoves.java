@@ -93,7 +93,8 @@ final class BlobMoves {
       Content content = new Content(old.record);
       if (old.record.getUploadId() == 0) {
         continue;
-      } else if (namesNoData(op) && content.equals(new Content(op.getPut().getRecord()))) {
+      }
+      if (namesNoData(op) && content.equals(new Content(op.getPut().getRecord()))) {
         keepTheirParts.add(old.position);
       } else if (op.getPut().getRecord().getUploadId() != old.record.getUploadId()) {
         multipart.put(content, old);
