@@ -2,6 +2,7 @@ package quarry.meta.cli;
 
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.host.Adoption;
@@ -23,13 +24,16 @@ final class LedgerviewAdoptCommand extends LedgerviewSubcommand {
       description = "The cluster that the database mirrors now, as `ledgerview status` shows it.")
   private String from;
 
+  @Mixin private ServedSince servedSince;
+
   record Adopted(String clusterId, boolean changed) {}
 
   @Override
   int run() throws IOException {
     try (ClientSource source = connect();
         Database database = new Database(database())) {
-      boolean changed = Adoption.adopt(database, from, new SourceReader(source));
+      boolean changed =
+          Adoption.adopt(database, from, new SourceReader(source), servedSince.millis());
       print(
           new Adopted(source.clusterId(), changed),
           changed

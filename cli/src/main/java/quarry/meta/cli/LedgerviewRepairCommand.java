@@ -3,6 +3,7 @@ package quarry.meta.cli;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.archive.Archive;
 import quarry.meta.ledgerview.audit.PeriodRepair;
@@ -28,6 +29,8 @@ final class LedgerviewRepairCommand extends LedgerviewSubcommand {
       description = "The archive of this cluster, or of one that the database mirrored before.")
   private Location location;
 
+  @Mixin private ServedSince servedSince;
+
   record Tried(long startMs, long endMs, boolean complete, @Nullable String problem) {}
 
   record Report(long completed, long incomplete) {}
@@ -38,7 +41,7 @@ final class LedgerviewRepairCommand extends LedgerviewSubcommand {
   @Override
   int run() throws IOException {
     try (Database database = new Database(database())) {
-      new PeriodRepair(database).run(Archive.open(location), this::report);
+      new PeriodRepair(database, servedSince.millis()).run(Archive.open(location), this::report);
     }
     print(
         new Report(completed, incomplete),

@@ -65,10 +65,7 @@ final class PeriodVerification {
         PeriodUsage own = snapshot.periods().rows(stored.period());
         PeriodVerifier.Outcome outcome = verifier.verify(snapshot.periods(), stored, own);
         String why = outcome.unchecked();
-        if (why == null
-            && outcome.agrees()
-            && stored.closedEarly()
-            && !isMeasuredAgain(stored, all)) {
+        if (why == null && outcome.agrees() && verifier.leavesTimeUnproved(stored, all)) {
           // It agrees only with a log whose times were wrong.
           why = PeriodVerifier.CLOSED_EARLY;
         }
@@ -116,15 +113,6 @@ final class PeriodVerification {
         && damaged == 0
         && uncoveredMs == 0
         && !(chosen && unchecked > 0);
-  }
-
-  private static boolean isMeasuredAgain(StoredPeriod early, List<StoredPeriod> all) {
-    return all.stream()
-        .anyMatch(
-            other ->
-                !other.closedEarly()
-                    && other.period().startMs() <= early.period().startMs()
-                    && other.period().endMs() >= early.period().endMs());
   }
 
   private List<StoredPeriod> choose(DatabaseSnapshot snapshot) {

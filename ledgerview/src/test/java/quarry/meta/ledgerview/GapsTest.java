@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.time.YearMonth;
@@ -178,7 +179,7 @@ class GapsTest extends OnEachEngine {
     restored.compact();
     at(restored, 55);
     at(restored, 60);
-    adopt(restored, null);
+    adopt(restored, null, FakeCluster.START_MS);
     assertThat(incomplete()).containsExactly("2", "3", "4", "5", "6");
 
     FakeArchive archive = new FakeArchive(restored);
@@ -406,7 +407,7 @@ class GapsTest extends OnEachEngine {
       restored.compact();
       archive.gapTo = 1;
     }
-    adopt(restored, archive);
+    adopt(restored, archive, FakeCluster.START_MS);
 
     assertThat(rig.query("SELECT period, bucket, byte_ms, complete FROM usage_periods"))
         .containsExactly(
@@ -417,6 +418,35 @@ class GapsTest extends OnEachEngine {
             "4|zoo|35000|1",
             "5|logs|50000|1",
             "5|zoo|70000|1");
+  }
+
+  @Test
+  void aClusterThatMayOnlyHaveStoodByIsExactFromItsAdoptionOn() throws Exception {
+    at(0, Op.put("a", 1));
+    at(12);
+    FakeCluster restored = new FakeCluster("cluster-b", rig.random);
+    at(restored, 15, Op.put("a", 1));
+    at(restored, 45);
+    adopt(restored, null, Long.MAX_VALUE);
+    at(restored, 60);
+    try (MirrorProcess mirror = new MirrorProcess(rig.url, restored, List.of(new BucketUsage()))) {
+      rig.pollUnchecked(100, mirror.withMeter(null, null));
+    }
+
+    assertThat(rig.query("SELECT period, complete FROM billing_periods"))
+        .containsExactly("1|1", "2|0", "3|0", "4|0", "5|0", "6|1");
+  }
+
+  @Test
+  void aClusterWithASlowClockIsNotAdopted() throws Exception {
+    at(0, Op.put("a", 1));
+    at(38);
+    FakeCluster restored = new FakeCluster("cluster-b", rig.random);
+    at(restored, 31, Op.put("a", 1));
+
+    assertThatThrownBy(() -> adopt(restored, null, Long.MAX_VALUE))
+        .hasMessageContaining("Set its voters' clocks");
+    assertThat(rig.query("SELECT cluster_id FROM ledgerview_meta")).containsExactly("cluster-a");
   }
 
   @Test
@@ -449,12 +479,13 @@ class GapsTest extends OnEachEngine {
     }
   }
 
-  private void adopt(FakeCluster restored, @Nullable FakeArchive archive) throws Exception {
+  private void adopt(FakeCluster restored, @Nullable FakeArchive archive, long servedSinceMs)
+      throws Exception {
     rig.settlePeriods(start(null));
     rig.stopConcurrentReader();
     try (Database database = new Database(rig.dialect());
         MirrorProcess mirror = new MirrorProcess(rig.url, restored, List.of(new BucketUsage()))) {
-      Adoption.adopt(database, "cluster-a", new SourceReader(restored));
+      Adoption.adopt(database, "cluster-a", new SourceReader(restored), servedSinceMs);
       rig.pollUnchecked(100, mirror.withMeter(null, archive));
       assertThat(mirror.failures).isEmpty();
     }

@@ -1,8 +1,10 @@
 package quarry.meta.ledgerview;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,6 +73,48 @@ class PeriodRepairTest extends OnEachEngine {
   }
 
   @Test
+  void anArchiveProvesNoCompletePeriodThatItKnowsToBeMisdated() throws Exception {
+    missEntries(0);
+    long trueMs = cluster.clockMs;
+    cluster.clockMs += 10_000;
+    cluster.clocks = cluster.clocks.unwatched(trueMs, cluster.clockMs);
+    cluster.write();
+    run();
+    cluster.clocks =
+        cluster.clocks.stepped(cluster.clockMs, trueMs + 100, -10_000).confirmed(trueMs + 100);
+    cluster.clockMs = trueMs + 100;
+    cluster.write();
+
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect());
+        PeriodVerifier verifier = new PeriodVerifier(archiveUpTo(cluster.head()))) {
+      List<StoredPeriod> all = snapshot.periods().between(0, Long.MAX_VALUE);
+      assertThat(all).hasSize(12).allMatch(StoredPeriod::isExact);
+      assertThat(all)
+          .filteredOn(stored -> !verifier.leavesTimeUnproved(stored, all))
+          .isEqualTo(all.subList(0, 2));
+    }
+  }
+
+  @Test
+  void damageToTheArchiveDoesNotKeepLaterPeriodsFromBeingTried() throws Exception {
+    missEntries(0);
+    missEntries(50);
+    Archive archive = archiveUpTo(cluster.head());
+    try (var files = Files.list(archives.resolve("changes"))) {
+      for (Path file : files.toList()) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+    }
+    List<PeriodRepair.Result> results = new ArrayList<>();
+
+    try (Database database = new Database(rig.dialect())) {
+      assertThatIOException()
+          .isThrownBy(() -> new PeriodRepair(database).run(archive, results::add));
+    }
+    assertThat(results).hasSameSizeAs(incomplete()).hasSizeGreaterThan(1);
+  }
+
+  @Test
   void anArchiveOfAnotherClusterCompletesNothing() throws Exception {
     missEntries(3);
     Archive other = ArchiveOfPage.write(archives, "other", cluster.changePage(0, cluster.head()));
@@ -124,7 +168,7 @@ class PeriodRepairTest extends OnEachEngine {
       cluster.write(FakeCluster.Op.put("new", newSize));
     }
     try (Database database = new Database(rig.dialect())) {
-      database.adopt("cluster-b", 0);
+      database.adopt("cluster-b", 0, Long.MAX_VALUE);
     }
     run();
     String amount = "SELECT sum(byte_ms) FROM ledgerview_period_rows WHERE period = 3";
@@ -153,13 +197,18 @@ class PeriodRepairTest extends OnEachEngine {
     ChangePage newLog = cluster.changePage(0, cluster.head());
     cluster.compact();
     try (Database database = new Database(rig.dialect())) {
-      database.adopt("cluster-b", 0);
+      database.adopt("cluster-b", 0, Long.MAX_VALUE);
     }
     run();
     cluster.writeRandom(20);
     run();
 
-    repair(ArchiveOfPage.write(archives.resolve("b"), "cluster-b", newLog));
+    Archive fresh = ArchiveOfPage.write(archives.resolve("b"), "cluster-b", newLog);
+    repair(fresh);
+    assertThat(incomplete()).as("from before the adoption").contains("10");
+    try (Database database = new Database(rig.dialect())) {
+      new PeriodRepair(database, FakeCluster.START_MS + 8500).run(fresh, _ -> {});
+    }
     assertThat(incomplete()).contains("3", "4", "5", "6").doesNotContain("10");
     repair(old);
 
@@ -201,7 +250,7 @@ class PeriodRepairTest extends OnEachEngine {
     cluster.clockMs = FakeCluster.START_MS + 8500;
     cluster.writeRandom(20);
     try (Database database = new Database(rig.dialect())) {
-      database.adopt("cluster-b", 0);
+      database.adopt("cluster-b", 0, Long.MAX_VALUE);
     }
     run();
     assertThat(incomplete()).containsExactly("3", "4", "5", "6", "7", "8", "9");

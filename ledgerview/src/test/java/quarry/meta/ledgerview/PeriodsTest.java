@@ -267,7 +267,7 @@ class PeriodsTest extends OnEachEngine {
     rig.stopConcurrentReader();
     FakeCluster restored = new FakeCluster(id, rig.random);
     restored.historyId = 8;
-    restored.clockMs = FakeCluster.START_MS;
+    restored.clockMs = FakeCluster.START_MS + 8000;
     restored.write(Op.put("a", 5));
     try (Database database = new Database(rig.dialect());
         MirrorProcess mirror = new MirrorProcess(rig.url, restored, Rig.VIEWS)) {

@@ -317,7 +317,8 @@ class PostgresTest {
       database.periods().progress("cluster");
       holder.setAutoCommit(false);
       statement.execute("LOCK ledgerview_meter_pages");
-      FutureTask<Void> adoption = new FutureTask<>(() -> database.adopt("restored", 7), null);
+      FutureTask<Void> adoption =
+          new FutureTask<>(() -> database.adopt("restored", 7, Long.MAX_VALUE), null);
       Thread.startVirtualThread(adoption);
       while (run(direct, "SELECT 1 FROM pg_locks WHERE NOT granted AND " + OF_PAGES).isEmpty()) {
         Thread.sleep(10);

@@ -356,10 +356,42 @@ class WrongClocksTest extends OnEachEngine {
     step(250, 520);
     mirror();
     try (Database database = new Database(rig.dialect())) {
-      database.adopt("cluster-b", 7);
+      database.adopt("cluster-b", 7, Long.MAX_VALUE);
     }
 
     assertThat(closedEarly()).containsExactly(200, 300, 400);
+  }
+
+  @Test
+  void aDoubtThatABackupBringsBackSparesWhatTheFormerLogConfirmed() throws Exception {
+    step(250, 320);
+    var inBackup = cluster.clocks;
+    confirm(321);
+    tick(325, 520);
+    mirror();
+    cluster = new FakeCluster("cluster-b", rig.random);
+    cluster.clocks = inBackup.unwatched(0, millis(530));
+    at(530, Op.put("a", 1));
+    try (Database database = new Database(rig.dialect());
+        MirrorProcess mirror = new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))) {
+      database.adopt("cluster-b", 0, millis(530));
+      rig.pollUnchecked(100, mirror.withMeter(length, null));
+      assertThat(exact("usage_periods")).containsExactly(0, 100, 200, 300, 400);
+      confirm(531);
+      rig.pollUnchecked(100, mirror);
+    }
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100, 200, 300, 400);
+  }
+
+  @Test
+  void aResetInAGapSparesThePeriodsThatBeganAfterIt() throws Exception {
+    mirror();
+    at(280);
+    tick(255, 510);
+    missUpTo(515);
+
+    assertThat(closedEarly()).containsExactly(200);
   }
 
   @Test

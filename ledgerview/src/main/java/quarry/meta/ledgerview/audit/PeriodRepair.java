@@ -32,16 +32,28 @@ public final class PeriodRepair {
   private record Candidate(StoredPeriod stored, boolean isLeft, boolean mayPrecedeLog) {}
 
   private final Database database;
+  private final long servedSinceMs;
 
   /** Those that were read in vain. That takes long, and would end the same way again. */
   private final Set<StoredPeriod> hopeless = new HashSet<>();
 
   public PeriodRepair(Database database) {
+    this(database, Long.MAX_VALUE);
+  }
+
+  /** With an operator's word that the archive's log alone has served callers since this time. */
+  public PeriodRepair(Database database, long servedSinceMs) {
+    this.servedSinceMs = servedSinceMs;
     this.database = database;
   }
 
-  /** Tries each incomplete period, in a transaction of its own. Mirrors may be running. */
+  /**
+   * Tries each incomplete period, in a transaction of its own. Mirrors may be running.
+   *
+   * @throws IOException the first failure to read the archive, once every period has been tried
+   */
   public void run(Archive archive, Consumer<Result> results) throws IOException {
+    IOException failure = null;
     try (PeriodVerifier verifier = new PeriodVerifier(archive)) {
       for (Candidate candidate : candidates(verifier)) {
         StoredPeriod stored = candidate.stored();
@@ -50,8 +62,10 @@ public final class PeriodRepair {
         try {
           PeriodUsage proved =
               completed(archive, candidate, verifier.recompute(stored, candidate.isLeft()));
-          if (!database.completePeriod(stored, proved, archive.clusterId())) {
-            problem = "it was changed meanwhile, or the database adopted another log in it";
+          if (!database.completePeriod(stored, proved, archive.clusterId(), servedSinceMs)) {
+            problem =
+                "it was changed meanwhile, or another cluster may have served it before `adopt`"
+                    + " (see --served-since)";
             hopeless.add(stored);
           }
         } catch (Unproved e) {
@@ -59,9 +73,16 @@ public final class PeriodRepair {
           if (verifier.replays() > replays) {
             hopeless.add(stored);
           }
+        } catch (IOException e) {
+          failure = failure == null ? e : failure;
+          problem = "the archive cannot be read: " + e.getMessage();
+          verifier.forgetPosition();
         }
         results.accept(new Result(stored.period(), problem));
       }
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 

@@ -125,16 +125,39 @@ public final class PeriodVerifier implements Closeable {
       throw new Unproved("the voters' clocks have stepped, and nobody has confirmed their time");
     } else if (period.complete()) {
       return sum(period, period.firstIndex() - 1, period.lastIndex());
-    } else if (stored.closedEarly() || isDoubted(period)) {
+    } else if (isMisdated(stored)) {
       throw new Unproved(CLOSED_EARLY);
     }
     return sum(period, indexAt(period.startMs() - 1), indexAt(period.endMs() - 1));
   }
 
-  /** The database may not know: it can be behind the archive, or have left its cluster. */
-  private boolean isDoubted(ClosedPeriod period) {
-    return doubts.stream()
-        .anyMatch(d -> d.fromMs() < period.endMs() && (d.isOpen() || d.toMs() >= period.startMs()));
+  /**
+   * Whether a wrong clock may have dated the period's entries. The database may not know: it can be
+   * behind the archive, or have left its cluster.
+   */
+  public boolean isMisdated(StoredPeriod stored) {
+    ClosedPeriod period = stored.period();
+    return stored.closedEarly()
+        || (period.complete() && archive.wasResetBefore(period.endMs(), period.lastIndex() + 1))
+        || doubts.stream()
+            .anyMatch(
+                d -> d.fromMs() < period.endMs() && (d.isOpen() || d.toMs() >= period.startMs()));
+  }
+
+  /**
+   * Whether a period's sums, though they may agree with the archive's, prove no bill: it is
+   * misdated, and none of the others has measured its time again.
+   */
+  public boolean leavesTimeUnproved(StoredPeriod stored, List<StoredPeriod> others) {
+    return isMisdated(stored)
+        && others.stream()
+            .noneMatch(
+                other ->
+                    other.period().startMs() <= stored.period().startMs()
+                        && other.period().endMs() >= stored.period().endMs()
+                        && !other.equals(stored)
+                        && !other.closedEarly()
+                        && !(other.period().complete() && isMisdated(other)));
   }
 
   private long indexAt(long timeMs) throws IOException, Unproved {
@@ -204,6 +227,11 @@ public final class PeriodVerifier implements Closeable {
         .map(sum -> new ViewRow(sum.getKey(), List.of(ViewRow.narrow(sum.getValue().bytes()))))
         .sorted((a, b) -> ViewRow.compareKeys(a.key(), b.key()))
         .toList();
+  }
+
+  /** After a failure, so that the next period is read afresh from its base. */
+  void forgetPosition() throws IOException {
+    usage.close();
   }
 
   /** How many periods' entries it has read. The others were refused at little cost. */

@@ -21,6 +21,14 @@ public record ClosedPeriod(
     boolean complete,
     long historyId) {
 
+  /**
+   * A log proves no period that begins before it is known to have served. It may only have stood
+   * by, while another cluster took the writes.
+   */
+  public boolean beginsBefore(long servedSinceMs) {
+    return startMs < servedSinceMs;
+  }
+
   /** Its start and end, for people. */
   public String span() {
     return Instant.ofEpochMilli(startMs) + " to " + Instant.ofEpochMilli(endMs);

@@ -32,4 +32,23 @@ public record PeriodUsage(ClosedPeriod period, List<ViewRow> rows, List<ViewRow>
   public int rowCount() {
     return rows.size() + ownerRows.size();
   }
+
+  /** The same amounts, but incomplete if the period {@link ClosedPeriod#beginsBefore} this time. */
+  public PeriodUsage servedSince(long timeMs) {
+    if (!period.beginsBefore(timeMs)) {
+      return this;
+    }
+    return new PeriodUsage(
+        new ClosedPeriod(
+            period.number(),
+            period.startMs(),
+            period.endMs(),
+            period.firstIndex(),
+            period.lastIndex(),
+            period.missingMs(),
+            false,
+            period.historyId()),
+        rows,
+        ownerRows);
+  }
 }

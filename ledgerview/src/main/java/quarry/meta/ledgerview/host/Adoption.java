@@ -1,15 +1,22 @@
 package quarry.meta.ledgerview.host;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
+import quarry.meta.client.ChangePages;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
 
 /** Turns a database to a restored cluster, unless that is a mistake. */
 public final class Adoption {
@@ -21,6 +28,12 @@ public final class Adoption {
    * @param from the cluster that the caller takes the database to mirror
    */
   public static boolean adopt(Database database, String from, SourceReader cluster) {
+    return adopt(database, from, cluster, Long.MAX_VALUE);
+  }
+
+  /** With an operator's word that this cluster alone has served callers since an earlier time. */
+  public static boolean adopt(
+      Database database, String from, SourceReader cluster, long servedSinceMs) {
     String mirrored = database.clusterId();
     if (mirrored.equals(cluster.clusterId()) && isOfThisLog(database, cluster)) {
       return false;
@@ -29,8 +42,37 @@ public final class Adoption {
       throw new IllegalArgumentException(
           "the database mirrors cluster %s, not %s".formatted(mirrored, from));
     }
-    database.adopt(cluster.clusterId(), cluster.historyId());
+    long clusterMs = timeOf(cluster);
+    long reachedMs = database.reachedMs();
+    if (clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
+      throw new IllegalStateException(
+          ("the cluster's time is %s, but billing has reached %s. Set its voters' clocks, run"
+                  + " `quarry-meta reset-time`, and adopt it again")
+              .formatted(Instant.ofEpochMilli(clusterMs), Instant.ofEpochMilli(reachedMs)));
+    }
+    database.adopt(cluster.clusterId(), cluster.historyId(), Math.min(servedSinceMs, clusterMs));
     return true;
+  }
+
+  /** The time of the cluster's next entry, or else of its last. The latest of all if unknown. */
+  private static long timeOf(SourceReader cluster) {
+    long index = cluster.freshIndex();
+    return lastTimeIn(cluster.changes(index, 0))
+        .or(() -> lastTimeIn(cluster.resume(Math.max(0, index - 1), 0)))
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static Optional<Long> lastTimeIn(SourceReader.Call<ChangePage> page) {
+    try {
+      return ChangePages.allEntries(page.get().body()).stream()
+          .map(ChangeEntry::getTimeMs)
+          .reduce((_, later) -> later);
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.CURSOR_COMPACTED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   private static boolean isOfThisLog(Database database, SourceReader cluster) {

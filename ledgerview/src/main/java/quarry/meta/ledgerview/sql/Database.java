@@ -3,9 +3,12 @@ package quarry.meta.ledgerview.sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import quarry.meta.ledgerview.billing.MeterState;
+import quarry.meta.ledgerview.billing.OpenPeriod;
 import quarry.meta.ledgerview.billing.PeriodStore;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.Pacing;
+import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.mirror.ViewStore;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
@@ -17,6 +20,7 @@ import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.views.Catalog;
 import quarry.meta.ledgerview.sql.views.RowTable;
 import quarry.meta.ledgerview.view.Table;
+import quarry.meta.protocol.TimeStep;
 
 /**
  * A database to write views to. It connects on first use and again after each failure. One thread
@@ -62,11 +66,27 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** How far the meter has got, if the database's own clock bears that time out; otherwise 0. */
+  public long reachedMs() {
+    try (DatabaseSnapshot snapshot = read()) {
+      MeterState meter = snapshot.meter();
+      ViewState progress = snapshot.meterProgress();
+      OpenPeriod open = meter == null ? null : meter.open();
+      return open != null
+              && progress != null
+              && open.timeMs() <= progress.readAtMs() + TimeStep.TOLERANCE_MS
+          ? open.timeMs()
+          : 0;
+    }
+  }
+
   /**
    * Turns the database to another cluster or history, such as a restored one. Closed periods stay
    * as they are, and every view is emptied to be built again. It may be repeated after a crash.
+   *
+   * @param servedSinceMs since when that log alone serves callers; the present, if that is earlier
    */
-  public void adopt(String clusterId, long historyId) {
+  public void adopt(String clusterId, long historyId, long servedSinceMs) {
     WriterConnection.Update adopt =
         sql -> {
           Schema schema = new Schema(sql);
@@ -84,7 +104,8 @@ public final class Database implements AutoCloseable {
           }
           SqlPeriodStore.adopt(sql, historyId);
           if (meter != null) {
-            new AdoptionTable(sql).add(new AdoptionTable.Log(formerCluster, meter.history().id()));
+            new AdoptionTable(sql)
+                .add(new AdoptionTable.Log(formerCluster, meter.history().id()), servedSinceMs);
           }
         };
     // The main file comes last, since it is the one that tells whether the work is done.
@@ -113,13 +134,16 @@ public final class Database implements AutoCloseable {
    * since it was read or may be partly another log's. Returns whether it is complete now. Any
    * thread may call it.
    */
-  public boolean completePeriod(StoredPeriod before, PeriodUsage proved, String clusterId) {
+  public boolean completePeriod(
+      StoredPeriod before, PeriodUsage proved, String clusterId, long servedSinceMs) {
     main.update(sql -> new Schema(sql).migrate());
     return main.transact(
         sql ->
             new AdoptionTable(sql)
                     .isWhollyOf(
-                        new AdoptionTable.Log(clusterId, proved.period().historyId()), before)
+                        new AdoptionTable.Log(clusterId, proved.period().historyId()),
+                        before,
+                        servedSinceMs)
                 && SqlPeriodStore.complete(sql, before, proved, clusterId));
   }
 

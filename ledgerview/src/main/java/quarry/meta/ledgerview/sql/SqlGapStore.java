@@ -15,6 +15,7 @@ import quarry.meta.ledgerview.billing.PeriodStore;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.jdbc.StatementSize;
+import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.GapCodec;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
@@ -130,8 +131,11 @@ final class SqlGapStore implements GapStore {
                   || (stored.period().startMs() == period.startMs()
                       && stored.period().endMs() == period.endMs());
           if (stored != null && fits && isBetter(gap, period, stored.period())) {
-            periods.improve(usage, checksum);
-            lastFilled = period;
+            PeriodUsage proved = usage.servedSince(new AdoptionTable(sql).servedSinceMs());
+            periods.improve(
+                proved,
+                proved.period().equals(period) ? checksum : StoredPeriod.checksumOf(proved));
+            lastFilled = proved.period();
           }
           if (isLast || !fits) {
             forget(sql, gap.lastIndex());

@@ -23,6 +23,7 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
 import quarry.meta.ledgerview.sql.periods.HiddenResets;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
@@ -46,6 +47,9 @@ final class SqlPeriodStore implements PeriodStore {
 
   /** Whether what is staged may be left from before the last load. */
   private boolean mustDiscard;
+
+  /** As of the last load. An adoption since then refuses every write. */
+  private long servedSinceMs = Long.MIN_VALUE;
 
   /** Views load through {@code shared} too, so that nobody races to create the tables. */
   SqlPeriodStore(WriterConnection own, WriterConnection shared, Dialect dialect) {
@@ -97,7 +101,9 @@ final class SqlPeriodStore implements PeriodStore {
   public Stored load() {
     mustDiscard = true;
     Stored whole = readIfWhole();
-    return whole != null ? whole : own.transact(sql -> load(sql, pages));
+    Stored stored = whole != null ? whole : own.transact(sql -> load(sql, pages));
+    servedSinceMs = own.transact(sql -> new AdoptionTable(sql).servedSinceMs());
+    return stored;
   }
 
   /**
@@ -213,8 +219,8 @@ final class SqlPeriodStore implements PeriodStore {
     Map<ClosedPeriod, Long> finished = new LinkedHashMap<>();
     parts.stream()
         .filter(Part::isLast)
-        .forEach(
-            part -> finished.put(part.usage().period(), StoredPeriod.checksumOf(part.usage())));
+        .map(part -> part.usage().servedSince(servedSinceMs))
+        .forEach(usage -> finished.put(usage.period(), StoredPeriod.checksumOf(usage)));
     return own.transact(
         sql -> {
           if (!claim(sql, expected)) {

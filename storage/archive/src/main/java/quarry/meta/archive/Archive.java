@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
@@ -195,6 +196,15 @@ public final class Archive {
   /** Whether it holds the entry that follows this index. */
   public boolean holdsChangesAfter(long index) {
     return reachFrom(index) > index;
+  }
+
+  /** Whether the log's time was set back, after the index, to before this time. */
+  public boolean wasResetBefore(long timeMs, long afterIndex) {
+    // A reset ends a file.
+    return files().stream()
+        .flatMap(file -> Stream.of(file.getStart(), file.getEnd()))
+        .anyMatch(
+            at -> at.getIndex() > afterIndex && at.getTimeMs() != 0 && at.getTimeMs() < timeMs);
   }
 
   /** Gives nothing unless it {@link #holdsChangesAfter} the index. */

@@ -45,7 +45,7 @@ public final class AdoptionTable {
   }
 
   /** Notes that the meter has just left a log. */
-  public void add(Log former) throws SQLException {
+  public void add(Log former, long servedSinceMs) throws SQLException {
     OpenPeriod open = MeterRow.lock(sql).state().open();
     sql.update(
         """
@@ -56,11 +56,21 @@ public final class AdoptionTable {
         former.historyId(),
         new PeriodTables(sql).closedCount() + 1,
         open == null ? 0 : open.timeMs() - open.startMs() - open.missingMs(),
-        sql.nowMs());
+        Math.min(servedSinceMs, sql.nowMs()));
   }
 
-  /** Whether no part of a period is another log's. False if the database cannot tell. */
-  public boolean isWhollyOf(Log log, StoredPeriod stored) throws SQLException {
+  /** Since when the meter's log is known to be the only one that serves callers. */
+  public long servedSinceMs() throws SQLException {
+    String query = "SELECT at_ms FROM ledgerview_adoptions ORDER BY adoption DESC LIMIT 1";
+    return sql.query(query, row -> row.getLong(1)).stream().findAny().orElse(Long.MIN_VALUE);
+  }
+
+  /**
+   * Whether no part of a period is another log's. False if the database cannot tell.
+   *
+   * @param servedSinceMs an operator's word, which counts if it is earlier than the log's adoption
+   */
+  public boolean isWhollyOf(Log log, StoredPeriod stored, long servedSinceMs) throws SQLException {
     MeterRow.lock(sql);
     ClosedPeriod period = stored.period();
     List<Adoption> adoptions =
@@ -78,6 +88,8 @@ public final class AdoptionTable {
             period.number());
     if (new Log(stored.clusterId(), period.historyId()).mayBe(log)) {
       return adoptions.stream().noneMatch(adoption -> adoption.period() == period.number())
+          && (adoptions.isEmpty()
+              || !period.beginsBefore(Math.min(servedSinceMs, adoptions.getLast().atMs())))
           && followsNoOther(log, period);
     }
     Adoption previous = null;

@@ -11,6 +11,10 @@ import quarry.meta.protocol.ClockDoubt;
  * Writers must hold the lock on {@link MeterRow}.
  */
 public final class DoubtTable {
+  /** The number of the last period that closed before the present log was adopted, or 0. */
+  private static final String LAST_FORMER_PERIOD =
+      "(SELECT coalesce(max(a.period), 1) - 1 FROM ledgerview_adoptions a)";
+
   private final Sql sql;
 
   public DoubtTable(Sql sql) {
@@ -43,12 +47,22 @@ public final class DoubtTable {
 
   public void replace(List<ClockDoubt> doubts) throws SQLException {
     sql.update("DELETE FROM ledgerview_time_doubts");
+    // A restored log inherits its backup's doubts, which the former log has judged since.
+    long formerEndMs =
+        sql.query(
+                "SELECT coalesce(max(end_ms), 0) FROM ledgerview_periods WHERE period = "
+                    + LAST_FORMER_PERIOD,
+                row -> row.getLong(1))
+            .getFirst();
+    long servedSinceMs = new AdoptionTable(sql).servedSinceMs();
     long number = 1;
     for (ClockDoubt doubt : doubts) {
       sql.update(
           "INSERT INTO ledgerview_time_doubts VALUES (?, ?, ?)",
           number++,
-          doubt.fromMs(),
+          doubt.isOpen()
+              ? Math.max(doubt.fromMs(), Math.min(formerEndMs, servedSinceMs))
+              : doubt.fromMs(),
           doubt.isOpen() ? null : doubt.toMs());
     }
     markAfter(0);
@@ -61,6 +75,8 @@ public final class DoubtTable {
   public void markAfter(long number) throws SQLException {
     sql.update(
         PeriodTables.MARK
+            + LAST_FORMER_PERIOD
+            + " < period AND "
             + """
             period > ? AND EXISTS (SELECT 1 FROM ledgerview_time_doubts
               WHERE end_ms > from_ms AND start_ms <= to_ms

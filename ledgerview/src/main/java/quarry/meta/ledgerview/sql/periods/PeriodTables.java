@@ -13,6 +13,7 @@ import quarry.meta.ledgerview.sql.jdbc.RowBatch;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.view.Column;
 import quarry.meta.ledgerview.view.Table;
+import quarry.meta.protocol.TimeStep;
 
 /**
  * The periods and their rows. No statement here changes a complete period's amounts, or deletes
@@ -266,16 +267,20 @@ public final class PeriodTables {
   /**
    * Marks the periods from a number on. It also marks those that end after the true time, and those
    * that the same entry closed: that entry's time was wrong, so they may not have been over either.
+   * It spares those that a gap hid and that began after the reset, since a later entry closed them.
    */
-  void markClosedEarly(long firstNumber, long trueTimeMs) throws SQLException {
+  void markClosedEarly(long firstNumber, TimeStep reset) throws SQLException {
     sql.update(
         MARK
             + """
             (period >= ? OR (history_id, last_index) IN
               (SELECT history_id, last_index FROM ledgerview_periods WHERE end_ms > ?))
+              AND NOT (period > ? AND start_ms > ?)
             """,
         firstNumber,
-        trueTimeMs);
+        reset.toMs(),
+        reset.position(),
+        reset.toMs());
   }
 
   public void markClosedEarlyBetween(long firstNumber, long lastNumber) throws SQLException {

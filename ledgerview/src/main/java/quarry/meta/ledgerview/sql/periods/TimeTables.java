@@ -123,7 +123,7 @@ public final class TimeTables {
         doubtedMs >= TimeStep.DOUBT_MS && reset.firstInDoubt(jumps) != Long.MIN_VALUE;
     long first =
         doubtedMs < 0 || mayBeOlder ? withUnrecordedJumps(reset, jumps, unjudged) : Long.MAX_VALUE;
-    new PeriodTables(sql).markClosedEarly(Math.max(unjudged, first), reset.toMs());
+    new PeriodTables(sql).markClosedEarly(Math.max(unjudged, first), reset);
     if (reset.undoesWrongClocks()) {
       sql.update("DELETE FROM ledgerview_time_jumps");
       TimeStep left = reset.leftOf(jumps);
