@@ -62,6 +62,18 @@ class ClockStepRecordTest {
         .matches(doubt -> doubt.fromMs() == node.wallMillis - TimeStep.DOUBT_MS);
   }
 
+  @Test
+  void aLateReadingAfterALongPauseIsNoStep() {
+    node.nanos += Duration.ofHours(13).toNanos();
+    node.areClocksLate = true;
+    node.write(Requests.put("key", "late"));
+    node.wallMillis += Duration.ofHours(13).toMillis();
+    node.areClocksLate = false;
+    node.write(Requests.put("key", "fresh"));
+
+    assertThat(ClockHistory.in(node.namespace.settings()::get).doubts()).isEmpty();
+  }
+
   private void assertStepIsRecorded() {
     node.write(Requests.createBucket());
     assertThat(ClockHistory.in(node.namespace.settings()::get).doubts())

@@ -47,6 +47,7 @@ final class TestNode implements PipelineHost {
   boolean clocksAgree = true;
   long nanos;
   long wallMillis = 1_000;
+  boolean areClocksLate;
   MemoryStore store = new MemoryStore();
   Namespace namespace;
   WritePipeline pipeline;
@@ -253,6 +254,11 @@ final class TestNode implements PipelineHost {
   @Override
   public void runScan(Runnable task) {
     scans.add(task);
+  }
+
+  @Override
+  public boolean mayClocksBeLate(long logMillis) {
+    return areClocksLate;
   }
 
   @Override

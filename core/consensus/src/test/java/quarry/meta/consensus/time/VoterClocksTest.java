@@ -226,6 +226,19 @@ class VoterClocksTest implements Clock {
     assertThat(clocks.mayBeLate(clocks.logMillis(NOW))).isFalse();
   }
 
+  @Test
+  void onlyFreshReadingsOfAMajorityShowThatClocksAreBehind() {
+    wallMillis -= 30_000;
+    assertThat(clocks.mayBeLate(wallMillis)).isTrue();
+
+    for (long delayMillis : new long[] {12_000, 10}) {
+      PeerMessage.Builder pong = PeerMessage.newBuilder().setWallMs(wallMillis);
+      pong.getPongBuilder().setPingNanos(nanos() - delayMillis * 1_000_000);
+      clocks.onMessage(new Peer("b", "b"), pong.build());
+      assertThat(clocks.mayBeLate(wallMillis)).isEqualTo(delayMillis > 10);
+    }
+  }
+
   /** Voter "b", which stamps its acks as a real one does. */
   private final class Follower implements Clock, Transport {
     private final Transport stamping = new VoterClocks("b", this).stamping(this);

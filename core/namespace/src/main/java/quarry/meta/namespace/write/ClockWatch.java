@@ -78,8 +78,12 @@ final class ClockWatch {
       anchor(clockMs, nanos);
       unsettledIntervals = 0;
     } else if (elapsedMs >= SLEW_INTERVAL_MS) {
-      long lossDivisor = host.mayClocksBeLate(clockMs) ? LATE_DRIFT_DIVISOR : DRIFT_DIVISOR;
-      long driftMs = Math.clamp(offMs, -elapsedMs / lossDivisor, elapsedMs / DRIFT_DIVISOR);
+      // A late reading after a long pause must not drag the anchor, or its end would be a step.
+      long maxLossMs =
+          host.mayClocksBeLate(clockMs)
+              ? SLEW_INTERVAL_MS / LATE_DRIFT_DIVISOR
+              : elapsedMs / DRIFT_DIVISOR;
+      long driftMs = Math.clamp(offMs, -maxLossMs, elapsedMs / DRIFT_DIVISOR);
       anchor(expectedMs + driftMs, anchorNanos + MILLISECONDS.toNanos(elapsedMs));
       unsettledIntervals = Math.max(0, unsettledIntervals - 1);
     }
