@@ -24,13 +24,13 @@ setting and judge nothing themselves, so they agree, and a snapshot tells them w
 - A difference of over 5 s is a step. A difference that grows by less than one part in eight is taken for drift, since a time daemon may slew that fast.
 - A span stays open until its steps add up to nothing, or `reset-time` confirms the clocks. Its periods are provisional meanwhile.
 - A single step forward that is confirmed leaves no doubt: the machines were suspended, or the operator vouches for the time. It is remembered in `time-restarts`, in case the clocks later step back.
-- A new leader asks its own clock what happened since the last entry (`OwnClockSteps`). If its process is younger than that, or its clock disagrees with the others, it records the jump in `time-restarts` and doubts nothing.
+- A new leader goes on from its predecessor's [reference](bugs/jump-at-an-election-leaves-a-bill-exact.md). If no voter has one, it asks its own clock what happened since the last entry (`OwnClockSteps`). If its process is younger than that, or its clock disagrees with the others, it records the jump in `time-restarts` and doubts nothing.
 - A step back that the seen steps do not explain reaches back to those unwatched jumps, or else 31 days.
 
 ## What went wrong
 
-- An ack that is late makes a clock seem behind, and its catching up would look like a step. So while the log's time is behind the leader's own clock, and no follower
-  has reported a step back, a loss counts as neither a step nor a fast drift.
+- An ack that is late makes a clock seem behind, and its catching up would look like a step. So until [timed readings](bugs/pause-logged-as-a-jump.md) prove the clocks to be behind,
+  a loss counts as neither a step nor a fast drift.
 - That did not cover a leader's first reading. With all three voters paused for 12 s, 1 ms after an election, the leader had no reading left, took the last entry's time
   for the clocks', and then logged a step of 12,141 ms. It was found by reading, and a scripted test that tries 16 moments confirmed it. A pause of 8 s did not show it, since
   readings last for 10 s. For five seconds after a first reading that may be late, a jump is now judged as a new leader would judge it.

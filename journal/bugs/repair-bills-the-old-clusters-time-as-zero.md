@@ -37,7 +37,7 @@ The first fix refused a former log's archive only if an amount would fall. That 
 - The first period of an upgraded database is never repaired. Format 2 noted no adoption, and format 3 does not say whether it was once format 2.
 
 Refusing the former log's archive altogether was simpler, but completing the periods before a disaster is what the runbook keeps that archive for.
-If both clusters ran before the adoption, a later period that the mirror measured from neither goes whole to the log that proves it first.
+If both clusters ran before the adoption, a later period went whole to the log that proved it first. That was [another bug](adopted-log-bills-time-it-did-not-serve.md).
 
 The tests in `PeriodRepairTest` are `neitherArchiveCompletesAPeriodThatTwoRunningClustersShare`, `theOldArchiveCompletesNothingThatIsNotKnownToPrecedeTheAdoption` and `theFirstPeriodOfAnEarlierFormatMayHideAnAdoption`.
 

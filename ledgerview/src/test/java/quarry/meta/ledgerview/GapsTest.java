@@ -179,7 +179,7 @@ class GapsTest extends OnEachEngine {
     restored.compact();
     at(restored, 55);
     at(restored, 60);
-    adopt(restored, null, FakeCluster.START_MS);
+    adopt(restored, null);
     assertThat(incomplete()).containsExactly("2", "3", "4", "5", "6");
 
     FakeArchive archive = new FakeArchive(restored);
@@ -407,7 +407,7 @@ class GapsTest extends OnEachEngine {
       restored.compact();
       archive.gapTo = 1;
     }
-    adopt(restored, archive, FakeCluster.START_MS);
+    adopt(restored, archive);
 
     assertThat(rig.query("SELECT period, bucket, byte_ms, complete FROM usage_periods"))
         .containsExactly(
@@ -477,6 +477,10 @@ class GapsTest extends OnEachEngine {
       StoredPeriod stored = snapshot.periods().between(timeMs, timeMs + 1).getFirst();
       return verifier.verify(snapshot.periods(), stored, snapshot.periods().rows(stored.period()));
     }
+  }
+
+  private void adopt(FakeCluster restored, @Nullable FakeArchive archive) throws Exception {
+    adopt(restored, archive, FakeCluster.START_MS);
   }
 
   private void adopt(FakeCluster restored, @Nullable FakeArchive archive, long servedSinceMs)

@@ -250,7 +250,7 @@ class PeriodRepairTest extends OnEachEngine {
     cluster.clockMs = FakeCluster.START_MS + 8500;
     cluster.writeRandom(20);
     try (Database database = new Database(rig.dialect())) {
-      database.adopt("cluster-b", 0, Long.MAX_VALUE);
+      database.adopt("cluster-b", 0, FakeCluster.START_MS + 8500);
     }
     run();
     assertThat(incomplete()).containsExactly("3", "4", "5", "6", "7", "8", "9");
