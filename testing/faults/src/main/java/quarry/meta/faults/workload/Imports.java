@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -68,6 +70,9 @@ final class Imports implements Chore {
 
   /** Racing writes that have yet to be. Each is repeated until it is, and no import can undo it. */
   private final List<Row> racing = new ArrayList<>();
+
+  /** Each key's newest row so far. A racing write counts as later than any row. */
+  private final Map<String, Long> latestMs = new HashMap<>();
 
   private @Nullable Instant migratingSince;
   private int files;
@@ -130,16 +135,11 @@ final class Imports implements Chore {
     RandomGenerator random = desk.random();
     List<Integer> numbers = new ArrayList<>(IntStream.range(0, KEYS).boxed().toList());
     Collections.shuffle(numbers, random);
-    List<String> lines = new ArrayList<>();
     for (int number : numbers.subList(0, ROWS)) {
       long ticks = (long) (files + random.nextInt(8)) * FILES + files % FILES;
       String key = "d" + number % 7 + "/" + number;
       Row row = new Row(key, "i" + files, random.nextInt(1 << 20), ROWS_MS + ticks * TICK_MS);
       given.add(row);
-      ObjectNode line = History.JSON.<ObjectNode>valueToTree(row).put("bucket", bucket);
-      // Without it, an older row in a file that was begun later may be an undelete.
-      lines.add(
-          (migratingSince == null ? line : line.put("placedMs", row.modifiedMs())).toString());
     }
     // The first import makes the bucket.
     given.stream()
@@ -151,7 +151,16 @@ final class Imports implements Chore {
         .limit(migratingSince == null ? 0 : RACING_DELETES)
         .forEach(row -> racing.add(Row.deletionOf(row.key())));
     Collections.shuffle(racing, random);
-    Files.write(file, lines);
+    racing.forEach(row -> latestMs.put(row.key(), Long.MAX_VALUE));
+    Files.write(file, given.stream().map(this::lineOf).toList());
+  }
+
+  /** A plain row that is older than its key may be an undelete, so such a row gives its arrival. */
+  private String lineOf(Row row) {
+    ObjectNode line = History.JSON.<ObjectNode>valueToTree(row).put("bucket", bucket);
+    boolean isOlder = latestMs.merge(row.key(), row.modifiedMs(), Math::max) > row.modifiedMs();
+    return (isOlder && migratingSince != null ? line.put("placedMs", row.modifiedMs()) : line)
+        .toString();
   }
 
   private Output runAmongWrites(List<String> command) throws InterruptedException {
