@@ -31,12 +31,23 @@ final class Progress {
 
   private final Cluster cluster;
   private final Nemesis nemesis;
+  private final Runnable repair;
   private final long deadline;
 
   Progress(Cluster cluster, Nemesis nemesis) {
+    this(cluster, nemesis, nemesis.operator()::repair);
+  }
+
+  private Progress(Cluster cluster, Nemesis nemesis, Runnable repair) {
+    this.repair = repair;
     this.cluster = cluster;
     this.nemesis = nemesis;
     this.deadline = cluster.world().now() + DEADLINE_NANOS;
+  }
+
+  /** For progress while a fault lasts: no operator repairs anything. */
+  static Progress unaided(Cluster cluster, Nemesis nemesis) {
+    return new Progress(cluster, nemesis, () -> {});
   }
 
   /** Runs the world until the condition holds. */
@@ -49,7 +60,7 @@ final class Progress {
           cluster.world().now() < deadline,
           "progress",
           () -> "never saw " + what + describeLevel() + cluster.describe());
-      nemesis.operator().repair();
+      repair.run();
       cluster.world().runFor(STEP_NANOS);
     }
   }

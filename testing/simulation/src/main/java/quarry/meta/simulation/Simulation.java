@@ -3,10 +3,12 @@ package quarry.meta.simulation;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.requests.Forwarder;
 import quarry.meta.simulation.check.NoFalseSteps;
 import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Setup;
+import quarry.meta.simulation.fault.LastingFault;
 import quarry.meta.simulation.fault.Nemesis;
 import quarry.meta.simulation.load.Crowd;
 import quarry.meta.simulation.load.HttpWrites;
@@ -107,13 +109,13 @@ public final class Simulation {
     workload.stop();
     crowd.stop();
 
-    Progress progress = new Progress(cluster, nemesis);
-    progress.awaitSuccess(
-        "a write succeed",
+    Consumer<Consumer<Reply>> write =
         done ->
             cluster
                 .leaders()
-                .forEach(node -> workload.writeAt(node, workload.putOrCreateBucket(), done)));
+                .forEach(node -> workload.writeAt(node, workload.putOrCreateBucket(), done));
+    Progress progress = new Progress(cluster, nemesis);
+    progress.awaitSuccess("a write succeed", write);
     if (client != null) {
       client.setBreakChance(0);
       progress.awaitSuccess(
@@ -131,6 +133,10 @@ public final class Simulation {
       progress.await("the view catch up", () -> cluster.checkers().views().highestIndex() >= index);
       progress.await(
           "the meter catch up", () -> cluster.checkers().periods().highestIndex() >= index);
+    }
+    if (cluster.voters().size() >= 3 && dice.chance(0.25)) {
+      LastingFault.strike(cluster);
+      Progress.unaided(cluster, nemesis).awaitSuccess("a write beside a lasting fault", write);
     }
   }
 }

@@ -5,23 +5,19 @@ package quarry.meta.consensus.raft;
  * name the campaign, so none carries over to a second attempt at the same term after a crash.
  */
 final class Candidate implements Role {
-  /** Each failed election doubles the next one's time, up to 16-fold, to outlast slow disks. */
-  private static final int MAX_DOUBLINGS = 4;
-
   private final VoterContext voter;
   private final Campaign campaign;
   private final RollCall rollCall;
-  private final int failedElections;
   private final long timeoutNanos;
   private long giveUpAt;
 
-  Candidate(VoterContext voter, RollCall rollCall, int failedElections) {
+  Candidate(VoterContext voter, RollCall rollCall) {
     this.voter = voter;
     this.rollCall = rollCall;
-    this.failedElections = failedElections;
+    voter.backoff().onNewTerm();
     voter.record().vote(voter.record().term() + 1, voter.id(), voter.record().startId());
     campaign = new Campaign(voter, false, Long.MAX_VALUE);
-    long least = (voter.options().electionNanos() / 2) << failedElections;
+    long least = voter.backoff().nanos() / 2;
     timeoutNanos = least + voter.random().nextLong(least);
     giveUpAt = voter.now() + timeoutNanos;
   }
@@ -39,7 +35,7 @@ final class Candidate implements Role {
     } else if (campaign.hasMajority()) {
       return lead(RollCall.NONE);
     } else if (voter.now() >= giveUpAt) {
-      return new PreCandidate(voter, Math.min(failedElections + 1, MAX_DOUBLINGS));
+      return new PreCandidate(voter);
     }
     campaign.ask();
     return this;

@@ -42,7 +42,7 @@ final class Follower implements Role {
   /** Gives the other voters a head start in the next election. */
   Follower(VoterContext voter, long headStartNanos) {
     this.voter = voter;
-    campaignAt = voter.now() + headStartNanos + voter.options().electionNanos() + stagger();
+    campaignAt = voter.now() + headStartNanos + voter.backoff().nanos() + stagger();
   }
 
   @Nullable Peer leader() {
@@ -66,6 +66,7 @@ final class Follower implements Role {
   /** Takes a message from the leader of the current term. */
   void onLeaderMessage(Peer from, RaftMessage message) {
     leader = from;
+    voter.backoff().onLeader();
     leaderStartId = message.getSender().getStartId();
     if (!message.getUnheard()) {
       leaderLiveUntil = voter.now() + voter.options().leaderTimeoutNanos();
@@ -116,11 +117,11 @@ final class Follower implements Role {
   @Override
   public Role poll() {
     if (takeOver) {
-      return new Candidate(voter, RollCall.NONE, 0);
+      return new Candidate(voter, RollCall.NONE);
     }
     if (!voter.record().isSaved()) {
       // A slow disk here is probably slow at the candidate too, so its time starts afterwards.
-      campaignAt = Math.max(campaignAt, voter.now() + voter.options().electionNanos());
+      campaignAt = Math.max(campaignAt, voter.now() + voter.backoff().nanos());
       return this;
     }
     if (heldVote != null) {
@@ -131,7 +132,7 @@ final class Follower implements Role {
       acknowledge(Ack.newBuilder().setSerial(highestSerial));
     }
     if (isTimeToCampaign() && voter.mayCampaign()) {
-      return new PreCandidate(voter, 0);
+      return new PreCandidate(voter);
     }
     return this;
   }

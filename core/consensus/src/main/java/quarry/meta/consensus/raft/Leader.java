@@ -36,6 +36,7 @@ final class Leader implements Role {
 
   Leader(VoterContext voter, RollCall rollCall) {
     this.voter = voter;
+    voter.backoff().onLeader();
     followers = new Followers(voter, rollCall);
     // Linking first makes the first probe name the entry before the barrier, which others hold.
     followers.all();

@@ -7,11 +7,9 @@ package quarry.meta.consensus.raft;
 final class PreCandidate implements Role {
   private final VoterContext voter;
   private final Campaign campaign;
-  private final int failedElections;
 
-  PreCandidate(VoterContext voter, int failedElections) {
+  PreCandidate(VoterContext voter) {
     this.voter = voter;
-    this.failedElections = failedElections;
     this.campaign = new Campaign(voter, true, voter.options().leaderTimeoutNanos());
   }
 
@@ -26,7 +24,7 @@ final class PreCandidate implements Role {
     }
     RollCall rollCall = campaign.takeRoll();
     if ((campaign.hasMajority() || campaign.meets(rollCall)) && campaign.passesListeners()) {
-      return new Candidate(voter, rollCall, failedElections);
+      return new Candidate(voter, rollCall);
     }
     campaign.ask();
     return this;

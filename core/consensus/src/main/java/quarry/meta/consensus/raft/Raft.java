@@ -62,6 +62,7 @@ public final class Raft {
             transport,
             record,
             new ListenerEvidence(log, record, awake),
+            new ElectionBackoff(options.electionNanos()),
             log);
     role = new Follower(voter);
     observeTerm(log.last().getTerm());
@@ -294,6 +295,9 @@ public final class Raft {
       answer(from, message, false);
       return;
     }
+    if (laterTerm) {
+      voter.backoff().onNewTerm();
+    }
     if (laterTerm || !record.hasVoted()) {
       record.vote(message.getTerm(), from.id(), startId);
       role = new Follower(voter);
@@ -344,6 +348,7 @@ public final class Raft {
   private void observeTerm(long term) {
     if (term > record.term()) {
       record.enterTerm(term);
+      voter.backoff().onNewTerm();
       role = new Follower(voter);
     }
   }

@@ -15,6 +15,7 @@ record VoterContext(
     Transport transport,
     VoterRecord record,
     ListenerEvidence listeners,
+    ElectionBackoff backoff,
     RaftLog log) {
 
   String id() {

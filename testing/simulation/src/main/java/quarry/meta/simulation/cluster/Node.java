@@ -61,7 +61,8 @@ public final class Node {
     World world = cluster.world();
     Setup setup = cluster.setup();
     process = new SimProcess(world, machine.clock());
-    Drive drive = new Drive(world, machine.id(), process, machine.disk(), setup.syncNanos());
+    Drive drive =
+        new Drive(world, machine.id(), process, machine.disk(), setup.syncNanosOf(machine.id()));
     voterStore = new SimVoterStore(drive);
     log =
         new SimLog(

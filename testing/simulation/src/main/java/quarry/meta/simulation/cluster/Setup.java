@@ -150,6 +150,13 @@ public record Setup(
     return new BudgetLimits(bytes, bytes, bytes, 32);
   }
 
+  /** The disks of a random set-up take from half to twice the usual time. */
+  long syncNanosOf(String id) {
+    return mixedPaces
+        ? syncNanos * (1 + Math.floorMod(syncNanos / 4 + id.hashCode(), 4)) / 2
+        : syncNanos;
+  }
+
   /** Two in seven listeners of a random set-up are wider than the rest, and displace them. */
   private int widthOf(Peer listener) {
     int luck = Math.floorMod(syncNanos + listener.id().hashCode(), 7);

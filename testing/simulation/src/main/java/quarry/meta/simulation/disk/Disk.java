@@ -47,6 +47,7 @@ public final class Disk {
   private long place = USUAL_PLACE;
   private Outside outside = new Outside();
   private int openings;
+  private long extraSyncNanos;
 
   /** Whether the mark may follow writes, which it must not for a start id that is in doubt. */
   private boolean marking;
@@ -78,6 +79,15 @@ public final class Disk {
     image.log.reset(origin);
     new Loader(image.state)
         .finish(index, StateMetadata.newBuilder().setPosition(origin).build().toByteArray());
+  }
+
+  /** From now on, through any restart, every sync takes so much longer. */
+  public void slowSyncsBy(long nanos) {
+    extraSyncNanos = nanos;
+  }
+
+  long extraSyncNanos() {
+    return extraSyncNanos;
   }
 
   public VoterState voterState() {

@@ -17,7 +17,12 @@ public record Drive(World world, String owner, SimProcess process, Disk disk, lo
   WorkQueue queue(double share) {
     long mean = (long) (syncNanos * share);
     Dice dice = world.dice();
-    return new WorkQueue(world, process, () -> dice.around(dice.chance(0.02) ? 10 * mean : mean));
+    return new WorkQueue(
+        world,
+        process,
+        () ->
+            dice.around(dice.chance(0.02) ? 10 * mean : mean)
+                + (long) (disk.extraSyncNanos() * share));
   }
 
   void hit(Probe probe) {

@@ -56,7 +56,7 @@ public final class SimVoterStore implements VoterStore {
   @Override
   public void save(VoterState state, Runnable done) {
     unsynced.add(state);
-    writer.submit(
+    writer.submitInTurn(
         () -> {
           observe(drive.disk().voterState(), state);
           drive.disk().write(unsynced.remove());

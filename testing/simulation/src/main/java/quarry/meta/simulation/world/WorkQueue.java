@@ -23,6 +23,12 @@ public final class WorkQueue {
     process.after(freeAt - world.now(), job);
   }
 
+  /** As {@link #submit}, but the job's time begins only when the jobs before it have ended. */
+  public void submitInTurn(Runnable job) {
+    freeAt = Math.max(freeAt, world.now()) + jobNanos.getAsLong();
+    process.after(freeAt - world.now(), job);
+  }
+
   /** Whether every job and every stall has had its time. */
   public boolean isFree() {
     return freeAt <= world.now();
