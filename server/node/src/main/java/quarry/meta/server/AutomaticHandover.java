@@ -10,6 +10,7 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.consensus.replica.VoterReplica;
+import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 
@@ -60,6 +61,9 @@ final class AutomaticHandover {
 
   /** Returns whether there is nothing more to wait for. On the core thread. */
   private boolean step() {
+    // A voter that is stopping too has ceased to serve, and is only the last resort.
+    voter.giveWayToOneOf(
+        voter.directory().stream().filter(NodeInfo::getServing).map(NodeInfo::getId).toList());
     AdminResult.Outcome outcome = voter.transferLeadership(null).outcome();
     if (outcome == AdminResult.Outcome.NOT_LEADER) {
       // The successor may still need this voter's vote.

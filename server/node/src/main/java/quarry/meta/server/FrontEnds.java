@@ -167,6 +167,8 @@ final class FrontEnds {
 
   /**
    * Leaves discovery and fails /readyz, serves until callers know, and finishes what it has taken.
+   * The native port closes last: while this node leads, every write comes in by it, even those of
+   * its own HTTP callers.
    */
   void drain() {
     if (host.replica.gate().isServing()) {
@@ -176,7 +178,16 @@ final class FrontEnds {
           .completeOnTimeout(null, LEAVING_NOTICE.toMillis(), TimeUnit.MILLISECONDS)
           .join();
     }
-    ports.drain(Forwarder.TIMEOUT);
+    handOverIfElected();
+    ports.drain(Forwarder.TIMEOUT, Ports.HTTP, Ports.S3);
+    handOverIfElected();
+    ports.drain(Forwarder.TIMEOUT, Ports.NATIVE);
+  }
+
+  private void handOverIfElected() {
+    if (host.voter != null) {
+      AutomaticHandover.awaitBeforeStop(host.core, host.voter);
+    }
   }
 
   private S3Api.Node s3Node(Access access) {

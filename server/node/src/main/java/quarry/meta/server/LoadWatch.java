@@ -2,8 +2,8 @@ package quarry.meta.server;
 
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import quarry.meta.server.loop.Periodic;
 
 /**
  * Says once a second whether this machine is short of processor time. It counts the whole machine,
@@ -36,18 +36,14 @@ final class LoadWatch implements AutoCloseable {
           busy = load > (busy ? CALM_BELOW : BUSY_ABOVE);
           observer.onSample(load, busy);
         };
-    var _ = thread.scheduleWithFixedDelay(sample, 1, 1, TimeUnit.SECONDS);
+    Periodic.start(thread, sample, 1000, 1000);
   }
 
   /** Also tells whether there is {@link CpuContention}, several times a second. */
   void watchContention(Consumer<Boolean> observer) {
     CpuContention contention = new CpuContention();
-    var _ =
-        thread.scheduleWithFixedDelay(
-            () -> observer.accept(contention.sample()),
-            0,
-            CpuContention.INTERVAL_MS,
-            TimeUnit.MILLISECONDS);
+    Periodic.start(
+        thread, () -> observer.accept(contention.sample()), 0, CpuContention.INTERVAL_MS);
   }
 
   @Override

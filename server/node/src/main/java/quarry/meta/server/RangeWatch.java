@@ -18,6 +18,7 @@ import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.Feature;
 import quarry.meta.requests.ranges.RangeOwnership;
 import quarry.meta.requests.ranges.RangePlanner;
+import quarry.meta.server.loop.Periodic;
 import quarry.meta.server.status.DiscoveryReplies;
 
 /**
@@ -67,7 +68,7 @@ final class RangeWatch implements AutoCloseable {
                 host.writes.changeSettings(
                     "", edit, reply -> LOG.info("Revising the key ranges: {}", reply.getError())),
             System.nanoTime());
-    var _ = thread.scheduleWithFixedDelay(this::look, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
+    Periodic.start(thread, this::look, 0, PERIOD_MS);
   }
 
   private void look() {

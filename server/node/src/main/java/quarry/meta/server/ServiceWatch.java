@@ -4,9 +4,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import quarry.meta.consensus.ServiceTimes;
+import quarry.meta.server.loop.Periodic;
 import quarry.meta.server.metrics.Latencies;
 
 /** Reports the node's {@link ServiceTimes}, by which it paces the checkpoints that it sends. */
@@ -19,12 +19,11 @@ final class ServiceWatch implements AutoCloseable {
   /** Calls back on a thread of its own. */
   ServiceWatch(Latencies latencies, Consumer<ServiceTimes> observer) {
     latencies.register(histograms);
-    var _ =
-        thread.scheduleWithFixedDelay(
-            () -> observer.accept(new ServiceTimes(total("read"), total("sync"))),
-            ServiceTimes.INTERVAL_MS,
-            ServiceTimes.INTERVAL_MS,
-            TimeUnit.MILLISECONDS);
+    Periodic.start(
+        thread,
+        () -> observer.accept(new ServiceTimes(total("read"), total("sync"))),
+        ServiceTimes.INTERVAL_MS,
+        ServiceTimes.INTERVAL_MS);
   }
 
   private ServiceTimes.Total total(String work) {

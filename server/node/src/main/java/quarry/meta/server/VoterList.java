@@ -15,6 +15,7 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.consensus.wire.Membership;
+import quarry.meta.server.loop.Periodic;
 import quarry.meta.server.loop.PolledLoop;
 
 /**
@@ -48,8 +49,7 @@ final class VoterList implements AutoCloseable {
     this.voter = voter;
     this.wanted = new Contents(Set.copyOf(config.voters()), config.votersAdded());
     writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    writer.scheduleWithFixedDelay(
-        () -> core.execute(this::compare), PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
+    Periodic.start(writer, () -> core.execute(this::compare), PERIOD_MS, PERIOD_MS);
   }
 
   private void compare() {

@@ -10,12 +10,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.files.WholeFile;
 import quarry.meta.protocol.Revocations;
 import quarry.meta.security.NodeSecurity;
+import quarry.meta.server.loop.Periodic;
 
 /**
  * This node's copy of the authority's signed list, which peers pass to each other. It lets a node
@@ -52,7 +52,7 @@ final class RevocationList implements AutoCloseable {
       // Such as one of a retired authority, whose successor's list includes it.
       LOG.warn("Ignoring {}: {}", file, e.getMessage());
     }
-    var _ = disk.scheduleWithFixedDelay(() -> store(file), 0, STORE_POLL_MS, TimeUnit.MILLISECONDS);
+    Periodic.start(disk, () -> store(file), 0, STORE_POLL_MS);
   }
 
   void adopt(String signedList) throws GeneralSecurityException {

@@ -37,6 +37,7 @@ import quarry.meta.security.Grant;
 import quarry.meta.security.Holder;
 import quarry.meta.security.NodeSecurity;
 import quarry.meta.security.Role;
+import quarry.meta.server.loop.Periodic;
 
 /**
  * TLS on every port, and a certificate from every caller of the native one. A connection is closed
@@ -78,7 +79,7 @@ public final class TlsAccess implements Access {
     this.security = security;
     this.clock = clock;
     this.list = new RevocationList(security, this::onNewList);
-    files.scheduleWithFixedDelay(this::warnOfExpiry, 0, 6, TimeUnit.HOURS);
+    Periodic.start(files, this::warnOfExpiry, 0, TimeUnit.HOURS.toMillis(6));
   }
 
   @Override
@@ -93,7 +94,7 @@ public final class TlsAccess implements Access {
     CredentialReloader reloader =
         new CredentialReloader(security, gatekeeper, this::closeUntrusted);
     CredentialLogger logger = new CredentialLogger(security, cluster);
-    files.scheduleWithFixedDelay(() -> poll(reloader, logger), 0, POLL_MS, TimeUnit.MILLISECONDS);
+    Periodic.start(files, () -> poll(reloader, logger), 0, POLL_MS);
     return new CredentialRequests(security, list, gatekeeper, cluster, requests);
   }
 

@@ -6,10 +6,10 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.meta.consensus.latency.LossRange;
+import quarry.meta.server.loop.Periodic;
 import quarry.meta.server.loop.PolledLoop;
 
 /**
@@ -47,10 +47,7 @@ public final class PacketLoss {
           }
           observer.accept(loss.sample(peers.values()));
         };
-    var _ =
-        core.eventLoop()
-            .scheduleWithFixedDelay(
-                () -> core.run(look), INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
+    Periodic.start(core.eventLoop(), () -> core.run(look), INTERVAL_MS, INTERVAL_MS);
   }
 
   /** Takes what was sent to each peer in the last interval. */

@@ -14,8 +14,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import quarry.meta.gateway.http.Drain;
@@ -36,8 +39,9 @@ public final class Ports {
   private final int firstPort;
   private final EventLoopGroup loops;
   private final Budget budget;
-  private final ChannelGroup open = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
-  private final List<Channel> listening = new ArrayList<>();
+  private final Map<Integer, Port> byOffset = new HashMap<>();
+
+  private record Port(Channel listening, ChannelGroup open) {}
 
   public Ports(String listen, EventLoopGroup loops, Budget budget) throws IOException {
     InetSocketAddress address = Addresses.parse(listen);
@@ -58,6 +62,7 @@ public final class Ports {
       int offset, EventLoopGroup first, BiConsumer<ChannelPipeline, ConnectionBudget> installer)
       throws IOException {
     InetSocketAddress address = new InetSocketAddress(host, firstPort + offset);
+    ChannelGroup open = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(first)
@@ -81,15 +86,23 @@ public final class Ports {
               .formatted(host.getHostAddress(), address.getPort(), bound.cause().getMessage()),
           bound.cause());
     }
-    listening.add(bound.channel());
+    byOffset.put(offset, new Port(bound.channel(), open));
   }
 
-  /** Takes no more connections, and waits for callers' to answer what they have taken and close. */
-  public void drain(Duration patience) {
+  /**
+   * Takes no more connections at these ports, and waits for callers' to answer what they have taken
+   * and close.
+   */
+  public void drain(Duration patience, int... offsets) {
     long deadline = System.nanoTime() + patience.toNanos();
-    listening.forEach(port -> port.close().awaitUninterruptibly());
+    List<Port> ports =
+        Arrays.stream(offsets)
+            .mapToObj(offset -> Objects.requireNonNull(byOffset.get(offset)))
+            .toList();
+    ports.forEach(port -> port.listening().close().awaitUninterruptibly());
     Drain drain = new Drain();
-    for (Channel channel : open) {
+    for (Channel channel :
+        ports.stream().flatMap(port -> List.copyOf(port.open()).stream()).toList()) {
       channel
           .eventLoop()
           .submit(() -> channel.pipeline().fireUserEventTriggered(drain))

@@ -11,10 +11,18 @@ import quarry.meta.consensus.wire.NodeInfo;
  */
 record Shortage(
     List<NodeInfo> nodes,
-    int voters,
+    List<String> voterIds,
     String leaderId,
     boolean leaderLacksDisk,
     boolean leaderLacksMemory) {
+  /**
+   * Only the membership's voters count. A process that is not yet added, still joining or removed
+   * is in no quorum, and no fault of a listener may block a write (P1).
+   */
+  Shortage {
+    nodes = nodes.stream().filter(node -> voterIds.contains(node.getId())).toList();
+  }
+
   /** Why new keys are refused, or empty. */
   String problem() {
     if (leaderLacksDisk) {
@@ -41,19 +49,14 @@ record Shortage(
 
   /** Whether losing the voters that are short would cost the quorum. */
   private boolean costsQuorum() {
-    long roomy = knownVoters().filter(voter -> !voter.getShortOfSpace()).count();
-    return knownVoters().anyMatch(NodeInfo::getShortOfSpace) && roomy <= voters / 2;
-  }
-
-  /** No fault of a listener may block a write (P1). One that fills up stops by itself. */
-  private Stream<NodeInfo> knownVoters() {
-    return nodes.stream().filter(node -> node.getRole() != NodeInfo.Role.LISTENER);
+    long roomy = nodes.stream().filter(voter -> !voter.getShortOfSpace()).count();
+    return nodes.stream().anyMatch(NodeInfo::getShortOfSpace) && roomy <= voterIds.size() / 2;
   }
 
   private String refusal(String lack, String remedy) {
     String ids =
         Stream.concat(
-                knownVoters().filter(NodeInfo::getShortOfSpace).map(NodeInfo::getId),
+                nodes.stream().filter(NodeInfo::getShortOfSpace).map(NodeInfo::getId),
                 leaderLacksDisk || leaderLacksMemory ? Stream.of(leaderId) : Stream.empty())
             .distinct()
             .sorted()

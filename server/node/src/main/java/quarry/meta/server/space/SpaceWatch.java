@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -19,6 +18,7 @@ import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.wire.DiskStatus;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.server.loop.Periodic;
 import quarry.meta.storage.DiskReserve;
 import quarry.meta.storage.DiskReserve.TakeBack;
 import quarry.meta.storage.LogRetention;
@@ -75,7 +75,7 @@ public final class SpaceWatch implements AutoCloseable {
 
   /** Call once the core thread polls the replica. */
   public void start(Executor core) {
-    var _ = timer.scheduleWithFixedDelay(() -> measure(core), 0, PERIOD_MS, TimeUnit.MILLISECONDS);
+    Periodic.start(timer, () -> measure(core), 0, PERIOD_MS);
   }
 
   /** Why new keys are refused, or empty. Safe on any thread. */
@@ -163,7 +163,7 @@ public final class SpaceWatch implements AutoCloseable {
     Shortage shortage =
         new Shortage(
             replica.directory(),
-            replica.status().voters().size(),
+            replica.status().voters().stream().map(Peer::id).toList(),
             self.id(),
             disk.isShort(),
             isShortOfMemory);

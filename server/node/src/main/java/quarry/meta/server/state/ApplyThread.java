@@ -13,6 +13,7 @@ import quarry.meta.consensus.StateMachine;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.requests.LogApply;
+import quarry.meta.server.loop.Periodic;
 import quarry.meta.server.state.CurrentNamespace.Generation;
 
 /**
@@ -47,8 +48,7 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
     this.core = core;
     this.onFailure = onFailure;
     thread.start();
-    var _ =
-        flushWatch.scheduleWithFixedDelay(this::pollFlush, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
+    Periodic.start(flushWatch, this::pollFlush, POLL_MS, POLL_MS);
   }
 
   @Override

@@ -3,11 +3,11 @@ package quarry.meta.server.state;
 import java.io.IOException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.server.loop.Periodic;
 import quarry.meta.storage.ReplicaStorage;
 
 /**
@@ -30,7 +30,7 @@ public final class CommitRecorder implements AutoCloseable {
     this.state = state;
     this.storage = storage;
     this.notedIndex = state.generation().openedAt.getPosition().getIndex();
-    var _ = timer.scheduleWithFixedDelay(this::note, PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
+    Periodic.start(timer, this::note, PERIOD_MS, PERIOD_MS);
   }
 
   private void note() {
