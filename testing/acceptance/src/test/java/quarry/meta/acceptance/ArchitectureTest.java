@@ -114,6 +114,19 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** An executor ends a task in silence if it throws. A keepalive ends with its connection. */
+  @Test
+  void aNodeRepeatsTasksOnlyThroughPeriodic() {
+    noClasses()
+        .that()
+        .resideInAPackage("quarry.meta.server..")
+        .and()
+        .haveNameNotMatching(".*\\.(Periodic|Keepalive)")
+        .should()
+        .callMethodWhere(target(nameMatching("scheduleWithFixedDelay|scheduleAtFixedRate")))
+        .check(PRODUCT);
+  }
+
   /** Otherwise a write could read or change something that the pipeline does not know of. */
   @Test
   void aWriteReachesTheStateOnlyThroughItsTransaction() {

@@ -3,6 +3,7 @@ package quarry.meta.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.world.World.SECONDS;
 
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.disk.Disk;
@@ -21,10 +22,10 @@ class ErasedLossTest {
     assertNoElection(seed, true, false);
   }
 
-  /** Its log is blank, and a blank log is never trusted. */
-  @Test
-  void anEarlierVoterFileCannotBeTrustedEither() {
-    assertNoElection(1, true, true);
+  /** Without its store it is blank, and a blank disk is never trusted. */
+  @OnManySeeds
+  void anEarlierVoterFileCannotBeTrustedEither(long seed) {
+    assertNoElection(seed, true, true, Disk::damageState);
   }
 
   @Test
@@ -40,6 +41,11 @@ class ErasedLossTest {
 
   /** The two voters that are left both lack an acknowledged write. */
   private static void assertNoElection(long seed, boolean earlierVoterFile, boolean trusted) {
+    assertNoElection(seed, earlierVoterFile, trusted, _ -> {});
+  }
+
+  private static void assertNoElection(
+      long seed, boolean earlierVoterFile, boolean trusted, Consumer<Disk> moreHarm) {
     Story story = new Story(seed, 3, 0);
     Machine leader = story.leader();
     Machine victim = story.followers().get(0);
@@ -53,6 +59,7 @@ class ErasedLossTest {
     if (earlierVoterFile) {
       victim.disk().restore(mixed);
     }
+    moreHarm.accept(victim.disk());
     victim.start(trusted);
     laggard.start();
     story.world.runFor(3 * SECONDS);
