@@ -71,6 +71,7 @@ class OnCallTest {
         assertThat(client.at(cluster.address(node)).stat("data", "late").exists()).isFalse();
         await().until(discovered, count -> count == (role.equals("listener") ? 0 : 1));
         await().until(() -> isClosed(port));
+        assertThat(isClosed(port - 1)).as("the native port, which a write may need").isFalse();
         slow.getOutputStream().write(body.getBytes(UTF_8));
         assertThat(new String(slow.getInputStream().readAllBytes(), UTF_8))
             .startsWith("HTTP/1.1 200")

@@ -5,9 +5,11 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.disk.DiskImage;
+import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
 
 /** A voter discards its log and loses power at once. Only its voter file records the loss. */
@@ -26,6 +28,17 @@ class ErasedLossTest {
   @OnManySeeds
   void anEarlierVoterFileCannotBeTrustedEither(long seed) {
     assertNoElection(seed, true, true, Disk::damageState);
+  }
+
+  /** A store that has been flushed makes it an old copy, which nothing here can tell. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/trusted-old-copy-loses-writes.md",
+      withExceptions = Violation.class)
+  void anEarlierVoterFileBesideAFlushedStoreCannotBeTrusted() {
+    for (long seed = 1; seed <= 30; seed++) {
+      assertNoElection(seed, true, true);
+    }
   }
 
   @Test
