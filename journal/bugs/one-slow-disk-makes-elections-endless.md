@@ -35,4 +35,5 @@ If a candidate dies after several failed terms, the others wait longer for it: a
 
 The new timing failed `ErasedLossTest.anEarlierVoterFileCannotBeTrustedEither` with a fork, which looked like this fix's fault. The code before the fix forks on 26 of seeds 1 to 60.
 The test took its disk for blank, which it is only if the store has flushed no membership yet. Otherwise it passes `--trust-disk` for [an old copy](trusted-old-copy-loses-writes.md).
-It now removes the store and runs on eight seeds. The schedule that keeps the store is expected to fail.
+It now removes the store together with the log, and runs on eight seeds. Removing it later, once a new log had begun at its position, still forked.
+The schedule that keeps the store is expected to fail.

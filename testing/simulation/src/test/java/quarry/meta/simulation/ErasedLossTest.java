@@ -68,11 +68,12 @@ class ErasedLossTest {
     long term = story.term();
 
     leader.cutPower();
+    victim.kill();
+    moreHarm.accept(victim.disk());
     DiskImage mixed = loseLogAndPower(victim);
     if (earlierVoterFile) {
       victim.disk().restore(mixed);
     }
-    moreHarm.accept(victim.disk());
     victim.start(trusted);
     laggard.start();
     story.world.runFor(3 * SECONDS);
