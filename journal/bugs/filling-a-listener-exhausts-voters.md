@@ -33,4 +33,4 @@ The case takes 51 s on four cores, with its load.
 
 ## Tests
 
-`ConversionHeapTest`.
+`ConversionHeapTest`. Its first heap, of 64 MiB, was enough without the fix, so it has 40. Only the outside case is known to convert with several threads.

@@ -25,7 +25,7 @@ class ConversionHeapTest {
     Process voter =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx64m",
+                "-Xmx40m",
                 "-XX:ActiveProcessorCount=8",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
