@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.utf8;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -27,7 +28,7 @@ class BlobMovesTest {
     PLAIN_TOO;
 
     String id() {
-      return "bucket-" + ordinal();
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     boolean counts() {
