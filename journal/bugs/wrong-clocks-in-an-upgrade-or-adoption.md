@@ -1,0 +1,18 @@
+# Wrong clocks are misjudged during an upgrade, or at an adoption
+
+- **Kind:** wrong answer
+- **State:** open
+- **Found by:** independent model-run testing of the fixes to clocks and adoptions
+- **Cases:** jump-back-beside-old-followers-leaves-bill-exact, adopt-keeps-bills-of-clocks-that-were-ahead, adopt-on-the-slow-machine-voids-every-past-bill
+
+## How it showed
+
+- A new leader with followers of 0.4.0 recorded no jump back, and 1.50 h was billed as an exact 2.50 h. Release 0.4.0 alone records it.
+- A clock that was 30 s ahead was corrected after `adopt`, and the wrong month stayed exact. Release 0.4.0 refuses that bill.
+- With SQLite, `adopt` on a machine that was ten minutes slow marked all 85 exact days as closed early.
+
+## Cause
+
+- Since [the fix of jumps](jump-at-an-election-leaves-a-bill-exact.md), `VoterClocks.mayBeLate` does not ask the leader's own clock, and old pongs have none.
+- Since [the fix of adoptions](adopted-log-bills-time-it-did-not-serve.md), `DoubtTable.markAfter` keeps all the new log's doubts from the former periods, and not only inherited ones.
+- `Database.reachedMs` gives 0 if the database's clock is behind the meter, and SQLite's clock is that of `adopt` itself.
