@@ -7,7 +7,8 @@
 
 ## How it showed
 
-- These come from reading, and were not run.
+These come from reading, and were not run.
+
 - `backup --data-dir` stops, with a warning, at damage inside a needed segment, even if the store has that entry. More than one bad bit in `identity` or `state/live` also stops it.
 - Exports and restored stores are synced, but not read back.
 - `BaseCopier.readFinished` deletes an unlisted base after one failed read.

@@ -14,7 +14,8 @@
 
 ## Cause
 
-- New data is hidden from old programs, and the guards were added call by call.
+New data is hidden from old programs, and the guards were added call by call.
+
 - `OtherRowScans.refusalOf` does not look at records' new fields, and `ChangeFilter.allows` hides uploads' rows. Exports and archives with level 3 content still have version 1.
 - A put treats absent attributes as empty, and `DeleteBucketOp` deletes the mark of shared blobs.
 - `Bill.readByOwner` takes a period with no owners' rows for an unowned one.

@@ -1,0 +1,17 @@
+# Some sound periods can never be billed
+
+- **Kind:** wrong answer
+- **State:** open
+- **Found by:** independent model-run testing of bills
+- **Cases:** ledger/loaded-cluster-is-not-billed-from-its-start, ledger/restart-spoils-confirmed-jump-for-good
+
+## How it showed
+
+- In a cluster that `load` or `restore` made, the hours before the first mirror got no period, though the log had every entry.
+- Every voter restarted between a jump of 60 s and its `reset-time`, and three days were marked as closed early.
+- Once the mirror has measured a standby's days, [the old archive cannot complete them](adopted-log-bills-time-it-did-not-serve.md#cost).
+
+## Cause
+
+- A loaded log begins after index 1, and `MeterMirror.onCompacted` does not rewind a meter with no open period.
+- `ClockHistory.unwatched` widens the doubt on purpose, since the clocks may have been corrected during the restart. An operator cannot vouch for that span.
