@@ -1,7 +1,7 @@
 # The connector answers for another store's bucket
 
 - **Kind:** wrong answer
-- **State:** fixed; seeds in Spark's defaults need the new setting
+- **State:** narrowed; seeds in Spark's defaults need the new setting
 - **Found by:** independent model-run testing of analytics jobs
 - **Cases:** `engines/other-stores-bucket-is-listed-from-quarry`, `leads/job-for-another-store-is-answered-from-quarry`
 
@@ -26,3 +26,8 @@ One more setting.
 ## Tests
 
 `ConnectorTest.someJobsStayOnPlainS3a` and `aBucketWithItsOwnEndpointNeedsItsOwnSeeds`. Only the case covers `core-site.xml`.
+
+## What remains
+
+Independent model-run testing of the fix found another way (jobs-bucket-endpoint-is-listed-from-quarry). `core-site.xml` has a bucket's seeds but no `quarry.endpoint`, and a job sets that bucket's endpoint to another store.
+`Settings` takes the job's endpoint without asking where the seeds were set, so the job lists Quarry's files.

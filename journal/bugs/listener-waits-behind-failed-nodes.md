@@ -9,7 +9,7 @@
 
 - Listeners with hung disks kept every place at a voter, so a sound one got no copy or no log.
 - With the serving listeners hung or unreachable, a new one began no copy in 60 to 100 s, though the voters were ready.
-- A seed's name with 60 dead addresses delayed a listener by up to 25 s, where 0.4.0 had no delay.
+- A seed's name with 60 dead addresses delayed a listener by up to 25 s, where 0.4.0 had no delay. By reading, such a sweep can also outlast a new client's first call.
 
 ## Cause
 

@@ -10,6 +10,7 @@
 - A new leader with followers of 0.4.0 recorded no jump back, and 1.50 h was billed as an exact 2.50 h. Release 0.4.0 alone records it.
 - A clock that was 30 s ahead was corrected after `adopt`, and the wrong month stayed exact. Release 0.4.0 refuses that bill.
 - With SQLite, `adopt` on a machine that was ten minutes slow marked all 85 exact days as closed early.
+- By reading, a write that is decided just after a long pause, before any ack, gets the time from before the pause.
 
 ## Cause
 

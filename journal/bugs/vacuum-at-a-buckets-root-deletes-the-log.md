@@ -1,0 +1,14 @@
+# Delta's `VACUUM` deletes the log of a table at a bucket's root
+
+- **Kind:** lost data
+- **State:** open
+- **Found by:** independent model-run testing of the fixes to the connector
+- **Cases:** vacuum-of-a-table-at-the-root-deletes-its-log
+
+## How it showed
+
+With `delta.enableFastS3AListFrom`, which the manual of 0.4.0 advised, `VACUUM` of a table at `s3a://lake/` deleted its first commit file.
+
+## Cause
+
+`DeltaListing`, which [makes that setting harmless elsewhere](advised-delta-setting-deletes-the-log.md), does not recognise Delta's request when its prefix is empty.
