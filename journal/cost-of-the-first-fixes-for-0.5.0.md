@@ -1,0 +1,69 @@
+# What the first fixes for 0.5.0 cost
+
+**Problem.** The fixes changed the write path, since [every Java write now carries a deadline](bugs/abandoned-native-write-overwrites-a-later-one.md), and they touched S3 reads.
+
+**Result.** There seems to be a small cost. With the mix, the median read p99 rose from 4.2 to 4.6 ms and the write p99 from 12.5 to 13.2 ms, and voters and listeners used about a tenth more processor time.
+The peak write rate and S3 reads show no difference beyond the spread between runs. No answer was wrong.
+
+## Figures
+
+0.4.0 (`3c1a5f89`) and `c0f4c562` took turns, three times each and 0.4.0 first, on an otherwise idle 32-core AMD EPYC virtual machine.
+Each run had a new cluster of five voters, three listeners and Ledgerview, with 2 million keys, and used its own build's client. Each step was timed for 15 s.
+
+| Step | | 0.4.0 | `c0f4c562` | Ratio of medians |
+|---|---|---|---|---|
+| 100,000 native reads/s and 20,000 writes/s | Read p50, ms | 1.28, 1.22, 1.26 | 1.32, 1.28, 1.46 | 1.05 |
+| | Read p99, ms | 4.29, 4.22, 4.06 | 4.86, 4.35, 4.61 | 1.09 |
+| | Write p50, ms | 5.50, 5.47, 5.60 | 5.63, 5.60, 5.82 | 1.02 |
+| | Write p99, ms | 12.4, 12.5, 12.9 | 13.2, 12.7, 15.4 | 1.06 |
+| | Ledgerview's lag, p99, ms | 53, 62, 62 | 52, 52, 72 | 0.84 |
+| | Cores, all voters | 3.08, 2.93, 3.56 | 3.42, 3.41, 3.59 | 1.11 |
+| | Cores, all listeners | 1.46, 1.45, 1.51 | 1.62, 1.51, 1.67 | 1.11 |
+| | Cores, the generator | 1.03, 1.03, 1.04 | 1.06, 1.03, 1.14 | 1.03 |
+| 10,000 S3 reads/s at one listener, and 2,000 writes/s | Read p50, ms | 2.30, 2.35, 2.34 | 2.30, 2.35, 2.38 | 1.01 |
+| | Read p99, ms | 7.2, 15.2, 8.1 | 6.3, 14.8, 26.0 | 1.83 |
+| | Write p99, ms | 5.7, 6.0, 6.9 | 5.8, 6.1, 8.0 | 1.01 |
+| | Cores, that listener | 0.75, 0.78, 0.77 | 0.74, 0.80, 0.84 | 1.04 |
+| 250,000 writes/s offered, and 1,000 reads/s | Thousands of writes/s done | 184, 183, 173 | 180, 180, 163 | 0.98 |
+| | Thousands of failed requests | 988, 1,005, 1,153 | 1,059, 1,044, 1,310 | 1.05 |
+| | Write p50, ms | 420, 545, 827 | 465, 778, 569 | 1.05 |
+| | Read p99, ms | 23.6, 25.7, 24.4 | 25.2, 27.6, 29.4 | 1.13 |
+| | Cores, all voters | 7.57, 7.23, 7.37 | 7.44, 7.67, 7.68 | 1.04 |
+| The whole run | Processor time, s | 1,120, 1,016, 1,076 | 1,045, 1,066, 1,112 | 0.99 |
+| | Waits for the host's processors, s | 0.6, 0.5, 0.8 | 0.5, 1.1, 3.0 | 1.75 |
+
+In the first two steps, both builds kept up with the rates, and no request failed.
+
+## What they show, and what they do not
+
+- **Native reads are probably a little slower.** Theirs is the only p99 whose ranges do not overlap. Write latency and the nodes' processor time were also higher in each pair. Reads and writes stay well within their limits of 10 and 25 ms.
+- **The cause is not known.** No fix was timed alone, and nothing was profiled. Three short runs give only a rough size, and the new build always ran second. Its third run, the worst in most rows, also waited longest for the host.
+- **The S3 tail is unsettled.** The median p99 nearly doubled, but the new build was the faster in two pairs of three. It missed 10 ms twice, and 0.4.0 once. Eight seconds of warm-up may be too few.
+- **The last step was past the peak, not near it.** We guessed its rate from [the comparison's peak](peak-writes.md), which has another load, and guessed too high. Between 26% and 35% of the writes failed in each run, so there is no write p99.
+  The step shows throughput under overload. That was 1% to 6% lower in each pair, while 0.4.0's own runs differ by 6%. The kinds of failure were not kept.
+
+## Not timed
+
+JSON calls, among them writes with an idempotency key, which now do more work. TLS, the proxy, batches, the Hadoop connector, and data larger than memory.
+The peak read rate, and write latency just below the peak. Elections, starts, stops, catch-up and upgrades. Import, backup and restore.
+
+## The command
+
+Run it with bash in a built checkout of each commit. It takes about 105 s.
+
+    export AWS_EC2_METADATA_DISABLED=true AWS_REGION=us-east-1
+    t=$(mktemp -d); d=$t/c; k=2000000; rc=0
+    ./quarry-meta bench create --dir $d --keys $k || exit 2
+    ./quarry-meta up --dir $d --voter-cores 0-9 --listener-cores 10-11:12-13:14-15 --ledgerview-cores 16-17 >$t/up 2>&1 & p=$!
+    for i in {1..120}; do [ -e $d/cluster.json ] && break; sleep .5; done
+    run() { timeout 70 taskset -c 18-31 ./quarry-meta bench --dir $d --keys $k --seconds 15 --json "${@:2}" >$t/$1 2>&1 || rc=1; }
+    run native --warm-up 25 --reads 100000 --writes 20000
+    run s3 --warm-up 8 --reads 10000 --writes 2000 --ledgerview none --protocol s3 --endpoint "$(awk '/listener-1 .* S3 /{print $NF}' $t/up)"
+    run high --warm-up 3 --reads 1000 --writes 250000 --threads 8 --ledgerview none
+    kill $p; wait $p
+    for n in native s3 high; do
+      echo "== $n"; grep '^Cores used' $t/$n
+      grep -oE '"((reads|writes)PerSecond|failed|wrong|(read|write)P(50|99)Ms|ledgerviewLagP99Ms)":[^,]*' $t/$n | tr -d '"' | xargs
+      grep -q readsPerSecond $t/$n || tail -c 400 $t/$n
+    done
+    grep -m1 'model name' /proc/cpuinfo; rm -rf $t; exit $rc
