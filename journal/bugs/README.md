@@ -7,6 +7,33 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [An ended command's put overwrote a later write](abandoned-native-write-overwrites-a-later-one.md) |
+| fixed | [An advised Delta setting lets VACUUM delete the log](advised-delta-setting-deletes-the-log.md) |
+| fixed | [A backup reports success although one of its writes failed](backup-reports-success-after-a-failed-write.md) |
+| fixed | [A batch that swapped two keys by copies lost one of them](batch-copies-a-changed-source.md) |
+| narrowed | [A batch that moved a multipart object had its blobs freed](batch-moves-lose-parts.md) |
+| open | [Some tools take one disk result for proof](disk-results-taken-for-proof.md) |
+| fixed | [The example's sweep deleted blobs that it had not named](example-sweeps-other-blobs.md) |
+| fixed | [A flipped bit in `identity` or `state/live` defeats a rescue](flipped-bit-in-a-small-file-defeats-the-rescue.md) |
+| fixed | [Forked workers' S3 writes were acknowledged and dropped](forked-workers-writes-are-dropped.md) |
+| fixed | [An `Idempotency-Key` was ignored below format level 3](idempotency-key-is-ignored-before-the-upgrade.md) |
+| fixed | [`import` frees the blob of a renamed object](import-frees-a-renamed-objects-blob.md) |
+| open | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
+| open | [`import` confuses two lives of a bucket](import-knows-buckets-by-name.md) |
+| open | [`import` misorders rows and files that have no times](import-misorders-files-without-times.md) |
+| fixed | [`import` takes an object's time for the order of writes](import-takes-times-for-order.md) |
+| fixed | [A killed `rm -r` went on deleting](killed-command-goes-on.md) |
+| open | [Programs of 0.3.0 drop what they cannot see](old-programs-drop-what-they-cannot-see.md) |
+| fixed | [One failed read deletes a segment of the cold log](one-failed-read-deletes-a-cold-segment.md) |
+| fixed | [A rename through the proxy erases metadata and encryption](rename-erases-unknown-headers.md) |
+| fixed | [The S3 port judged copies and lists of etags by a stat](s3-port-judges-writes-by-a-stat.md) |
+| open | [Some S3 retries are made twice, or never settled](s3-retry-is-made-twice.md) |
+| fixed | [A power cut or one failed sync destroys a voter's store](torn-manifest-destroys-a-store.md) |
+| open | [Undoing a mass delete forgets buckets' properties, later deletes and other holders](undo-forgets-buckets-and-later-deletes.md) |
+| fixed | [An unfinished upload to S3 passes for a backup](unfinished-s3-upload-passes-for-a-backup.md) |
+| open | [Delta's `VACUUM` deletes the log of a table at a bucket's root](vacuum-at-a-buckets-root-deletes-the-log.md) |
+| open | [Voters serve an old log despite evidence of later writes](voters-ignore-evidence-of-later-writes.md) |
+| open | [A write that was meant for one cluster takes effect in another](write-reaches-another-cluster.md) |
 | fixed | [Undoing a mass delete lost parts and the bucket's properties](undone-delete-loses-blobs.md) |
 | fixed | [Undoing a mass delete took a later bucket's rules for blobs](undone-delete-takes-later-blob-rules.md) |
 | fixed | [Undoing a mass delete brought back a key that a batch had moved](undone-delete-shares-a-moved-blob.md) |
@@ -77,6 +104,29 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [An adopted log billed, or spoiled, time that it had not served](adopted-log-bills-time-it-did-not-serve.md) |
+| open | [The Java client misjudges a snapshot's or a stream's position](client-reports-false-positions.md) |
+| open | [`compare` misjudges times, and skips empty inventories](compare-misjudges-times-and-buckets.md) |
+| narrowed | [The connector answers for another store's bucket](connector-answers-for-another-store.md) |
+| fixed | [S3's date conditions were misread or dropped](date-conditions-are-misread.md) |
+| fixed | [The example store read an inline object as empty](example-reads-inline-objects-as-empty.md) |
+| fixed | [Filtered listings were garbled, or failed at some lengths](filtered-pages-are-garbled.md) |
+| fixed | [The HEAD of a part was older than its index](head-of-a-part-is-older-than-its-index.md) |
+| fixed | [An invented etag makes files unreadable](invented-etag.md) |
+| fixed | [A JSON session went backwards after an error](json-error-drops-the-session.md) |
+| fixed | [A jump of the log's time at an election left a wrong bill exact](jump-at-an-election-leaves-a-bill-exact.md) |
+| open | [Ledgerview misjudges damage to its database](ledgerview-misjudges-damage.md) |
+| open | [Some answers through the proxy are not the store's](proxy-differs-from-the-store.md) |
+| fixed | [The proxy fails reads that Quarry would answer](proxy-passes-on-a-listeners-refusal.md) |
+| fixed | [A refused copy stopped readers of the change stream](refused-copy-marks-its-bucket.md) |
+| fixed | [A rescue names a time after the lost writes](rescue-names-a-time-after-the-lost-writes.md) |
+| fixed | [A retry of a refused write took effect](retry-of-a-refused-write-takes-effect.md) |
+| fixed | [A retry with its metadata in another order got 422](retry-with-reordered-metadata-gets-422.md) |
+| fixed | [`rm` answered from a stat](rm-answers-from-a-stat.md) |
+| open | [Some sound periods can never be billed](sound-periods-cannot-be-billed.md) |
+| fixed | [`verify --archive` proved a month that the archive doubted](verify-proves-a-doubted-month.md) |
+| fixed | [A listing of version 1 changes sides and skips keys](version-1-listing-changes-sides.md) |
+| open | [Wrong clocks are misjudged during an upgrade, or at an adoption](wrong-clocks-in-an-upgrade-or-adoption.md) |
 | fixed | [A filtered watch's cursor passes the rest of its entry](filtered-watch-passes-rest-of-entry.md) |
 | fixed | [A watch's cursor means another place under another credential](watch-cursor-depends-on-credential.md) |
 | fixed | [`watch` skips changes when it resumes inside an entry with another filter](watch-counts-changes-of-another-entry.md) |
@@ -131,6 +181,16 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [An archive's manifest shows keys to every user](archive-manifest-shows-keys-to-every-user.md) |
+| fixed | [A flood of `/healthz` fails `/readyz`](flood-of-probes-fails-readiness.md) |
+| fixed | [HTTP/2 lets a caller with no key fill a node](http2-memory-outside-the-budget.md) |
+| open | [What a failed command leaves behind blocks later ones](interrupted-commands-block-later-ones.md) |
+| fixed | [A node keeps the field names of refused JSON requests](json-names-outlive-their-requests.md) |
+| fixed | [One token takes every connection, and keeps them when it is revoked](one-token-takes-every-connection.md) |
+| fixed | [One unsigned S3 request crashes a node](repeated-signed-header-crashes-a-node.md) |
+| open | [Revocations are learnt only once, or too late](revocations-are-learnt-once.md) |
+| fixed | [One tenant stalls or breaks the proxy's shared connections](tenant-breaks-the-proxys-shared-connections.md) |
+| open | [One tenant can fill pools and queues that all share](tenants-share-pools-and-queues.md) |
 | narrowed | [A node took another cluster's root secret](secret-names-no-cluster.md) |
 | fixed | [A node took another cluster's list of revocations](revocations-name-no-cluster.md) |
 | fixed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
@@ -151,7 +211,29 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
-| open | [A client's queued reads shut out its writes](queued-reads-shut-out-writes.md) |
+| open | [Budgets of memory miss what requests and data grow into](budgets-miss-what-requests-become.md) |
+| fixed | [A client kept the term of a lost branch](client-keeps-a-term-of-a-lost-branch.md) |
+| open | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
+| open | [The connector stalls jobs that S3A could serve](connector-stalls-jobs.md) |
+| open | [A failed reload breaks the proxy's reads](failed-reload-breaks-the-proxys-reads.md) |
+| fixed | [Filling a listener exhausted the voters' heaps](filling-a-listener-exhausts-voters.md) |
+| fixed | [A flipped bit in a MANIFEST record's type hangs a voter](flipped-bit-hangs-a-voter.md) |
+| fixed | [`import` runs out of heap over records with much metadata](import-holds-too-many-stored-records.md) |
+| open | [A leader that accepts no new connection stops writes](leader-that-accepts-no-connection.md) |
+| open | [A sound listener waits behind hung or unreachable nodes](listener-waits-behind-failed-nodes.md) |
+| fixed | [Clients and listeners stayed with one address of a seed's name](one-address-of-a-seed-name.md) |
+| fixed | [One slow disk made elections endless](one-slow-disk-makes-elections-endless.md) |
+| fixed | [Writes that read ranges exhausted or stalled the leader](range-scans-exhaust-the-leader.md) |
+| open | [A redefined view is never swapped in](redefined-view-is-never-swapped-in.md) |
+| fixed | [One refused call stopped a client's other writes](refused-call-stops-other-writes.md) |
+| fixed | [A reload crashes the proxy](reload-crashes-the-proxy.md) |
+| fixed | [A spare voter lifted the refusal of new keys](spare-voter-lifts-the-refusal-of-new-keys.md) |
+| fixed | [A stopping voter kept the lead and refused all writes](stopping-voter-stops-writes.md) |
+| fixed | [A trained node crashed on another processor](trained-node-crashes-on-another-processor.md) |
+| open | [An upgrade can stop a cluster or a listener](upgrade-stops-a-cluster-or-listener.md) |
+| fixed | [A voter exits if its whole disk fails for a moment](voter-exits-if-its-whole-disk-fails-for-a-moment.md) |
+| fixed | [Batches of copies exhausted the leader's heap](waiting-copies-exhaust-the-leader.md) |
+| fixed | [A client's queued reads shut out its writes](queued-reads-shut-out-writes.md) |
 | fixed | [A quiet listener leaves a read unanswered](disk-read-is-never-submitted.md) |
 | fixed | [The smallest listener ran out of heap](smallest-listener-runs-out-of-heap.md) |
 | narrowed | [After many starts without a leader, `--trust-disk` has no effect](many-restarts-defeat-trust-disk.md) |
@@ -234,6 +316,20 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A bad sector in an old segment stops a rescue](bad-sector-in-an-unneeded-segment-stops-the-rescue.md) |
+| open | [The Java client ignores its zone, and takes a distant node for silent](client-misjudges-distance.md) |
+| fixed | [Commands that ask the leader gave up during an election](command-gives-up-in-an-election.md) |
+| open | [curl loses early refusals over HTTP/2](curl-loses-early-refusals-over-http2.md) |
+| open | [`status`, the status page and the alerts each misjudge health](each-display-judges-health-itself.md) |
+| fixed | [One failed HTTP/2 stream ends the others](failed-stream-ends-its-connection.md) |
+| fixed | [HAProxy 3.3 cannot verify listeners](new-haproxy-cannot-verify-listeners.md) |
+| fixed | [A fault in one period kept later ones from being repaired](one-fault-keeps-later-periods-incomplete.md) |
+| fixed | [A pause under a leader with a slow clock was logged as a jump](pause-logged-as-a-jump.md) |
+| fixed | [One exception ended a periodic task in silence](periodic-tasks-die-in-silence.md) |
+| open | [The archiver and `renew` hide lasting failures](tools-hide-lasting-failures.md) |
+| fixed | [An upgrade moves JSON programs to HTTP/2, where they fail](upgrade-moves-programs-to-http2.md) |
+| open | [Some valid work is refused](valid-work-is-refused.md) |
+| open | [Moved and removed voters leave stale state](voters-addresses-go-stale.md) |
 | fixed | [A stopping voter dropped HTTP requests](stopping-voter-drops-requests.md) |
 | fixed | [`upgrade` called a listener old that had just moved](upgrade-calls-moved-listener-old.md) |
 | fixed | [A copy in the old format can be far larger than its estimate](old-format-copy-exceeds-estimate.md) |
