@@ -110,6 +110,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [record-operations](record-operations.md) | Attributes fit in today's largest record, and no batch passes a location between buckets | Yes |
 | [import-tombstones](import-tombstones.md) | An import refuses keys that may have been deleted, and a migration keeps tombstones | Yes |
 | [import](import.md) | Only a provably newer row replaces an object | Yes |
+| [import-order](import-order.md) | An import changes a key, or passes a row over, only if their order is proved | Yes |
 | [freeing-blobs](freeing-blobs.md) | How the example store frees each blob once | Yes |
 | [credentials](credentials.md) | Roles live in certificates, and access keys are derived | Mostly. Revocations are now logged too |
 | [logged-credentials](logged-credentials.md) | Revocations and secrets' fingerprints go in the log | Yes |
@@ -144,6 +145,7 @@ The reviews are model-labelled.
 | [fault-testing](fault-testing.md) | Why the checker takes the log as a claim, and every run on real processes | Yes |
 | [engines-under-faults](engines-under-faults.md) | Spark and pyarrow, through the proxy and the connector, while listeners and the leader fail | Its script is |
 | [load-generator](load-generator.md) | Checking every answer without storing the keys | Yes |
+| [bad-input](bad-input.md) | Nearly valid random input on every port, and what it catches and misses | Yes |
 | [guards](guards.md) | Which test fails when each guard is removed | As of the commits that it names |
 | [known-faults](known-faults.md) | Which test would catch each of 35 faults that were reported in other systems | Yes |
 | [review-of-quorum](review-of-quorum.md) | A review of the roll call and of membership changes | Its fixes are |
