@@ -191,6 +191,7 @@ The reviews are model-labelled.
 | [thousand-nodes](thousand-nodes.md) | 500 machines with 50 million keys: the fill, the peak, faults, and why routed reads wait for each other | Yes |
 | [twenty-listeners](twenty-listeners.md) | Separate machines with 50 million keys: ten minutes at full load, a failed leader, restarts, 8,000 clients, and why reads fail when listeners return | Yes |
 | [twenty-listeners-at-the-release](twenty-listeners-at-the-release.md) | The same cluster with the released build, and also 50,000 clients, a lost zone and `engines` | Yes |
+| [cost-of-the-first-fixes-for-0.5.0](cost-of-the-first-fixes-for-0.5.0.md) | Latency and processor time after those fixes, beside 0.4.0 | Yes |
 
 ## Terms in the code and the journal
 
