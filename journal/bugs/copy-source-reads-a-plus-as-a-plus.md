@@ -1,0 +1,14 @@
+# A copy takes the wrong source for a key with a space
+
+- **Kind:** lost data
+- **State:** open
+- **Found by:** independent model-run testing of S3 tools
+- **Cases:** testing/cases/tools/s5cmd-moves-the-wrong-object
+
+## How it showed
+
+`s5cmd mv` of `a b` stored the bytes of `a+b` at the target, deleted `a b`, and exited with 0. Without such a neighbour, it got `NoSuchKey`.
+
+## Cause
+
+s5cmd writes a space in `x-amz-copy-source` as a plus, as S3 allows. `ObjectCopy.source` decodes that header as a path, in which a plus stays a plus.
