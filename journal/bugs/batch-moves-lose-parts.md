@@ -28,7 +28,7 @@ A batch that puts locations into one bucket may drop at most 10,000 parts in oth
 
 ## What remains
 
-A put and a delete in two calls are not recognised as a move, and an old program's put still drops attributes. See [old programs](old-programs-drop-what-they-cannot-see.md).
+A put and a delete in two calls are not recognised as a move, so the new record lacks the parts and attributes. See [old programs](old-programs-drop-what-they-cannot-see.md).
 
 ## Tests
 

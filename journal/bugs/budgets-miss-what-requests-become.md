@@ -16,4 +16,4 @@ Listeners with small heaps exited with `OutOfMemoryError` under valid requests. 
 - `PlainAnswers` limits pages in their grouped form, and `LoopReader` lets 8,192 reads wait, whatever the heap.
 - Each pinned page of buckets replays the whole `UsageJournal`.
 - ListBuckets' XML, forwarded `previous` records and a pin's settings are not reserved before they are made.
-- `Exporter.withDetails` holds every bucket's settings at once.
+- `Exporter` held every bucket's settings at once. That is fixed: `BucketSpool` keeps them on the disk. `import` still holds them all.

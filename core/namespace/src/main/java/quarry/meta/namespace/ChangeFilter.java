@@ -13,6 +13,7 @@ import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.ScanPosition;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Request;
 
@@ -22,7 +23,8 @@ import quarry.meta.protocol.wire.Request;
  * prefix and no other.
  */
 public final class ChangeFilter {
-  public static final ChangeFilter NONE = new ChangeFilter(List.of(), ByteString.EMPTY, true);
+  public static final ChangeFilter NONE =
+      new ChangeFilter(List.of(), ByteString.EMPTY, true, false);
 
   /** The {@link BucketPatterns} that limit the reader's credential, if any. */
   private final List<String> patterns;
@@ -31,15 +33,18 @@ public final class ChangeFilter {
   private final byte[] wanted;
 
   private final boolean objectModel;
+  private final boolean isOld;
 
-  private ChangeFilter(List<String> patterns, ByteString wanted, boolean objectModel) {
+  private ChangeFilter(
+      List<String> patterns, ByteString wanted, boolean objectModel, boolean isOld) {
+    this.isOld = isOld;
     this.objectModel = objectModel;
     this.patterns = patterns;
     this.wanted = wanted.toByteArray();
   }
 
   public static ChangeFilter limitedTo(List<String> patterns) {
-    return new ChangeFilter(patterns, ByteString.EMPTY, false);
+    return new ChangeFilter(patterns, ByteString.EMPTY, false, false);
   }
 
   public static ChangeFilter of(Request request) {
@@ -47,7 +52,8 @@ public final class ChangeFilter {
     return new ChangeFilter(
         request.getCallerBucketsList(),
         read.hasBucket() ? ScanPosition.of(read.getBucket(), read.getPrefix()) : ByteString.EMPTY,
-        read.getObjectModel());
+        read.getObjectModel(),
+        request.getCallerAge() == CallerAge.BEFORE_LEVEL_THREE);
   }
 
   /** Returns the place of a row, or null if the stream leaves out its kind. */
@@ -71,6 +77,11 @@ public final class ChangeFilter {
     return objectModel;
   }
 
+  /** Whether the reader is of a release before format level 3. */
+  boolean isOld() {
+    return isOld;
+  }
+
   boolean namesBucket() {
     return wanted.length > 0;
   }
@@ -87,10 +98,14 @@ public final class ChangeFilter {
 
   /** Whether the stream has the row's changes, and the credential may see them. */
   boolean allows(RowKey row) {
-    if (!(row.kind().codec() instanceof RowCodec.Streamed codec)
-        || (codec.needsObjectModel() && !objectModel)) {
-      return false;
-    } else if (patterns.isEmpty()) {
+    return row.kind().codec() instanceof RowCodec.Streamed codec
+        && (objectModel || !codec.needsObjectModel())
+        && isPermitted(row);
+  }
+
+  /** Whether the credential covers the row's bucket. */
+  boolean isPermitted(RowKey row) {
+    if (patterns.isEmpty()) {
       return true;
     }
     String bucket = RowKind.bucketOf(row.bytes());

@@ -1,7 +1,6 @@
 package quarry.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
@@ -11,17 +10,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.PayloadExtension;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
@@ -35,15 +37,18 @@ import quarry.meta.protocol.wire.SettingChange;
  */
 public final class Changes {
   /** The entry has a change that would mislead this reader. Nothing of it was added. */
-  public static final class NeedsObjectModel extends RuntimeException {
+  public static final class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private NeedsObjectModel(String bucket) {
-      super(bucket, null, false, false);
+    private final Reply reply;
+
+    private Refusal(Reply reply) {
+      super(reply.getMessage(), null, false, false);
+      this.reply = reply;
     }
 
     public Reply reply() {
-      return Replies.needsObjectModel(requireNonNull(getMessage()));
+      return reply;
     }
   }
 
@@ -82,6 +87,9 @@ public final class Changes {
   public void add(long index, long hash, Payload payload) {
     if (!filter.knowsObjectModel()) {
       refuseShares(payload);
+    }
+    if (filter.isOld() && payload.effects().stream().anyMatch(this::misleadsOldReader)) {
+      throw new Refusal(NewData.REFUSAL);
     }
     boolean changes = hasChanges(payload);
     if (changes || filter.passesEverything()) {
@@ -129,9 +137,31 @@ public final class Changes {
     for (PayloadExtension.Share share : payload.extension().shares()) {
       RowKey key = payload.effects().get(share.effect()).key();
       if (filter.passes(key)) {
-        throw new NeedsObjectModel(Keys.bucketOf(key.bytes()).toStringUtf8());
+        throw new Refusal(Replies.needsObjectModel(Keys.bucketOf(key.bytes()).toStringUtf8()));
       }
     }
+  }
+
+  /**
+   * Any reader may be adding up a bucket's bytes, so no counted row, such as an upload, may be
+   * hidden from it. One that takes full entries is making an exact copy.
+   */
+  private boolean misleadsOldReader(Effect effect) {
+    RowKey key = effect.key();
+    if (!fullEntries) {
+      return key.kind().codec() instanceof RowCodec.Counted
+          && !filter.allows(key)
+          && filter.isPermitted(key);
+    }
+    return key.bytes()[0] == Keys.OBJECT
+        ? hasNewData(effect.before()) || hasNewData(effect.after())
+        : OtherRows.include(key.bytes());
+  }
+
+  private static boolean hasNewData(byte @Nullable [] record) {
+    return record != null
+        && Records.hasFlaggedFields(record)
+        && NewData.isIn(Records.decode(record));
   }
 
   private static int movedKeyBytes(Payload payload) {

@@ -52,7 +52,7 @@ class RefusedWritesTest {
       new Changes(0, ChangeFilter.limitedTo(List.of("bucket", "other")), false)
           .add(1, 0, entry.bytes());
       return true;
-    } catch (Changes.NeedsObjectModel _) {
+    } catch (Changes.Refusal _) {
       return false;
     }
   }

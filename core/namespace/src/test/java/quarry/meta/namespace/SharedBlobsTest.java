@@ -162,8 +162,7 @@ class SharedBlobsTest {
     move.addOpsBuilder().setDelete(delete("a").getDelete());
     node.write(Requests.write().setBucket(PLAIN).setBatch(move));
 
-    assertThatThrownBy(() -> readAsOldCollector(PLAIN))
-        .isInstanceOf(Changes.NeedsObjectModel.class);
+    assertThatThrownBy(() -> readAsOldCollector(PLAIN)).isInstanceOf(Changes.Refusal.class);
     readAsOldCollector(BUCKET);
     Write.Builder delete = delete("b").setBucket(PLAIN).setReturnPrevious(true);
     assertThat(node.write(delete).getCause()).isEqualTo(Cause.NEEDS_OBJECT_MODEL);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.Reply;
@@ -62,6 +63,7 @@ public final class NewFields {
       Set.of(
           "Request.bootstrap",
           "Request.idempotency",
+          "Request.caller_age",
           "StatBucket.details",
           "ListBuckets.details",
           "ReadChanges.object_model",
@@ -142,7 +144,9 @@ public final class NewFields {
    * retry, and says so only to a tentative write. The sender must not trust such an answer.
    */
   public static Request forFourthRelease(Request request) {
-    if (!request.hasIdempotency()) {
+    if (request.getCallerAge() != CallerAge.CURRENT_CALLER) {
+      return forFourthRelease(request.toBuilder().clearCallerAge().build());
+    } else if (!request.hasIdempotency()) {
       return request;
     }
     Idempotency.Builder key = request.getIdempotency().toBuilder().clearAttempt().clearSortedHash();
@@ -156,8 +160,8 @@ public final class NewFields {
    * 3: there no answer is remembered, and no bucket has an id, an owner or totals.
    */
   public static Request forOldNode(Request request) {
-    if (request.hasIdempotency()) {
-      return forOldNode(request.toBuilder().clearIdempotency().build());
+    if (request.hasIdempotency() || request.getCallerAge() != CallerAge.CURRENT_CALLER) {
+      return forOldNode(request.toBuilder().clearIdempotency().clearCallerAge().build());
     } else if (request.getStatBucket().getDetails()) {
       return request.toBuilder()
           .setStatBucket(request.getStatBucket().toBuilder().clearDetails())

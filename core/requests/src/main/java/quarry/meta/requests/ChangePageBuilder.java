@@ -87,7 +87,7 @@ final class ChangePageBuilder {
         add(entries.get(next), changes);
       } while (++next < entries.size()
           && changes.bytes() + plainBytes(entries.get(next)) < pageBytes);
-    } catch (Changes.NeedsObjectModel refusal) {
+    } catch (Changes.Refusal refusal) {
       // The reader first gets all that comes before.
       if (next == 0) {
         return new Page(refusal.reply(), null);

@@ -30,12 +30,12 @@ class JsonTranslationTest extends JsonFixture {
 """
 create-bucket | {'bucket':'b'} | write {bucket:'b' create_bucket {}}
 delete-bucket | {'bucket':'b'} | write {bucket:'b' delete_bucket {}}
-put | {'bucket':'b','key':'k','size':5000000000,'etag':'e','ifAbsent':true} | write {bucket:'b' put {record {key:'k' size:5000000000 etag:'e'} if_absent:true}}
-put | {'bucket':'b','key':'k','size':0,'etag':'','ifMatch':'','body':''} | write {bucket:'b' put {record {key:'k' body:''} if_match:''}}
-put | {'bucket':'b','key':'k','size':1,'etag':'e','storageClass':'COLD','location':'YQ==','userMetadata':{'n':'v'},'modifiedMs':7} | write {bucket:'b' put {record {key:'k' size:1 etag:'e' storage_class:'COLD' location:'a' user_metadata {name:'n' value:'v'} modified_ms:7} keep_modified:true}}
+put | {'bucket':'b','key':'k','size':5000000000,'etag':'e','ifAbsent':true} | write {bucket:'b' put {record {key:'k' size:5000000000 etag:'e'} if_absent:true}} caller_age:MAY_NOT_KNOW_ATTRIBUTES
+put | {'bucket':'b','key':'k','size':0,'etag':'','ifMatch':'','body':''} | write {bucket:'b' put {record {key:'k' body:''} if_match:''}} caller_age:MAY_NOT_KNOW_ATTRIBUTES
+put | {'bucket':'b','key':'k','size':1,'etag':'e','storageClass':'COLD','location':'YQ==','userMetadata':{'n':'v'},'modifiedMs':7} | write {bucket:'b' put {record {key:'k' size:1 etag:'e' storage_class:'COLD' location:'a' user_metadata {name:'n' value:'v'} modified_ms:7} keep_modified:true}} caller_age:MAY_NOT_KNOW_ATTRIBUTES
 delete | {'bucket':'b','key':'k','ifMatch':'e'} | write {bucket:'b' delete {key:'k' if_match:'e'}}
 rename | {'bucket':'b','key':'k','to':'t','ifAbsent':true} | write {bucket:'b' rename {key:'k' to:'t' if_absent:true}}
-batch | {'bucket':'b','ops':[{'op':'put','key':'k','size':1,'etag':'e'},{'op':'delete','key':'d'}]} | write {bucket:'b' batch {ops {put {record {key:'k' size:1 etag:'e'}}} ops {delete {key:'d'}}}}
+batch | {'bucket':'b','ops':[{'op':'put','key':'k','size':1,'etag':'e'},{'op':'delete','key':'d'}]} | write {bucket:'b' batch {ops {put {record {key:'k' size:1 etag:'e'}}} ops {delete {key:'d'}}}} caller_age:MAY_NOT_KNOW_ATTRIBUTES
 rename | {'bucket':'b','key':'k','to':'t','ifMatch':'s','ifTargetMatch':'e','ifTargetVersion':4,'keepModified':true} | write {bucket:'b' rename {key:'k' to:'t' if_match:'s' if_target_match:'e' if_target_version:4 keep_modified:true}}
 patch | {'bucket':'b','key':'k','attributes':'YQ==','ifMatch':'e','ifVersion':3} | write {bucket:'b' patch {key:'k' attributes:'a' if_match:'e' if_version:3}}
 batch | {'bucket':'b','ops':[{'op':'check','bucket':'c','key':'k','ifExists':true},{'op':'delete','key':'d','ifExists':true}]} | write {bucket:'b' batch {ops {bucket:'c' check {key:'k' if_exists:true}} ops {delete {key:'d' if_exists:true}}}}

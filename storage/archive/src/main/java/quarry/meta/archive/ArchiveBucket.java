@@ -58,6 +58,6 @@ record ArchiveBucket(Remote root) implements ArchiveStore {
 
   Manifest decode(Contents stored) throws IOException {
     return ManifestFormat.decode(
-        stored.bytes().toByteArray(), manifest().toString(), ManifestFormat.BUCKET_VERSION);
+        stored.bytes().toByteArray(), manifest().toString(), /* isInBucket= */ true);
   }
 }

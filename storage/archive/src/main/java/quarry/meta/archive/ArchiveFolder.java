@@ -112,7 +112,7 @@ record ArchiveFolder(Path path) implements ArchiveStore {
       throw new IOException(path + " is not an archive: it has no manifest");
     }
     return ManifestFormat.decode(
-        Files.readAllBytes(manifest()), manifest().toString(), ManifestFormat.FOLDER_VERSION);
+        Files.readAllBytes(manifest()), manifest().toString(), /* isInBucket= */ false);
   }
 
   /** Starts an archive, unless one has appeared here. */
@@ -141,7 +141,7 @@ record ArchiveFolder(Path path) implements ArchiveStore {
 
   private static DurableFiles.Contents<Manifest> encode(Manifest manifest) {
     return out -> {
-      out.write(ManifestFormat.encode(manifest, ManifestFormat.FOLDER_VERSION));
+      out.write(ManifestFormat.forFolder(manifest));
       return manifest;
     };
   }

@@ -19,6 +19,7 @@ import quarry.meta.archive.wire.Manifest;
 import quarry.meta.archive.wire.NextBase;
 import quarry.meta.client.Cursor;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 
@@ -133,6 +134,9 @@ final class ArchiveWriter implements Closeable {
       Point end = Pages.endOf(block.page(), start);
       String name = sink.write(file, block.bytes());
       noteDoubts(block.page(), manifest);
+      if (!manifest.getHasNewData()) {
+        manifest.setHasNewData(block.page().getEntriesList().stream().anyMatch(NewData::isIn));
+      }
       manifest
           .getFilesBuilder(place)
           .setName(name)
@@ -233,7 +237,10 @@ final class ArchiveWriter implements Closeable {
     long index = base.getAt().getIndex();
     int place = (int) current().bases().stream().filter(other -> other.index() < index).count();
     commit(
-        edit().clearNextBase().addBases(place, base.toBuilder().setAddedAtSteadyMs(steadyMs)),
+        edit()
+            .setHasNewData(current().manifest.getHasNewData() || base.getHasNewData())
+            .clearNextBase()
+            .addBases(place, base.toBuilder().setAddedAtSteadyMs(steadyMs)),
         manifest -> sink.commitBase(base, manifest));
   }
 

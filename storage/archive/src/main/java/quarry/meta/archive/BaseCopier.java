@@ -27,7 +27,10 @@ import quarry.meta.files.DurableFiles;
 import quarry.meta.files.Presence;
 import quarry.meta.follow.Source;
 import quarry.meta.namespace.Tally.DamagedStoreException;
+import quarry.meta.protocol.NewData;
+import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.StoredRow;
 import quarry.meta.sort.Background;
 
 /**
@@ -47,6 +50,20 @@ final class BaseCopier {
       Runnable releasePin,
       CompletableFuture<BaseFile> result,
       AtomicBoolean cancelled) {}
+
+  private static final class NewDataSearch implements BackupFile.Visitor {
+    boolean hasFound;
+
+    @Override
+    public void otherRow(StoredRow row) {
+      hasFound = true;
+    }
+
+    @Override
+    public void objects(BucketObjects run) {
+      hasFound = hasFound || NewData.isIn(run);
+    }
+  }
 
   private final ArchiveSink sink;
   private final ArchiveFolder folder;
@@ -248,11 +265,12 @@ final class BaseCopier {
 
   private BaseFile readFinished(Point at, String clusterId) throws IOException {
     try {
-      BackupInfo found = BackupFile.verify(folder.nextBase());
+      NewDataSearch search = new NewDataSearch();
+      BackupInfo found = BackupFile.read(folder.nextBase(), search);
       if (!found.clusterId().equals(clusterId) || found.index() != at.index()) {
         throw new IOException(folder.nextBase() + " is not the base at " + at);
       }
-      return describe(at, found);
+      return describe(at, found, search);
     } catch (IOException e) {
       if (!Thread.currentThread().isInterrupted()) {
         Files.deleteIfExists(folder.nextBase());
@@ -263,19 +281,21 @@ final class BaseCopier {
 
   /** Retention will delete older bases on the strength of this one. */
   private BaseFile readBack(Point at, BackupInfo written) throws IOException {
-    if (!BackupFile.verify(folder.nextBase()).equals(written)) {
+    NewDataSearch search = new NewDataSearch();
+    if (!BackupFile.read(folder.nextBase(), search).equals(written)) {
       Files.delete(folder.nextBase());
       throw new IOException(folder.nextBase() + " does not hold what was written");
     }
-    return describe(at, written);
+    return describe(at, written, search);
   }
 
-  private BaseFile describe(Point at, BackupInfo written) throws IOException {
+  private BaseFile describe(Point at, BackupInfo written, NewDataSearch search) throws IOException {
     return BaseFile.newBuilder()
         .setAt(at.toStored())
         .setBytes(Files.size(folder.nextBase()))
         .setObjects(written.objects())
         .setDigest(written.digest())
+        .setHasNewData(search.hasFound)
         .build();
   }
 }

@@ -134,7 +134,7 @@ final class BucketSink implements ArchiveSink {
   public void commit(Manifest manifest) throws IOException {
     // If a cleaner of temporary files has removed the work folder, only a restart gets bases again.
     lock.requireInPlace();
-    byte[] bytes = ManifestFormat.encode(stamped(manifest), ManifestFormat.BUCKET_VERSION);
+    byte[] bytes = ManifestFormat.forBucket(stamped(manifest));
     etag = put(store.manifest(), ByteString.copyFrom(bytes), etag);
   }
 

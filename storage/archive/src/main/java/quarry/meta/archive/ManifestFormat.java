@@ -7,10 +7,16 @@ import quarry.meta.archive.wire.Manifest;
 
 /** The bytes of a manifest. Its version is that of the whole archive's layout. */
 final class ManifestFormat {
-  static final int FOLDER_VERSION = 1;
+  private static final int FOLDER_VERSION = 1;
 
   /** Files may have a {@code name}, and then each of their blocks is an object. */
-  static final int BUCKET_VERSION = 2;
+  private static final int BUCKET_VERSION = 2;
+
+  /**
+   * The layout of version 1, with data that release 0.3.0 would drop. That release reads no bucket,
+   * so the layout for buckets needs no such version.
+   */
+  private static final int FOLDER_WITH_NEW_DATA_VERSION = 3;
 
   /** "QMAM". */
   private static final int MAGIC = 0x514d414d;
@@ -19,14 +25,23 @@ final class ManifestFormat {
 
   private ManifestFormat() {}
 
-  static byte[] encode(Manifest manifest, int version) {
+  static byte[] forFolder(Manifest manifest) {
+    return encode(
+        manifest, manifest.getHasNewData() ? FOLDER_WITH_NEW_DATA_VERSION : FOLDER_VERSION);
+  }
+
+  static byte[] forBucket(Manifest manifest) {
+    return encode(manifest, BUCKET_VERSION);
+  }
+
+  private static byte[] encode(Manifest manifest, int version) {
     ByteString body = manifest.toByteString();
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.size() + Integer.BYTES);
     body.copyTo(bytes.putInt(MAGIC).putInt(version));
     return bytes.putInt(Block.checksum(bytes.slice(0, bytes.position()))).array();
   }
 
-  static Manifest decode(byte[] stored, String name, int newestVersion) throws IOException {
+  static Manifest decode(byte[] stored, String name, boolean isInBucket) throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(stored);
     int end = bytes.limit() - Integer.BYTES;
     if (end < HEADER_BYTES
@@ -35,10 +50,13 @@ final class ManifestFormat {
       throw new IOException(name + " is damaged: it fails its checksum");
     }
     int version = bytes.getInt(Integer.BYTES);
-    if (version < FOLDER_VERSION || version > newestVersion) {
+    if (version != FOLDER_VERSION
+        && version != FOLDER_WITH_NEW_DATA_VERSION
+        && !(isInBucket && version == BUCKET_VERSION)) {
       throw new IOException(
-          "%s has format version %d, but this release reads only version %d, and in a bucket also version %d"
-              .formatted(name, version, FOLDER_VERSION, BUCKET_VERSION));
+          "%s has format version %d, but this release reads only versions %d and %d, and in a bucket also version %d"
+              .formatted(
+                  name, version, FOLDER_VERSION, FOLDER_WITH_NEW_DATA_VERSION, BUCKET_VERSION));
     }
     return Manifest.parseFrom(bytes.slice(HEADER_BYTES, end - HEADER_BYTES));
   }

@@ -171,6 +171,10 @@ final class ModelCluster implements LogSource, InstantSource {
   }
 
   ModelCluster put(String bucket, String key) {
+    return put(bucket, key, ByteString.EMPTY);
+  }
+
+  ModelCluster put(String bucket, String key, ByteString attributes) {
     ByteString body = ByteString.copyFromUtf8("body " + random.nextInt());
     ObjectRecord record =
         ObjectRecord.newBuilder()
@@ -179,6 +183,7 @@ final class ModelCluster implements LogSource, InstantSource {
             .setVersion(index() + 1)
             .setModifiedMs(logTimeMs)
             .setBody(body)
+            .setAttributes(attributes)
             .build();
     ByteString name = ByteString.copyFromUtf8(key);
     objects.put(position(bucket, key), single(bucket, record.toBuilder().setKey(name).build()));

@@ -29,6 +29,12 @@ public enum WholeFile {
     byte[] apply(byte[] contents) throws IOException;
   }
 
+  /** Fills an empty file, and makes its contents durable. */
+  @FunctionalInterface
+  public interface Maker<T> {
+    T fill(Path partial) throws IOException;
+  }
+
   private final String permissions;
 
   WholeFile(String permissions) {
@@ -42,12 +48,20 @@ public enum WholeFile {
   /** Unless it may replace, throws if the name is taken by the time that the file is whole. */
   public <T> T write(Path file, boolean mayReplace, DurableFiles.Contents<T> contents)
       throws IOException {
+    return make(file, mayReplace, partial -> new DurableFiles().write(partial, contents));
+  }
+
+  /** Likewise, for a file that is not written in one pass. */
+  public <T> T make(Path file, boolean mayReplace, Maker<T> maker) throws IOException {
     Path partial = createPartial(file);
     try {
-      DurableFiles disk = new DurableFiles();
-      return mayReplace
-          ? disk.replace(file, partial, contents)
-          : disk.createNew(file, partial, contents);
+      T result = maker.fill(partial);
+      if (mayReplace) {
+        new DurableFiles().rename(partial, file);
+      } else {
+        new DurableFiles().renameToNew(partial, file);
+      }
+      return result;
     } finally {
       Files.deleteIfExists(partial);
     }

@@ -20,11 +20,15 @@ final class NativeSocket implements AutoCloseable {
   private final Socket socket;
 
   NativeSocket(SocketFactory sockets, String address) throws IOException {
+    this(sockets, address, FormatLevel.NEWEST);
+  }
+
+  NativeSocket(SocketFactory sockets, String address, int newestLevel) throws IOException {
     URI uri = URI.create("tcp://" + address);
     socket = sockets.createSocket(uri.getHost(), uri.getPort());
     socket.setSoTimeout(30_000);
     Hello.Builder hello = Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION);
-    send(hello.setNewestLevel(FormatLevel.NEWEST).build());
+    send(hello.setNewestLevel(newestLevel).build());
     readFrame();
   }
 

@@ -5,17 +5,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.OptionalLong;
+import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
- * An export, version 1: JSON Lines with a first line that names the format, a line for each bucket,
- * a line for each object, and a last line that counts those, so that a cut is noticed.
+ * An export: JSON Lines with a first line that names the format, a line for each bucket, a line for
+ * each object, and a last line that counts those, so that a cut is noticed.
  */
 final class ExportFormat {
   static final String NAME = "quarry-meta-export";
-  private static final int VERSION = 1;
+  private static final int PLAIN_VERSION = 1;
+
+  /** It has {@link NewData}, whose fields release 0.3.0 would skip. */
+  private static final int NEW_DATA_VERSION = 2;
 
   /**
    * The log that an export is of, and the index at which it was true.
@@ -36,10 +40,10 @@ final class ExportFormat {
 
   private ExportFormat() {}
 
-  static void writeStart(JsonGenerator out, Origin origin) throws IOException {
+  static void writeStart(JsonGenerator out, Origin origin, boolean hasNewData) throws IOException {
     out.writeStartObject();
     out.writeStringField("format", NAME);
-    out.writeNumberField("version", VERSION);
+    out.writeNumberField("version", hasNewData ? NEW_DATA_VERSION : PLAIN_VERSION);
     out.writeStringField("clusterId", origin.clusterId);
     if (origin.historyId != 0) {
       out.writeStringField("historyId", HexFormat.of().toHexDigits(origin.historyId));
@@ -51,8 +55,10 @@ final class ExportFormat {
   static boolean isStart(JsonNode line) throws IOException {
     if (!line.path("format").asText().equals(NAME)) {
       return false;
-    } else if (line.path("version").asInt() != VERSION) {
-      throw new IOException("this program reads version " + VERSION + " of the export format only");
+    }
+    int version = line.path("version").asInt();
+    if (version != PLAIN_VERSION && version != NEW_DATA_VERSION) {
+      throw new IOException("this program reads versions 1 and 2 of the export format only");
     }
     return true;
   }

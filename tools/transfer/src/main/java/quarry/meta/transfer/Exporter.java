@@ -8,21 +8,21 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.backup.LiveCopies;
 import quarry.meta.client.Session;
+import quarry.meta.files.DurableFiles;
 import quarry.meta.files.WholeFile;
 import quarry.meta.namespace.Tally;
 import quarry.meta.namespace.codec.OtherRows;
+import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -33,7 +33,7 @@ import quarry.meta.protocol.wire.PartPage;
 /**
  * Writes the whole namespace at one index, in order. Pages are encoded and compressed in parallel,
  * each as a gzip member of its own. The file gets its name only once it is complete and on disk,
- * and has been found to match the log's own count and digest.
+ * has been read back, and has been found to match the log's own count and digest.
  */
 public final class Exporter {
   /** What was exported. */
@@ -41,6 +41,13 @@ public final class Exporter {
 
   private interface Lines {
     void write(JsonGenerator out) throws IOException;
+  }
+
+  private static final class GzipMember extends GZIPOutputStream {
+    GzipMember(OutputStream out, int level) throws IOException {
+      super(out);
+      def.setLevel(level);
+    }
   }
 
   /** Bounds memory, and is enough to keep up with one listener's scan. */
@@ -53,7 +60,7 @@ public final class Exporter {
   private static final int PAGE_BUCKETS = 250;
 
   private final ArrayDeque<CompletableFuture<byte[]>> encoding = new ArrayDeque<>();
-  private final OutputStream file;
+  private final ExportFile file;
   private final boolean gzip;
   private final PartSpool spool;
 
@@ -62,8 +69,9 @@ public final class Exporter {
 
   private List<BucketObjects> page = new ArrayList<>();
   private int pageBytes;
+  private boolean hasNewData;
 
-  private Exporter(OutputStream file, boolean gzip, PartSpool spool, @Nullable Session live) {
+  private Exporter(ExportFile file, boolean gzip, PartSpool spool, @Nullable Session live) {
     this.spool = spool;
     this.live = live;
     this.file = file;
@@ -96,34 +104,30 @@ public final class Exporter {
       boolean mayReplace,
       Observer observer)
       throws IOException {
-    return WholeFile.ORDINARY.write(
+    Path folder = target.toAbsolutePath().resolveSibling("");
+    boolean gzip = TextFile.isGzipped(target);
+    int startBytes = start(source, gzip, false).length;
+    return WholeFile.ORDINARY.make(
         target,
         mayReplace,
-        out -> {
-          try (PartSpool spool = new PartSpool(target.toAbsolutePath().resolveSibling(""))) {
-            return new Exporter(out, TextFile.isGzipped(target), spool, live)
-                .write(source, observer);
+        partial -> {
+          try (ExportFile file = new ExportFile(partial, startBytes, new DurableFiles());
+              PartSpool spool = new PartSpool(folder)) {
+            return new Exporter(file, gzip, spool, live).write(source, folder, observer);
           }
         });
   }
 
-  private Result write(BackupSource source, Observer observer) throws IOException {
+  private Result write(BackupSource source, Path folder, Observer observer) throws IOException {
     List<BucketRecord> buckets = source.buckets();
     Tally tally = new Tally();
     buckets.forEach(tally::add);
-    ExportFormat.Origin origin =
-        new ExportFormat.Origin(source.clusterId(), source.historyId(), source.index());
-    append(out -> ExportFormat.writeStart(out, origin));
-    for (List<BucketRecord> some :
-        withDetails(buckets, source, tally, observer).stream()
-            .gather(Gatherers.windowFixed(PAGE_BUCKETS))
-            .toList()) {
-      append(
-          out -> {
-            for (BucketRecord bucket : some) {
-              ExportFormat.writeBucket(out, bucket);
-            }
-          });
+    try (BucketSpool details = new BucketSpool(folder, buckets)) {
+      spoolOtherRows(source, details, tally, observer);
+      for (List<BucketRecord> some :
+          buckets.stream().gather(Gatherers.windowFixed(PAGE_BUCKETS)).toList()) {
+        appendBuckets(some, details);
+      }
     }
     for (int range = 0; range < source.ranges(); range++) {
       source.scan(
@@ -145,23 +149,20 @@ public final class Exporter {
         out ->
             ExportFormat.writeEnd(out, buckets.size() + objects, objects, source.loggedDigest()));
     drainTo(0);
+    file.finish(start(source, gzip, hasNewData));
     return new Result(source.index(), buckets.size(), objects);
   }
 
   /** Reads all other rows, which the log's digest covers even where an export has no form. */
-  private Collection<BucketRecord> withDetails(
-      List<BucketRecord> buckets, BackupSource source, Tally tally, Observer observer)
-      throws IOException {
-    Map<String, BucketRecord> detailed = new LinkedHashMap<>();
-    buckets.forEach(bucket -> detailed.put(bucket.getName(), bucket));
+  private void spoolOtherRows(
+      BackupSource source, BucketSpool details, Tally tally, Observer observer) throws IOException {
     AtomicBoolean leavesOut = new AtomicBoolean();
     source.scanOtherRows(
         row -> {
           tally.add(row);
           BucketRecord part = OtherRows.asBucket(row);
           if (part != null) {
-            detailed.computeIfPresent(
-                part.getName(), (_, bucket) -> bucket.toBuilder().mergeFrom(part).build());
+            details.add(part);
           } else if (OtherRows.isOfParts(row)) {
             spool.add(row);
           } else if (!OtherRows.isDerived(row)) {
@@ -173,7 +174,20 @@ public final class Exporter {
           "An export holds only buckets and objects. A backup also holds the rest, such as open"
               + " uploads.");
     }
-    return detailed.values();
+  }
+
+  private void appendBuckets(List<BucketRecord> bare, BucketSpool details) throws IOException {
+    List<BucketRecord> whole = new ArrayList<>();
+    for (BucketRecord each : bare) {
+      whole.add(details.whole(each));
+      hasNewData = hasNewData || !BucketConfigs.isEmpty(BucketConfigs.of(whole.getLast()));
+    }
+    append(
+        out -> {
+          for (BucketRecord bucket : whole) {
+            ExportFormat.writeBucket(out, bucket);
+          }
+        });
   }
 
   private void add(BucketObjects run) throws IOException {
@@ -205,6 +219,7 @@ public final class Exporter {
   }
 
   private void addWhole(BucketObjects run) throws IOException {
+    hasNewData = hasNewData || NewData.isIn(run);
     page.add(run);
     pageBytes += run.getSerializedSize();
     if (pageBytes >= PAGE_BYTES) {
@@ -228,20 +243,29 @@ public final class Exporter {
   }
 
   private void append(Lines lines) throws IOException {
-    encoding.add(CompletableFuture.supplyAsync(() -> encode(lines)));
+    encoding.add(
+        CompletableFuture.supplyAsync(() -> encode(lines, gzip, Deflater.DEFAULT_COMPRESSION)));
     drainTo(PAGES_IN_FLIGHT);
   }
 
   private void drainTo(int pages) throws IOException {
     while (encoding.size() > pages) {
-      file.write(encoding.removeFirst().join());
+      file.append(encoding.removeFirst().join());
     }
   }
 
-  private byte[] encode(Lines lines) {
+  /** It is not compressed, so that its length is the same for each version. */
+  private static byte[] start(BackupSource source, boolean gzip, boolean hasNewData) {
+    ExportFormat.Origin origin =
+        new ExportFormat.Origin(source.clusterId(), source.historyId(), source.index());
+    return encode(
+        out -> ExportFormat.writeStart(out, origin, hasNewData), gzip, Deflater.NO_COMPRESSION);
+  }
+
+  private static byte[] encode(Lines lines, boolean gzip, int level) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator out =
-        JsonRows.JSON.createGenerator(gzip ? new GZIPOutputStream(bytes) : bytes)) {
+        JsonRows.JSON.createGenerator(gzip ? new GzipMember(bytes, level) : bytes)) {
       out.setRootValueSeparator(null);
       lines.write(out);
     } catch (IOException e) {

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
+import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.Operations;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.Reply;
@@ -137,10 +139,14 @@ public final class Reads {
       return refusal;
     }
     long maxBytes = maxReplyBytes / SCAN_PAGES_PER_REPLY;
-    return ReadReplies.ok(
-        view.index(),
+    ByteString page =
         request.getScan().getOtherRows()
             ? OtherRowScans.page(view.rows(), request.getScan(), maxBytes)
-            : Scans.objects(view, request.getScan(), request.getCallerBucketsList(), maxBytes));
+            : Scans.objects(view, request.getScan(), request.getCallerBucketsList(), maxBytes);
+    return request.getCallerAge() == CallerAge.BEFORE_LEVEL_THREE
+            && request.getScan().getFullRecords()
+            && Scans.hasNewData(page)
+        ? NewData.REFUSAL
+        : ReadReplies.ok(view.index(), page);
   }
 }

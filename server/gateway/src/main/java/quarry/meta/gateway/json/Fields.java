@@ -56,6 +56,11 @@ final class Fields {
     return object.hasNonNull(name);
   }
 
+  /** Whether some object in an array has a field. */
+  boolean anyHas(String array, String name) {
+    return object.path(array).valueStream().anyMatch(element -> element.hasNonNull(name));
+  }
+
   String text(String name) {
     return asText(required(name), path + name);
   }

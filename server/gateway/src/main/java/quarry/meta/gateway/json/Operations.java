@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ClosePin;
 import quarry.meta.protocol.wire.DeleteBucket;
 import quarry.meta.protocol.wire.NodeAddress;
@@ -78,6 +79,9 @@ final class Operations {
         request.setHistoryId(in.id("historyId"));
       }
       operation.accept(in, request);
+      if (WriteRequests.mayNotKnowAttributes(in, request.getWriteOrBuilder())) {
+        request.setCallerAge(CallerAge.MAY_NOT_KNOW_ATTRIBUTES);
+      }
       if (!request.hasAdmin() && !request.hasReadChanges()) {
         SessionField.read(in, request);
       }

@@ -17,6 +17,7 @@ import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteOrBuilder;
 
 /** Translates the fields of writes. Limits are the node's to check. */
 final class WriteRequests {
@@ -66,6 +67,15 @@ final class WriteRequests {
             .setIfExists(in.flag("ifExists"));
     conditions(in, put::setIfMatch, put::setIfVersion);
     return put.setKeepModified(in.has("modifiedMs")).build();
+  }
+
+  /** Whether a write has puts, and nothing shows that its program has heard of attributes. */
+  static boolean mayNotKnowAttributes(Fields in, WriteOrBuilder write) {
+    return !write.getObjectModel()
+        && (write.hasPut()
+            ? !in.has("attributes")
+            : write.getBatch().getOpsList().stream().anyMatch(BatchOp::hasPut)
+                && !in.anyHas("ops", "attributes"));
   }
 
   static void conditions(Fields in, Consumer<String> ifMatch, LongConsumer ifVersion) {

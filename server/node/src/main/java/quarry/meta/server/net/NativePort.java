@@ -24,10 +24,12 @@ import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.Release;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.ConnectionBudget;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
@@ -119,11 +121,13 @@ public final class NativePort {
   /** An old node forwards its callers' writes as a client, having judged them by old rules. */
   private RequestHandler handlerFor(Channel channel, Hello hello) {
     RequestHandler allowed = access.restrict(channel, requests);
-    if (hello.getNewestLevel() < FormatLevel.OLDEST_SERVED && !access.isNode(channel)) {
-      return withoutWholeNamespace(allowed);
-    }
-    if (hello.getNewestLevel() >= FormatLevel.NEWEST || !access.isNode(channel)) {
+    if (hello.getNewestLevel() >= FormatLevel.NEWEST) {
       return allowed;
+    } else if (!access.isNode(channel)) {
+      return markedAsOld(
+          hello.getNewestLevel() < FormatLevel.OLDEST_SERVED
+              ? withoutWholeNamespace(allowed)
+              : allowed);
     }
     return call -> {
       if (isOutdated(hello)) {
@@ -131,6 +135,17 @@ public final class NativePort {
       } else {
         allowed.handle(call);
       }
+    };
+  }
+
+  /** See {@link NewData}. Stats and lists are served to a caller of any age. */
+  private static RequestHandler markedAsOld(RequestHandler allowed) {
+    return call -> {
+      var request = call.request();
+      if (request.hasWrite() || request.hasScan() || request.hasReadChanges()) {
+        call.setRequest(request.toBuilder().setCallerAge(CallerAge.BEFORE_LEVEL_THREE).build());
+      }
+      allowed.handle(call);
     };
   }
 

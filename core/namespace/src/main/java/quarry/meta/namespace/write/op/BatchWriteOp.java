@@ -15,6 +15,7 @@ import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** Changes distinct objects of one or more buckets, all or none. They all get one version. */
@@ -32,12 +33,12 @@ final class BatchWriteOp implements WriteOp {
   /** The keys of the puts that are conditional on deletes, by bucket. */
   private final Map<ByteString, List<ByteString>> importedKeys = new LinkedHashMap<>();
 
-  BatchWriteOp(ByteString bucket, Batch batch) {
+  BatchWriteOp(ByteString bucket, Batch batch, CallerAge age) {
     this.bucket = new RowKey(Keys.bucket(bucket));
     this.batch = batch;
-    this.moves = new BlobMoves(bucket, batch.getOpsList());
+    this.moves = new BlobMoves(bucket, batch.getOpsList(), age);
     this.changes =
-        batch.getOpsList().stream().map(op -> changeOf(bucketOf(op, bucket), op)).toList();
+        batch.getOpsList().stream().map(op -> changeOf(bucketOf(op, bucket), op, age)).toList();
     this.hasMarker = batch.getOpsList().stream().anyMatch(op -> op.getDelete().hasMarkerMs());
     for (int i = 0; i < batch.getOpsCount(); i++) {
       BatchOp op = batch.getOps(i);
@@ -101,9 +102,9 @@ final class BatchWriteOp implements WriteOp {
     return op.hasBucket() ? op.getBucketBytes() : ofWrite;
   }
 
-  private static ObjectChange changeOf(ByteString bucket, BatchOp op) {
+  private static ObjectChange changeOf(ByteString bucket, BatchOp op, CallerAge age) {
     return switch (op.getOpCase()) {
-      case PUT -> new PutChange(bucket, op.getPut());
+      case PUT -> new PutChange(bucket, op.getPut(), age);
       case DELETE -> new DeleteChange(bucket, op.getDelete());
       case RENAME -> new RenameChange(bucket, op.getRename());
       case PATCH -> new PatchChange(bucket, op.getPatch());

@@ -22,13 +22,14 @@ import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 
 /**
  * A batch may drop a record and put another of the same data. This refuses it if a blob would then
- * be freed although the new record needs it.
+ * be freed although the new record needs it, or if an old program would lose the attributes.
  */
 final class BlobMoves {
   /** The record that one operation deletes or replaces. */
@@ -52,9 +53,11 @@ final class BlobMoves {
 
   private final ByteString bucket;
   private final List<BatchOp> ops;
+  private final CallerAge age;
   private final Map<ByteString, BlobSharing> buckets = new LinkedHashMap<>();
 
-  BlobMoves(ByteString bucket, List<BatchOp> ops) {
+  BlobMoves(ByteString bucket, List<BatchOp> ops, CallerAge age) {
+    this.age = age;
     this.bucket = bucket;
     this.ops = ops;
     ops.forEach(op -> buckets.computeIfAbsent(bucketOf(op), BlobSharing::new));
@@ -81,7 +84,27 @@ final class BlobMoves {
     }
     if (!dropped.isEmpty()) {
       refuseMovesWithoutParts(dropped);
+      if (age != CallerAge.CURRENT_CALLER) {
+        refuseMovesWithoutAttributes(dropped);
+      }
       refuseBlobsThatChangeBucket(dropped, txn);
+    }
+  }
+
+  /** See {@link OldWriter}. */
+  private void refuseMovesWithoutAttributes(List<Dropped> dropped) throws WriteRefusal {
+    Map<Map.Entry<Content, ByteString>, ObjectRecord> described = new HashMap<>();
+    for (Dropped old : dropped) {
+      if (!old.record.getAttributes().isEmpty()) {
+        described.put(Map.entry(new Content(old.record), old.record.getLocation()), old.record);
+      }
+    }
+    for (BatchOp op : ops) {
+      ObjectRecord put = op.getPut().getRecord();
+      ObjectRecord source = described.get(Map.entry(new Content(put), put.getLocation()));
+      if (op.hasPut() && source != null) {
+        OldWriter.requireAttributes(source, put);
+      }
     }
   }
 

@@ -7,10 +7,12 @@ import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
+import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.ImportReceipts;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.DeleteTracking.State;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.SeenDeletes;
 import quarry.meta.protocol.wire.Tombstone;
 
@@ -109,6 +111,16 @@ final class DeleteTracker {
         && tracking.getVersion() == seen.getTrackingVersion()
         && (tracking.getState() == State.NO_DELETES
             || tombstone(txn, key).getVersion() == seen.getTombstoneVersion());
+  }
+
+  /** Refuses an import that cannot look at tombstones, unless there is nothing to look for. */
+  void requireNoDeletes(Transaction txn) throws WriteRefusal {
+    if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel()) && state(txn) != State.NO_DELETES) {
+      throw new WriteRefusal(
+          ErrorCode.INVALID_ARGUMENT,
+          "the bucket may have had deletes, which this program would undo; use the cluster's own"
+              + " release of it");
+    }
   }
 
   /** Begins a migration unless one is under way, and returns it. */

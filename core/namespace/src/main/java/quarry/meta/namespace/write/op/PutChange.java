@@ -10,6 +10,7 @@ import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
@@ -17,6 +18,7 @@ import quarry.meta.protocol.wire.Put;
 /** Stores an object's record. */
 final class PutChange implements ObjectChange {
   private final Put put;
+  private final CallerAge age;
   private final RowKey key;
 
   /** With no version or time yet. */
@@ -25,23 +27,29 @@ final class PutChange implements ObjectChange {
   private final boolean hasClassOfS3;
   private final boolean hasData;
 
-  /** Null unless the put is conditional on deletes. */
+  /** Null unless the put is an import's. */
   private final @Nullable DeleteTracker deletes;
 
   /** Null unless the object is made of parts. */
   private final @Nullable PutParts parts;
 
-  PutChange(ByteString bucket, Put put) {
+  PutChange(ByteString bucket, Put put, CallerAge age) {
+    this.age = age;
     this.parts =
         put.getRecord().getUploadId() != 0 || put.getRecord().getPartListCount() > 0
             ? new PutParts(bucket, put.getRecord())
             : null;
     this.put = put;
     this.hasData = !put.getRecord().getLocation().isEmpty() || put.getRecord().hasBody();
-    this.deletes = put.hasIfDeletes() ? new DeleteTracker(bucket) : null;
+    this.deletes = put.hasIfDeletes() || isOfOldImport(put, age) ? new DeleteTracker(bucket) : null;
     this.key = new RowKey(Keys.object(bucket, put.getRecord().getKey()));
     this.record = Records.encode(put.getRecord(), 0, 0);
     this.hasClassOfS3 = StorageClasses.OF_S3.contains(StorageClasses.of(put.getRecord()));
+  }
+
+  /** The import of release 0.3.0 adds a key in this way, without asking whether it was deleted. */
+  private static boolean isOfOldImport(Put put, CallerAge age) {
+    return age == CallerAge.BEFORE_LEVEL_THREE && put.getIfAbsent() && put.getKeepModified();
   }
 
   @Override
@@ -61,7 +69,12 @@ final class PutChange implements ObjectChange {
       KnownClasses.require(txn.settings(), put.getRecord().getStorageClass());
     }
     byte[] old = txn.get(key);
-    if (deletes != null && !deletes.isAsSeen(txn, put.getRecord().getKey(), put.getIfDeletes())) {
+    if (deletes != null && !put.hasIfDeletes()) {
+      if (old == null) {
+        deletes.requireNoDeletes(txn);
+      }
+    } else if (deletes != null
+        && !deletes.isAsSeen(txn, put.getRecord().getKey(), put.getIfDeletes())) {
       return ErrorCode.PRECONDITION_FAILED;
     }
     ErrorCode error = Conditions.check(put, old);
@@ -72,13 +85,19 @@ final class PutChange implements ObjectChange {
   }
 
   private byte[] stamped(Transaction txn, byte @Nullable [] old, long version) throws WriteRefusal {
+    long placedMs = age == CallerAge.CURRENT_CALLER ? 0 : OldWriter.admit(put, old);
     ObjectRecord withParts =
         parts != null
             ? parts.attach(txn, old)
             : hasData || old == null ? null : PutParts.keptFrom(old, put.getRecord());
-    return withParts == null
-        ? Records.restamp(record, version, modifiedMs(txn))
-        : Records.encode(withParts, version, modifiedMs(txn));
+    if (withParts == null && placedMs == 0) {
+      return Records.restamp(record, version, modifiedMs(txn));
+    }
+    ObjectRecord whole = withParts == null ? put.getRecord() : withParts;
+    return Records.encode(
+        placedMs == 0 ? whole : whole.toBuilder().setPlacedMs(placedMs).build(),
+        version,
+        modifiedMs(txn));
   }
 
   @Override

@@ -23,7 +23,8 @@ public final class WriteOps {
     Write write = request.getWrite();
     ByteString bucket = write.getBucketBytes();
     return switch (write.getKindCase()) {
-      case PUT -> new SingleOp(bucket, new PutChange(bucket, write.getPut()));
+      case PUT ->
+          new SingleOp(bucket, new PutChange(bucket, write.getPut(), request.getCallerAge()));
       case DELETE -> new SingleOp(bucket, new DeleteChange(bucket, write.getDelete()));
       case RENAME -> new SingleOp(bucket, new RenameChange(bucket, write.getRename()));
       case PATCH -> new SingleOp(bucket, new PatchChange(bucket, write.getPatch()));
@@ -35,7 +36,7 @@ public final class WriteOps {
           new SingleOp(bucket, new CompleteUploadChange(bucket, write.getCompleteUpload()));
       case ABORT_UPLOAD ->
           new SingleOp(bucket, new AbortUploadChange(bucket, write.getAbortUpload()));
-      case BATCH -> new BatchWriteOp(bucket, write.getBatch());
+      case BATCH -> new BatchWriteOp(bucket, write.getBatch(), request.getCallerAge());
       case CREATE_BUCKET -> new CreateBucketOp(bucket, write.getCreateBucket());
       case DELETE_BUCKET -> new DeleteBucketOp(bucket, request.getCallerBucketsCount() > 0);
       case UPDATE_BUCKET -> new UpdateBucketOp(bucket, write.getUpdateBucket());

@@ -1,0 +1,62 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import javax.net.SocketFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.NewData;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Request;
+
+/** Each way in tells the callers that may miss data of format level 3 from the others. */
+@ExtendWith(SharedCluster.Extension.class)
+class OldCallersTest {
+  private static final String OBJECT = "'size':5,'etag':'e','location':'YQ=='";
+
+  private final String bucket;
+  private final JsonCaller json;
+
+  OldCallersTest(SharedCluster cluster) {
+    bucket = cluster.newBucket();
+    json = new JsonCaller(cluster.describe().listeners().getFirst(), bucket);
+  }
+
+  @Test
+  void aJsonPutErasesAttributesOnlyIfItsProgramKnowsOfThem() throws Exception {
+    String put = "'key':'k'," + OBJECT;
+    String move = "'ops':[{'op':'delete','key':'k'},{'op':'put','key':'to'," + OBJECT + "%s}]";
+    json.ok("put", put + ",'attributes':'YWNs'");
+
+    assertThat(json.outcome("put", put)).isEqualTo("400 InvalidArgument");
+    assertThat(json.outcome("batch", move.formatted(""))).isEqualTo("400 InvalidArgument");
+    assertThat(json.ok("stat", "'key':'k'").at("/object/attributes").asText()).isEqualTo("YWNs");
+
+    json.ok("batch", move.formatted(",'attributes':''"));
+    for (String knowing : new String[] {",'attributes':''", ",'objectModel':true"}) {
+      json.ok("put", put + ",'attributes':'YWNs'");
+      json.ok("put", put + knowing);
+      assertThat(json.ok("stat", "'key':'k'").get("object").has("attributes")).isFalse();
+    }
+  }
+
+  @Test
+  void aNativeCallerOfLevelTwoMayStatARecordWithAttributesButNotCopyIt() throws Exception {
+    long index = json.ok("put", "'key':'k','attributes':'YWNs'," + OBJECT).get("index").asLong();
+    Request.Builder stat = Request.newBuilder();
+    stat.getStatBuilder().setBucket(bucket).setKey(ByteString.copyFromUtf8("k"));
+    Request.Builder scan = Request.newBuilder();
+    scan.getScanBuilder().setFrom(ByteString.copyFromUtf8(bucket + "\0")).setFullRecords(true);
+    Request.Builder entries = Request.newBuilder();
+    entries.getReadChangesBuilder().setAfterIndex(index - 1).setFullEntries(true);
+
+    try (NativeSocket old =
+        new NativeSocket(SocketFactory.getDefault(), json.node().address(), FormatLevel.SECOND)) {
+      assertThat(old.ask(stat).getError()).isEqualTo(ErrorCode.OK);
+      assertThat(old.ask(scan).getMessage()).isEqualTo(NewData.REFUSAL.getMessage());
+      assertThat(old.ask(entries).getMessage()).isEqualTo(NewData.REFUSAL.getMessage());
+    }
+  }
+}
