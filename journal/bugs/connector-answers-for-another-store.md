@@ -25,9 +25,9 @@ One more setting.
 
 ## Tests
 
-`ConnectorTest.someJobsStayOnPlainS3a` and `aBucketWithItsOwnEndpointNeedsItsOwnSeeds`. Only the case covers `core-site.xml`.
+`ConnectorTest.someJobsStayOnPlainS3a` and `aBucketWithItsOwnEndpointNeedsItsOwnSeeds`. `aBucketsSeedsInTheSitesFileDescribeTheSitesEndpoint` covers `core-site.xml`.
 
-## What remains
+## What the first fix missed
 
-Independent model-run testing of the fix found another way (jobs-bucket-endpoint-is-listed-from-quarry). `core-site.xml` has a bucket's seeds but no `quarry.endpoint`, and a job sets that bucket's endpoint to another store.
-`Settings` takes the job's endpoint without asking where the seeds were set, so the job lists Quarry's files.
+Independent model-run testing of it found another way (jobs-bucket-endpoint-is-listed-from-quarry). `core-site.xml` had a bucket's seeds, and a job set that bucket's endpoint to another store.
+`Settings` took the job's endpoint without asking where the seeds were set. It now looks at the site's files first.

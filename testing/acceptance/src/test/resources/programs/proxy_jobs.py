@@ -60,6 +60,10 @@ def await_answerers(wanted, call):
         time.sleep(0.1)
 
 
+def await_store_for_listings():
+    await_answerers({"store"}, lambda: client().list_objects_v2(Bucket=BUCKET, MaxKeys=1))
+
+
 def await_store():
     s3 = client(retries={"total_max_attempts": 1})
     await_answerers({"store"}, lambda: s3.create_bucket(Bucket=BUCKET))
@@ -134,16 +138,23 @@ def routes(style):
             response = error.response
         report(name, note, response["ResponseMetadata"]["HTTPStatusCode"], headers(response))
 
+    def fetch(name, note, request):
+        with urllib.request.urlopen(request) as response:
+            report(name, note, response.status, response.headers)
+
     def presigned(name, method, note="presigned", via=s3, of=key):
         url = via.generate_presigned_url(name, {"Bucket": BUCKET, "Key": of})
-        with urllib.request.urlopen(urllib.request.Request(url, method=method)) as response:
-            report(name, note, response.status, response.headers)
+        fetch(name, note, urllib.request.Request(url, method=method))
 
     call("head_object", Key="whole")
     call("head_object", "imported", Key=key)
     call("head_object", "with a header of the caller's", Key="whole", ResponseContentDisposition="a")
     call("head_object", "missing", Key="a b+c?uploads/../é")
     presigned("head_object", "HEAD", of="whole")
+    listing = s3.generate_presigned_url("list_objects_v2", {"Bucket": BUCKET, "MaxKeys": 1})
+    fetch("list_objects_v2", "presigned", urllib.request.Request(listing))
+    fetch("list_objects_v2", "from a browser",
+          urllib.request.Request(listing, headers={"Origin": "https://app.test"}))
     call("head_bucket")
     call("head_bucket", "which only the store can judge", Bucket="other")
     call("head_bucket", "unknown key", unknown)

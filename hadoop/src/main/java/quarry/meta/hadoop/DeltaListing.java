@@ -1,6 +1,7 @@
 package quarry.meta.hadoop;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.hadoop.fs.s3a.S3AFileSystem;
 import org.apache.hadoop.fs.s3a.S3ListRequest;
 
@@ -19,16 +20,17 @@ final class DeltaListing {
     if (request.isV1()) {
       return request;
     }
-    String directory = field(request, "prefix", "getPrefix");
+    // At a bucket's root, both the prefix and the key to start after may be empty.
     boolean isDeltas =
-        field(request, "startAfter", "getStartAfter").startsWith(directory + "/")
+        field(request, "startAfter", "getStartAfter").isPresent()
             && field(request, "delimiter", "getDelimiter").isEmpty();
+    String directory = field(request, "prefix", "getPrefix").orElse("");
     return isDeltas ? fs.createListObjectsRequest(Statuses.prefixOf(directory), "/") : request;
   }
 
   /** Uses reflection, since the request's class depends on which AWS SDK this Hadoop has. */
-  private static String field(S3ListRequest request, String getter, String firstSdksGetter)
-      throws IOException {
+  private static Optional<String> field(
+      S3ListRequest request, String getter, String firstSdksGetter) throws IOException {
     try {
       Object inner = S3ListRequest.class.getMethod("getV2").invoke(request);
       Object value =
@@ -36,7 +38,7 @@ final class DeltaListing {
               .getClass()
               .getMethod(Statuses.HAS_FIRST_SDK ? firstSdksGetter : getter)
               .invoke(inner);
-      return value == null ? "" : value.toString();
+      return Optional.ofNullable((String) value);
     } catch (ReflectiveOperationException e) {
       throw new IOException("The connector does not support this release of Hadoop", e);
     }

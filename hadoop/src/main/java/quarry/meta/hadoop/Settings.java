@@ -61,12 +61,16 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
   private static @Nullable String endpointOfSeeds(Configuration conf, String ofBucket) {
     if (isSet(conf, SEEDS_ENDPOINT)) {
       return conf.getTrimmed(SEEDS_ENDPOINT);
-    } else if (isSet(conf, ofBucket + ".endpoint")) {
-      return isSet(conf, ofBucket + ".quarry.seeds") ? conf.getTrimmed(ENDPOINT) : null;
     }
     Configuration site = new Configuration();
-    boolean isOfSite = isSet(site, SEEDS) || isSet(site, ofBucket + ".quarry.seeds");
-    return (isOfSite ? site : conf).getTrimmed(ENDPOINT, "");
+    String ownSeeds = ofBucket + ".quarry.seeds";
+    String ownEndpoint = ofBucket + ".endpoint";
+    if (isSet(site, ownSeeds) && site.get(ownSeeds).equals(conf.get(ownSeeds))) {
+      return site.getTrimmed(isSet(site, ownEndpoint) ? ownEndpoint : ENDPOINT, "");
+    } else if (isSet(conf, ownEndpoint)) {
+      return isSet(conf, ownSeeds) ? conf.getTrimmed(ENDPOINT) : null;
+    }
+    return (isSet(site, SEEDS) || isSet(site, ownSeeds) ? site : conf).getTrimmed(ENDPOINT, "");
   }
 
   private static boolean hasTemporaryKeys(Configuration conf) throws IOException {

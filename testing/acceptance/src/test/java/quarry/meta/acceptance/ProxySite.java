@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.time.Duration;
@@ -153,6 +154,14 @@ final class ProxySite implements AutoCloseable {
             .replace("/etc/haproxy/", ""));
     assertThat(Files.readString(dir.resolve("site.cfg"))).doesNotContain("10.0.");
     spawn("proxy", List.of("haproxy", "-db", "-f", DEPLOY + "/haproxy.cfg", "-f", "site.cfg"));
+  }
+
+  /** Reloads without a master process, and with a port that is in use. The old process goes on. */
+  void failAReload() throws IOException {
+    String taken = "\nfrontend taken from common\n bind " + address(0) + "\n";
+    Files.writeString(dir.resolve("site.cfg"), taken, StandardOpenOption.APPEND);
+    String files = "-f " + DEPLOY + "/haproxy.cfg -f site.cfg";
+    run(Stream.of("sh", "-c", "! haproxy -db " + files + " -sf " + pid("proxy")));
   }
 
   /** Runs a command of quarry-meta as the administrator. */

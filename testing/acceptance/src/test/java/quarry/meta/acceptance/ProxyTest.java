@@ -85,6 +85,8 @@ class ProxyTest {
             head_object, with a header of the caller's: store 404
             head_object, missing: listener 404
             head_object, presigned: listener 200
+            list_objects_v2, presigned: listener 200
+            list_objects_v2, from a browser: store 200
             head_bucket: listener 200
             head_bucket, which only the store can judge: store 404
             head_bucket, unknown key: store 403
@@ -233,6 +235,18 @@ class ProxyTest {
             127.0.1.1 127.0.1.2: listener-1 listener-2
             127.0.1.2: listener-2
             """);
+  }
+
+  /** A new process replaces the socket files before it finds that it cannot have its ports. */
+  @Test
+  @Order(4)
+  void afterAFailedReloadTheStoreAnswers() throws IOException {
+    restartProxy(4);
+    site.failAReload();
+
+    site.python("await_store_for_listings");
+
+    restartProxy(4);
   }
 
   private void restartProxy(int threads) throws IOException {

@@ -143,6 +143,20 @@ class StalledVotersTest {
     assertThat(story.leader()).isEqualTo(current);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theSuccessorIsTheOneThatIsFurthestAlong(int slow) {
+    Story story = new Story(1, 5, 0);
+    Machine leader = story.leader();
+    List<Machine> willing = story.followers().subList(0, 2);
+    node(willing.get(slow)).stallDisk(200 * MILLIS);
+    writeAtLeaders(story);
+    story.world.runFor(30 * MILLIS);
+
+    assertThat(node(leader).voter().giveWayToOneOf(willing.stream().map(Machine::id).toList()))
+        .isEqualTo(willing.get(1 - slow).id());
+  }
+
   @Test
   void aSuccessorThatHasFailedToTakeOverComesLast() {
     Story story = new Story(1, 5, 0);

@@ -136,8 +136,8 @@ public final class VoterReplica extends AbstractReplica {
   }
 
   /**
-   * Hands over to one of these voters that could take over at once, and returns its id; or null if
-   * there is none. One that has lately failed to comes last.
+   * Hands over to the furthest along of these voters that could take over at once, and returns its
+   * id; or null if there is none. One that has lately failed to comes last.
    */
   public @Nullable String giveWayToOneOf(List<String> ids) {
     if (raft == null || ids.isEmpty() || !raft.acceptsProposals()) {
@@ -146,7 +146,9 @@ public final class VoterReplica extends AbstractReplica {
     String chosen =
         raft.status().followers().stream()
             .filter(follower -> follower.fitToLead() && ids.contains(follower.id()))
-            .min(Comparator.comparing(RaftStatus.FollowerStatus::failedToTakeOver))
+            .min(
+                Comparator.comparing(RaftStatus.FollowerStatus::failedToTakeOver)
+                    .thenComparingLong(follower -> -follower.durableIndex()))
             .map(RaftStatus.FollowerStatus::id)
             .orElse(null);
     if (chosen != null) {

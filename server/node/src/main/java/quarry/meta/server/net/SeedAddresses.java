@@ -14,7 +14,8 @@ import quarry.meta.protocol.Rotation;
 
 /**
  * Makes each address of a seed's name a seed, with a link of its own. One link to the name could
- * stay for ever with a node that knows no voter, such as this one. Core thread only.
+ * stay for ever with a node that knows no voter, such as this one. The name still gets every second
+ * turn, since its dial passes over dead addresses at once. Core thread only.
  */
 final class SeedAddresses {
   private final Function<String, CompletableFuture<List<String>>> resolver;
@@ -45,6 +46,7 @@ final class SeedAddresses {
     private final String name;
     private final Rotation rotation = new Rotation(new SplittableRandom());
     private List<String> addresses = List.of();
+    private boolean isTurnOfName;
     private CompletableFuture<List<String>> lookup = CompletableFuture.completedFuture(List.of());
 
     Name(String name) {
@@ -56,7 +58,8 @@ final class SeedAddresses {
         addresses = lookup.join();
         lookup = resolver.apply(name);
       }
-      return addresses.size() > 1 ? rotation.next(addresses) : name;
+      isTurnOfName = !isTurnOfName;
+      return addresses.size() > 1 && !isTurnOfName ? rotation.next(addresses) : name;
     }
   }
 }

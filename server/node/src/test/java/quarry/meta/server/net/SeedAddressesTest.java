@@ -19,7 +19,18 @@ class SeedAddressesTest {
     found.complete(addresses);
 
     for (int round = 0; round < 20; round++) {
-      assertThat(next(3)).containsExactlyInAnyOrderElementsOf(addresses);
+      assertThat(next(6))
+          .filteredOn(each -> !each.equals("all:1"))
+          .containsExactlyInAnyOrderElementsOf(addresses);
+    }
+  }
+
+  @Test
+  void deadAddressesDelayTheNameByAtMostOneTurn() {
+    found.complete(List.of("127.0.0.1:1", "127.0.0.2:1", "127.0.0.3:1"));
+
+    for (int round = 0; round < 20; round++) {
+      assertThat(next(2)).containsOnlyOnce("all:1");
     }
   }
 
@@ -29,7 +40,7 @@ class SeedAddressesTest {
     assertThat(next(3)).containsOnly("all:1");
 
     found = CompletableFuture.completedFuture(List.of("127.0.0.1:1", "127.0.0.2:1"));
-    assertThat(next(3)).contains("127.0.0.2:1");
+    assertThat(next(5)).contains("127.0.0.2:1");
   }
 
   private List<String> next(int count) {
