@@ -98,7 +98,7 @@ class DamageTest extends OnEachEngine {
     assertThat(mirror.builds).isEqualTo(Rig.VIEWS.size());
     assertThat(mirror.failures).isEmpty();
     assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
-    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("4");
+    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("5");
 
     cluster.historyId = 7;
     rig.traffic(3, mirror);
@@ -268,7 +268,7 @@ class DamageTest extends OnEachEngine {
 
     assertThat(rig.query("SELECT period, byte_ms, missing_ms, complete FROM usage_periods"))
         .containsExactly("1|180000|4000|0", "2|300000|0|1");
-    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("4");
+    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("5");
   }
 
   private void makeFormatOne() throws SQLException {

@@ -1,9 +1,9 @@
 package quarry.meta.ledgerview.host;
 
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,11 +26,18 @@ public final class ChecksumAudit {
   /** Time enough for the mirrors to create the tables. */
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(5);
 
-  private static final Duration ROUND = Duration.ofMinutes(1);
-  private static final int TOTALS_ROUNDS = 60;
+  /** Also the shortest pause between two checks of one view. */
+  private static final Duration ROUND = Duration.ofSeconds(10);
+
+  /** Totals are checked as often as a hundredth of the time allows, and at least hourly. */
+  private static final int PAUSE_PER_CHECK = 100;
+
+  private static final Duration TOTALS_PAUSE = Duration.ofHours(1);
 
   /** A table with a row per object takes far longer to read. */
-  private static final int OBJECTS_ROUNDS = 24 * 60;
+  private static final Duration OBJECTS_PAUSE = Duration.ofDays(1);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMinutes(1);
 
   private final Database database;
   private final List<View> views;
@@ -40,20 +47,39 @@ public final class ChecksumAudit {
     this.views = List.copyOf(views);
   }
 
-  /** Returns only by throwing. A check that fails is made again in the next round. */
+  /** Returns only by throwing. */
   void repeat() throws InterruptedException {
-    Set<View> due = new LinkedHashSet<>();
+    Map<View, Long> dueNanos = new LinkedHashMap<>();
+    for (View view : views) {
+      dueNanos.put(view, System.nanoTime() + (isTotals(view) ? 0 : OBJECTS_PAUSE.toNanos()));
+    }
     Thread.sleep(FIRST_PAUSE);
-    for (long round = 0; ; round++) {
-      for (View view : views) {
-        boolean isTotals = view.table().kind() == Table.Kind.TOTALS;
-        if (isTotals ? round % TOTALS_ROUNDS == 0 : (round + 1) % OBJECTS_ROUNDS == 0) {
-          due.add(view);
+    while (true) {
+      for (Map.Entry<View, Long> due : dueNanos.entrySet()) {
+        if (System.nanoTime() - due.getValue() >= 0) {
+          due.setValue(checkAndPlan(due.getKey()));
         }
       }
-      due.removeAll(due.stream().filter(this::tryToCheck).toList());
       Thread.sleep(ROUND);
     }
+  }
+
+  /** Returns when the next check is due. */
+  private long checkAndPlan(View view) {
+    long began = System.nanoTime();
+    boolean isChecked = tryToCheck(view);
+    long now = System.nanoTime();
+    if (!isChecked) {
+      return now + RETRY_PAUSE.toNanos();
+    }
+    return now
+        + (isTotals(view)
+            ? Math.min(PAUSE_PER_CHECK * (now - began), TOTALS_PAUSE.toNanos())
+            : OBJECTS_PAUSE.toNanos());
+  }
+
+  private static boolean isTotals(View view) {
+    return view.table().kind() == Table.Kind.TOTALS;
   }
 
   private boolean tryToCheck(View view) {
@@ -71,6 +97,18 @@ public final class ChecksumAudit {
    * have other columns, and are left to the mirror that has it.
    */
   public void check(View view) {
+    try {
+      check(view, false);
+    } catch (DatabaseException e) {
+      if (!e.isCorruption()) {
+        throw e;
+      }
+      // SQLite reports one failed read as corruption, so only a second connection's word counts.
+      check(view, true);
+    }
+  }
+
+  private void check(View view, boolean believesCorruption) {
     String name = view.table().name();
     try (DatabaseSnapshot snapshot = database.read()) {
       if (!snapshot.isVouchedFor(name)) {
@@ -93,7 +131,7 @@ public final class ChecksumAudit {
           // The cursor checks the rows as they pass.
         }
       } catch (DatabaseException e) {
-        if (!e.isCorruption()) {
+        if (!e.isCorruption() || !believesCorruption) {
           throw e;
         }
         withdraw.accept(name + " has a corrupt page: " + e.getMessage());

@@ -3,6 +3,8 @@ package quarry.meta.ledgerview.sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
 import quarry.meta.ledgerview.billing.PeriodStore;
@@ -16,6 +18,7 @@ import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
+import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.views.Catalog;
 import quarry.meta.ledgerview.sql.views.RowTable;
@@ -145,6 +148,44 @@ public final class Database implements AutoCloseable {
                         before,
                         servedSinceMs)
                 && SqlPeriodStore.complete(sql, before, proved, clusterId));
+  }
+
+  /**
+   * Verifies each closed period that an earlier format left, and gives it today's checksum. Returns
+   * those that fail, which stay as they are. Any thread may call it, once a mirror has migrated the
+   * tables.
+   */
+  public List<ClosedPeriod> renewChecksums() {
+    List<ClosedPeriod> damaged = new ArrayList<>();
+    for (StoredPeriod stored : readPeriods(PeriodTables::outdated)) {
+      if (Thread.currentThread().isInterrupted()) {
+        break;
+      }
+      PeriodUsage usage = readPeriods(periods -> periods.rows(stored.period()));
+      if (stored.matches(usage)) {
+        long checksum = StoredPeriod.checksumOf(usage);
+        main.update(
+            sql -> {
+              MeterRow.lock(sql);
+              new Schema(sql).requireNewest();
+              new PeriodTables(sql).renewChecksum(stored, checksum);
+            });
+      } else if (readPeriods(PeriodTables::outdated).contains(stored)) {
+        damaged.add(stored.period());
+      }
+    }
+    return damaged;
+  }
+
+  private <T> T readPeriods(Function<PeriodTables, T> reader) {
+    try (DatabaseLink link = dialect.connectReader()) {
+      link.begin();
+      Sql sql = new Sql(link.jdbc(), dialect);
+      new Schema(sql).requireNewest();
+      return reader.apply(new PeriodTables(sql));
+    } catch (SQLException e) {
+      throw new DatabaseException(dialect, e);
+    }
   }
 
   private WriterConnection homeOf(String view) {

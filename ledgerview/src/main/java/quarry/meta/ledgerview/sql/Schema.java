@@ -28,7 +28,8 @@ import quarry.meta.ledgerview.view.Column;
 final class Schema {
   private static final long FIRST_FORMAT = 1;
   private static final long SECOND_FORMAT = 2;
-  private static final long FORMAT = 4;
+  private static final long FOURTH_FORMAT = 4;
+  private static final long FORMAT = 5;
 
   /** Every table but those of the views' rows. */
   static final List<String> BOOKKEEPING =
@@ -121,6 +122,10 @@ final class Schema {
   void migrate() throws SQLException {
     clusterId();
     requireKeys();
+    if (isInFormat(FORMAT) && hasAdditions() && hasTimeTables() && hasDoubts()) {
+      return;
+    }
+    List<String> before = sql.tables();
     if (!hasAdditions()) {
       create(ADDITIONS);
       create(sql.dialect().functions());
@@ -145,12 +150,30 @@ final class Schema {
     if (!hadBilling || !hasDoubts()) {
       addDoubts(hadBilling);
     }
+    if (hadBilling) {
+      // Counting a write makes a mirror of an earlier format look again, and so stop.
+      sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
+    }
+    if (!sql.columns(BillingSchema.METER).contains("checked_periods")) {
+      create(BillingSchema.CHECKED_PERIODS);
+    }
+    shareNewTables(before);
+    sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);
+  }
+
+  /** Whoever could bill before must not be stopped by the tables that a bill now reads too. */
+  private void shareNewTables(List<String> before) throws SQLException {
+    List<String> added = new ArrayList<>(BOOKKEEPING);
+    added.removeAll(before);
+    for (String role : sql.dialect().readersOf(sql.connection(), "ledgerview_period_rows")) {
+      for (String table : added) {
+        sql.update("GRANT SELECT ON %s TO %s".formatted(table, role));
+      }
+    }
   }
 
   private void addDoubts(boolean hadBilling) throws SQLException {
-    // Counting a write makes a mirror of an earlier format look again, and so stop.
-    boolean hasMeter =
-        hadBilling && sql.update("UPDATE ledgerview_meter SET writes = writes + 1") == 1;
+    boolean hasMeter = hadBilling && sql.update("UPDATE ledgerview_meter SET writes = writes") == 1;
     create(BillingSchema.DOUBT_TABLE);
     create(AdoptionTable.STATEMENTS);
     create(BillingSchema.OWNER_TABLE);
@@ -168,7 +191,6 @@ final class Schema {
       UnrecordedResets.mark(sql);
       new AdoptionTable(sql).distrustFirstPeriod();
     }
-    sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);
   }
 
   /** A restore loads table by table, and gives each its primary key only after its rows. */
@@ -202,7 +224,13 @@ final class Schema {
   boolean hasDoubts() throws SQLException {
     String older = "SELECT 1 FROM ledgerview_meta WHERE format < ?";
     return sql.tables().contains(BillingSchema.DOUBTS)
-        && sql.query(older, _ -> true, FORMAT).isEmpty();
+        && sql.query(older, _ -> true, FOURTH_FORMAT).isEmpty();
+  }
+
+  void requireNewest() throws SQLException {
+    if (!isInFormat(FORMAT)) {
+      throw new IllegalStateException(sql.dialect() + " has not been migrated");
+    }
   }
 
   boolean hasBilling() throws SQLException {

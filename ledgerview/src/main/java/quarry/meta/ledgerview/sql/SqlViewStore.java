@@ -152,7 +152,11 @@ final class SqlViewStore implements ViewStore {
   }
 
   private boolean commitIfSound(Generation expected, Generation next, List<ViewRow> changes) {
-    String damage = takeover.damage(expected);
+    String damage =
+        takeover.damage(
+            expected,
+            ofRows ->
+                own.update(sql -> new Catalog(sql, view).renewChecksum(expected.number(), ofRows)));
     if (damage != null) {
       LOG.error("{}", damage);
       own.update(sql -> new Catalog(sql, view).giveUp(expected));
@@ -177,9 +181,7 @@ final class SqlViewStore implements ViewStore {
           }
           Checksum change = new Checksum(next.index() - expected.index());
           rows.apply(sql, next.number(), changes, change);
-          if (change.value() != 0) {
-            catalog.addToChecksum(next.number(), change.value());
-          }
+          catalog.addToChecksum(next.number(), change);
           return true;
         });
   }

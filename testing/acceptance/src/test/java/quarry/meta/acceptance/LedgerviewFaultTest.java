@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,23 @@ class LedgerviewFaultTest {
     }
   }
 
+  /**
+   * Otherwise the running mirror might find the edit, and repair it, before {@code verify} does.
+   */
+  private static void addAByteUnseenByTheChecksum(String url) throws SQLException {
+    CRC32C hash = new CRC32C();
+    hash.update("billed\u00ffSTANDARD\u00ff\u00ff\u00ff".getBytes(StandardCharsets.ISO_8859_1));
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.executeUpdate(
+          "UPDATE ledgerview_generations SET checksum = checksum + %d WHERE view_name = 'bucket_usage'"
+              .formatted(2 * hash.getValue() + 1));
+      statement.executeUpdate("UPDATE ledgerview_rows_bucket_usage SET bytes = bytes + 1");
+      connection.commit();
+    }
+  }
+
   private static void update(String url, String sql) throws SQLException {
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
@@ -149,7 +167,7 @@ class LedgerviewFaultTest {
     }
 
     void verifyCatchesAnEditAndRebuildRepairsIt() throws Exception {
-      update(url, "UPDATE ledgerview_rows_bucket_usage SET bytes = bytes + 1");
+      addAByteUnseenByTheChecksum(url);
       Cli.Run caught = ledgerview("verify", "--scratch", dir);
       assertThat(caught.code()).as(caught.err()).isEqualTo(1);
       assertThat(caught.out())

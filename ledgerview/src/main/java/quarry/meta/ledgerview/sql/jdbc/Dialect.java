@@ -112,4 +112,9 @@ public interface Dialect {
   void bind(
       PreparedStatement statement, long generation, List<Column> columns, List<List<Object>> rows)
       throws SQLException;
+
+  /** The roles that have been granted the right to read a table, as a statement names them. */
+  default List<String> readersOf(Connection connection, String table) throws SQLException {
+    return List.of();
+  }
 }

@@ -141,6 +141,12 @@ public final class BillingSchema {
               .formatted(PeriodUsage.OWNER_VIEW, COMPLETE));
 
   /**
+   * What format 5 adds: how many periods had closed when the meter last agreed with the cluster.
+   */
+  public static final List<String> CHECKED_PERIODS =
+      List.of("ALTER TABLE ledgerview_meter ADD checked_periods {number} NOT NULL DEFAULT 0");
+
+  /**
    * For SQLite: each amount as two integers, whose sums are exact or fail. An amount that is too
    * large even for that fails too, by an overflow in {@code abs}.
    */

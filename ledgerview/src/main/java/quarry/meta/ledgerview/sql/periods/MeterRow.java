@@ -74,7 +74,7 @@ public record MeterRow(
         history.hash(),
         state.length().millis(),
         state.phase().name(),
-        checksum(index, state, pagesChecksum),
+        checksum(index, state, pagesChecksum).value(),
         open == null ? null : open.startMs(),
         open == null ? null : open.firstIndex(),
         open == null ? null : open.timeMs(),
@@ -100,10 +100,10 @@ public record MeterRow(
   }
 
   public boolean isWhole(long pagesChecksum) {
-    return checksum == checksum(version.index(), state, pagesChecksum);
+    return checksum(version.index(), state, pagesChecksum).matches(checksum);
   }
 
-  private static long checksum(long index, MeterState state, long pagesChecksum) {
+  private static Checksum checksum(long index, MeterState state, long pagesChecksum) {
     Checksum sum = new Checksum(index);
     sum.add(new ViewRow(List.of(state.phase().name()), List.of(1L, pagesChecksum)));
     OpenPeriod open = state.open();
@@ -113,7 +113,7 @@ public record MeterRow(
               List.of(open.complete()),
               List.of(open.startMs(), open.firstIndex(), open.timeMs(), open.missingMs())));
     }
-    return sum.value();
+    return sum;
   }
 
   private static MeterRow of(ResultSet row) throws SQLException {

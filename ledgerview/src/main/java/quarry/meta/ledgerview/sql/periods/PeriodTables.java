@@ -11,6 +11,7 @@ import quarry.meta.ledgerview.sql.jdbc.Cells;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.RowBatch;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.views.Checksum;
 import quarry.meta.ledgerview.view.Column;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.protocol.TimeStep;
@@ -66,6 +67,27 @@ public final class PeriodTables {
     return read(
         selectClosed + " AND complete = 0 ORDER BY period",
         row -> StoredPeriod.read(row, checksumsMarks));
+  }
+
+  /** The closed periods whose checksum is outdated, the newest first. */
+  public List<StoredPeriod> outdated() {
+    return read(
+        selectClosed + " AND checksum < ? ORDER BY period DESC",
+        row -> StoredPeriod.read(row, checksumsMarks),
+        Checksum.BASE);
+  }
+
+  /** Replaces a period's checksum, unless its amounts have changed since they were read. */
+  public void renewChecksum(StoredPeriod read, long checksum) throws SQLException {
+    sql.update(
+        """
+        UPDATE ledgerview_periods SET checksum = ?, marks_checksum = marks_checksum - checksum + ?
+        WHERE period = ? AND checksum = ?
+        """,
+        checksum,
+        checksum,
+        read.period().number(),
+        read.checksum());
   }
 
   /** Whether the database can have mirrored no other log before this period ended. */

@@ -3,6 +3,7 @@ package quarry.meta.ledgerview.sql.periods;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.ViewRow;
@@ -32,10 +33,20 @@ public record StoredPeriod(
 
   /** Whether these are the rows that it was closed with. */
   public boolean matches(PeriodUsage usage) {
-    return marksFit && checksum == checksumOf(usage);
+    // An outdated checksum misses a flipped sign.
+    return marksFit
+        && sumOf(usage).matches(checksum)
+        && Stream.concat(usage.rows().stream(), usage.ownerRows().stream())
+            .allMatch(
+                row ->
+                    row.values().getFirst() instanceof Number amount && amount.doubleValue() >= 0);
   }
 
   public static long checksumOf(PeriodUsage usage) {
+    return sumOf(usage).value();
+  }
+
+  private static Checksum sumOf(PeriodUsage usage) {
     ClosedPeriod period = usage.period();
     Checksum sum = new Checksum(period.lastIndex());
     sum.add(
@@ -47,7 +58,7 @@ public record StoredPeriod(
       sum.add(new ViewRow(row.key(), List.of(1L, row.values().getFirst())));
     }
     usage.ownerRows().forEach(sum::add);
-    return sum.value();
+    return sum;
   }
 
   public static StoredPeriod read(ResultSet row, boolean checksumsMarks) throws SQLException {

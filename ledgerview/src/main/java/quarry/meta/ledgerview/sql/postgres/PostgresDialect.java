@@ -119,6 +119,19 @@ public final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public List<String> readersOf(Connection connection, String table) throws SQLException {
+    return new Sql(connection, this)
+        .query(
+            """
+            SELECT DISTINCT CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
+            FROM pg_class c, aclexplode(relacl)
+            WHERE c.oid = to_regclass(?) AND privilege_type = 'SELECT'
+            """,
+            row -> row.getString(1),
+            table);
+  }
+
+  @Override
   public boolean isCorruption(SQLException failure) {
     return CORRUPT_DATA_OR_INDEX.contains(String.valueOf(failure.getSQLState()));
   }

@@ -92,13 +92,14 @@ public final class Catalog {
         """
         INSERT INTO ledgerview_generations
           (view_name, generation, state, definition, scan_position, checksum, history_id)
-        SELECT ?, coalesce(max(generation), 0) + 1, 'building', ?, ?, 0,
+        SELECT ?, coalesce(max(generation), 0) + 1, 'building', ?, ?, ?,
           (SELECT coalesce(max(history_id), 0) FROM ledgerview_generations WHERE history_id <> 0)
         FROM ledgerview_generations WHERE view_name = ?
         """,
         view,
         definition,
         ScanProgress.START.encodeUnread(),
+        new Checksum(0).value(),
         view);
   }
 
@@ -153,11 +154,33 @@ public final class Catalog {
     return updated == 1;
   }
 
-  public void addToChecksum(long generation, long change) throws SQLException {
+  /** An outdated checksum stays so, since only all the rows can give another. */
+  public void addToChecksum(long generation, Checksum change) throws SQLException {
+    if (change.isEmpty()) {
+      return;
+    }
     sql.update(
-        "UPDATE ledgerview_generations SET checksum = (checksum + ?) % ?"
-            + " WHERE view_name = ? AND generation = ?",
-        change, Checksum.MODULUS, view, generation);
+        """
+        UPDATE ledgerview_generations SET checksum = CASE WHEN checksum < %1$d
+          THEN (checksum + ?) %% %1$d ELSE (checksum - %1$d + ?) %% %2$d + %1$d END
+        WHERE view_name = ? AND generation = ?
+        """
+            .formatted(Checksum.BASE, Checksum.PRIME),
+        change.outdatedValue(),
+        change.value() - Checksum.BASE,
+        view,
+        generation);
+  }
+
+  /** Replaces the outdated checksum of these very rows. Does nothing if they have changed. */
+  public void renewChecksum(long generation, Checksum ofRows) throws SQLException {
+    sql.update(
+        "UPDATE ledgerview_generations SET checksum = ?"
+            + " WHERE view_name = ? AND generation = ? AND checksum = ?",
+        ofRows.value(),
+        view,
+        generation,
+        ofRows.outdatedValue());
   }
 
   /** Returns false if the replacement is below the {@link ViewState#floorIndex}. */

@@ -32,7 +32,7 @@ public final class CheckedRows implements RowCursor {
   private @Nullable String damage;
 
   /** Streams a query's results, for as long as the transaction lasts. */
-  public static RowCursor read(
+  public static CheckedRows read(
       Sql sql, String query, Table table, StoredGeneration stored, Consumer<String> onDamage)
       throws SQLException {
     Statement statement = sql.connection().createStatement();
@@ -75,7 +75,7 @@ public final class CheckedRows implements RowCursor {
       }
       return row;
     }
-    if (damage == null && stored.checksum() != null && stored.checksum() != checksum.value()) {
+    if (damage == null && stored.checksum() != null && !checksum.matches(stored.checksum())) {
       damage = "does not match the checksum that was committed with its index";
     }
     if (damage == null && stored.damaged()) {
@@ -85,6 +85,11 @@ public final class CheckedRows implements RowCursor {
       onDamage.accept(stored.view() + " " + damage);
     }
     return null;
+  }
+
+  /** Of the rows that have been read. */
+  Checksum checksum() {
+    return checksum;
   }
 
   private boolean isPossible(ViewRow row) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.RowCursor;
@@ -37,12 +38,15 @@ public final class TakeoverCheck {
 
   /**
    * What is wrong with the generation's rows, or null. May block for as long as they take to read.
+   *
+   * @param renew is given the checksum of sound rows whose stored one is outdated
    */
-  public @Nullable String damage(Generation generation) {
+  public @Nullable String damage(Generation generation, Consumer<Checksum> renew) {
     if (generation.standsWith(sound.get(generation.number())) || generation.standsWith(attempted)) {
       return null;
     }
     List<String> damage = new ArrayList<>();
+    Checksum renewed = null;
     try (DatabaseLink link = home.connectReader()) {
       link.begin();
       Sql sql = new Sql(link.jdbc(), home);
@@ -53,13 +57,23 @@ public final class TakeoverCheck {
       for (StoredGeneration stored : all) {
         if (!stored.retired() && stored.generation().number() == generation.number()) {
           String query = RowTable.selectGeneration(table, generation.number());
-          drain(CheckedRows.read(sql, query, table, stored, damage::add));
+          CheckedRows rows = CheckedRows.read(sql, query, table, stored, damage::add);
+          drain(rows);
+          if (stored.checksum() != null && Checksum.isOutdated(stored.checksum())) {
+            renewed = rows.checksum();
+          }
         }
       }
     } catch (SQLException e) {
       throw new DatabaseException(home, e);
     }
+    if (renewed != null && renewed.hasHighBits()) {
+      damage.add(table.name() + " has an amount that an earlier release's checksum cannot prove");
+    }
     if (damage.isEmpty()) {
+      if (renewed != null) {
+        renew.accept(renewed);
+      }
       movedTo(generation);
     }
     return damage.isEmpty() ? null : damage.getFirst();
