@@ -15,7 +15,7 @@ Every refusal paused the whole leader, and the client then always probed with th
 
 ## Fix
 
-- From its second refusal, a write pauses by itself, and is tried after the others (`RefusedWrite`).
+- From its second refusal, a write pauses by itself, while the others go ahead (`RefusedWrite`).
 - If the leader has served another write since it last refused this one, the refusal pauses nobody else. The write then gives up its id, so that the session does not fill up behind it.
 - Refused reads no longer pause writes.
 
@@ -28,7 +28,13 @@ A write keeps its id if any attempt is in doubt, or it could apply twice. Such a
 
 ## Cost
 
-A write that follows a lull may still wait up to 125 ms. While a leader refuses everything, newer writes probe it before older ones.
+A write that follows a lull may still wait up to 125 ms.
+
+## What the first fix broke
+
+It tried such a write only after all others, so on a full connection it starved until its deadline. Independent model-run testing of the fix saw batches fail under an overload with faults, where the client of 0.4.0 failed none. The write now goes first once its pause is over and the leader has served another. Always sending it first failed `aBatchInDoubtKeepsItsId`: its refusal paused the leader before any other write could show that it serves.
+
+The rest of that difference is the price of [the deadline that each write carries](abandoned-native-write-overwrites-a-later-one.md). The leader takes a write only in about the first 8 s of a 10 s timeout, so a queue of 8 to 10 s now gives clean refusals.
 
 ## Tests
 

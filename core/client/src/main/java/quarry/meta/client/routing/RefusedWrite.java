@@ -19,12 +19,17 @@ final class RefusedWrite {
 
   /** Returns whether the leader has served another write since it last refused this one. */
   boolean onRefused(long now) {
-    boolean servesOthers = ++refusals > 1 && leader.servedWrites() > servedBefore;
+    boolean servesOthers = ++refusals > 1 && isOvertaken();
     servedBefore = leader.servedWrites();
     if (standsAside()) {
       pause.fail(now);
     }
     return servesOthers;
+  }
+
+  /** Whether the leader has served another write since its last refusal of this one. */
+  boolean isOvertaken() {
+    return leader.servedWrites() > servedBefore;
   }
 
   boolean standsAside() {

@@ -33,7 +33,7 @@ final class Router {
   /** Writes that have their ids. Those that have none may be waiting for these to end. */
   private final ArrayDeque<Call> retries = new ArrayDeque<>();
 
-  /** Writes that have been refused repeatedly. Each waits by itself, and they are tried last. */
+  /** Writes that have been refused repeatedly. Each pauses by itself. */
   private final ArrayDeque<Call> aside = new ArrayDeque<>();
 
   private final ArrayDeque<Call> others = new ArrayDeque<>();
@@ -125,20 +125,26 @@ final class Router {
       readsGoFirst = false;
     }
     int waitingWrites = retries.size() + writes.size() + aside.size();
+    // A leader that has served nothing since it refused a write is first probed with the others.
+    drainAside(refused -> refused.isOvertaken() || !isAtLeader(refused));
     drainInOrder(retries);
     if (retries.isEmpty()) {
       drainInOrder(writes);
     }
-    drainAside();
+    drainAside(refused -> true);
     readsGoFirst |= retries.size() + writes.size() + aside.size() < waitingWrites;
     drainReads();
   }
 
-  private void drainAside() {
+  private boolean isAtLeader(RefusedWrite refused) {
+    return refused.leader.address.equals(discovery.leader());
+  }
+
+  private void drainAside(Predicate<RefusedWrite> isDue) {
     for (int left = aside.size(); left > 0; left--) {
       Call call = aside.removeFirst();
       RefusedWrite refused = Objects.requireNonNull(call.refused);
-      if (refused.isPausing(now) && refused.leader.address.equals(discovery.leader())) {
+      if (!isDue.test(refused) || (refused.isPausing(now) && isAtLeader(refused))) {
         aside.add(call);
       } else if (!trySend(call)) {
         aside.add(call);

@@ -42,6 +42,27 @@ class RefusedWriteTest {
   }
 
   @Test
+  void aRefusedBatchDoesNotStarveBehindNewerWrites() {
+    leader.script = request -> Replies.unavailable("later");
+    ScriptedCluster.Result batch = cluster.start(BATCH);
+    cluster.run(100);
+    leader.script =
+        request -> {
+          leader.full = true;
+          return Replies.ok(1);
+        };
+    leader.full = true;
+
+    // The connection takes one write a millisecond, and two are made.
+    for (int ms = 0; ms < 300; ms++) {
+      cluster.offer(WRITE, 1, 2);
+      leader.full = false;
+    }
+
+    assertThat(batch.code()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
   void aBatchInDoubtKeepsItsId() {
     leader.script = request -> Replies.error(ErrorCode.OUTCOME_UNKNOWN, "");
     ScriptedCluster.Result batch = cluster.start(BATCH);
