@@ -1,0 +1,14 @@
+# A session goes back after it has read a resumed snapshot
+
+- **Kind:** wrong answer
+- **State:** open
+- **Found by:** independent model-run testing of recorded histories
+- **Cases:** testing/cases/records/session-goes-back-after-a-resumed-snapshot
+
+## How it showed
+
+A session took up a snapshot with `resumeSnapshot`, and listed a key at index 9. Its next bounded-stale stat, at a listener that lagged, answered at index 8 that the key was missing.
+
+## Cause
+
+A `Snapshot` reads in a session of its own. Opening one raises the opener's index, but `Snapshot.parse` and the later pages leave the resuming session where it was.
