@@ -1,7 +1,7 @@
 # A copy takes the wrong source for a key with a space
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of S3 tools
 - **Cases:** testing/cases/tools/s5cmd-moves-the-wrong-object
 
@@ -12,3 +12,8 @@
 ## Cause
 
 s5cmd writes a space in `x-amz-copy-source` as a plus, as S3 allows. `ObjectCopy.source` decodes that header as a path, in which a plus stays a plus.
+
+## Fix and test
+
+A plus in that header is a space. The cost is that a program which sends a real plus unencoded must now send `%2B`, as it must to S3.
+`ObjectCopyTest.aPlusInTheSourceIsASpace`.

@@ -1,7 +1,7 @@
 # What a failed command leaves behind blocks later ones
 
 - **Kind:** security
-- **State:** open
+- **State:** narrowed; the restore and the launcher remain
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** testing/cases/operator/failed-add-blocks-every-revocation, testing/cases/operator/interrupted-backup-blocks-backups-after-a-restore, testing/cases/operator/failed-restore-cannot-be-run-again
 
@@ -18,3 +18,12 @@
 - `ClusterCopy` compares a saved scan's index before its history.
 - `BulkLoad` refuses the folder that the first run finished.
 - The launcher does not replace a damaged file.
+
+## Fix
+
+- A record's folder without a certificate is passed over. Nothing is handed out before that certificate is written.
+- A scan that is ahead of its pin counts as one of another log, and the backup scans again.
+
+## Tests
+
+`CredentialsTest.anAddThatFailedBeforeItsCertificateBlocksNoRevocation` and `ClusterCopyTest.aScanThatIsAheadOfItsPinIsOfAnotherLog`.

@@ -167,9 +167,17 @@ final class CredentialsCommand {
             .filter(credential -> !credential.revoked())
             .forEach(credential -> names.add(credential.holder().name()));
       }
+      if (certificate.hosts().isEmpty()) {
+        authority.requireGain(names, certificate.lifetime());
+      }
+      String limit =
+          authority
+              .limitOf(certificate.lifetime())
+              .map(end -> " It ends with the authority, at " + end + ".")
+              .orElse("");
       for (String name : names) {
         Path file = authority.renew(name, certificate.hosts(), certificate.lifetime());
-        printPath("Wrote %s. Copy it over the old one; nothing needs a restart.", file);
+        printPath("Wrote %s. Copy it over the old one; nothing needs a restart." + limit, file);
       }
     }
   }

@@ -165,6 +165,27 @@ public final class Authority {
     return certify(Holder.of(old), old.getPublicKey(), hosts, lifetime).resolve(CERTIFICATE_FILE);
   }
 
+  /** Returns the authority's end, if that cuts short a certificate that is issued now. */
+  public Optional<Instant> limitOf(Duration lifetime) throws IOException {
+    return Optional.of(Signer.of(own).end()).filter(Instant.now().plus(lifetime)::isAfter);
+  }
+
+  /** Refuses a renewal of these credentials if they all last as long as the authority already. */
+  public void requireGain(List<String> names, Duration lifetime) throws IOException {
+    Optional<Instant> limit = limitOf(lifetime);
+    for (String name : names) {
+      X509Certificate old = record(requireValid(name).keyId()).certificate();
+      if (limit.isEmpty() || old.getNotAfter().toInstant().isBefore(limit.get())) {
+        return;
+      }
+    }
+    if (limit.isPresent()) {
+      throw new IllegalArgumentException(
+          "no certificate can outlast the authority, which ends at %s. Run 'credentials replace-authority'"
+              .formatted(limit.get()));
+    }
+  }
+
   /** The host names of the newest credential that has had a name, revoked or not. */
   public List<String> hostsOf(String name) throws IOException {
     Optional<Issued> newest =
@@ -228,6 +249,9 @@ public final class Authority {
     Set<String> revoked = revocations().keyIds();
     List<Issued> issued = new ArrayList<>();
     for (Path folder : DurableFiles.list(own.path().resolve("issued"))) {
+      if (!Presence.exists(folder.resolve(CERTIFICATE_FILE))) {
+        continue; // An add failed here, before it handed anything out.
+      }
       X509Certificate copy = new CredentialFolder(folder).certificate();
       Holder holder = Holder.of(copy);
       issued.add(

@@ -44,7 +44,13 @@ public final class AuthorityChange {
 
   /** The first step, with a company's own authority. */
   public void trust(Path certificate, Path key) throws IOException {
-    trust(Signer.adopt(certificate, key));
+    Signer coming = Signer.adopt(certificate, key);
+    for (Holder holder : valid()) {
+      if (holder.role().isNode()) {
+        coming.requireUsableFor(holder, authority.hostsOf(holder.name()));
+      }
+    }
+    trust(coming);
   }
 
   private void trust(Signer coming) throws IOException {

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import javax.naming.ldap.Rdn;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -32,6 +33,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -116,7 +118,7 @@ final class Certificates {
             // HTTPS clients that trust two authorities tell them apart by name.
             "CN=quarry-meta authority %s,O=%s".formatted(randomHex(4), Rdn.escapeValue(clusterId)));
     X509v3CertificateBuilder certificate =
-        builder(name, key.getPublic(), name, key.getPublic(), AUTHORITY_LIFETIME)
+        builder(name, idOf(key.getPublic()), name, key.getPublic(), AUTHORITY_LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return sign(certificate, key.getPrivate());
@@ -137,7 +139,7 @@ final class Certificates {
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder certificate =
-        builder(issuer, authority.getPublicKey(), holder.subject(), key, lifetime)
+        builder(issuer, idOf(authority), holder.subject(), key, lifetime)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
@@ -178,24 +180,37 @@ final class Certificates {
   @SuppressWarnings("JavaUtilDate") // Bouncy Castle takes no Instant.
   private static X509v3CertificateBuilder builder(
       X500Principal issuer,
-      PublicKey issuerKey,
+      SubjectKeyIdentifier issuerId,
       X500Principal subject,
       PublicKey key,
       Duration lifetime)
       throws IOException {
     Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(127, RANDOM),
+            Date.from(now.minus(BACKDATE)),
+            Date.from(now.plus(lifetime)),
+            subject,
+            key)
+        .addExtension(Extension.subjectKeyIdentifier, false, idOf(key))
+        .addExtension(
+            Extension.authorityKeyIdentifier,
+            false,
+            new AuthorityKeyIdentifier(issuerId.getKeyIdentifier()));
+  }
+
+  /** An authority may name its key in any way, and what it signs must repeat that name. */
+  private static SubjectKeyIdentifier idOf(X509Certificate authority) throws IOException {
+    byte[] own = authority.getExtensionValue(Extension.subjectKeyIdentifier.getId());
+    return own == null
+        ? idOf(authority.getPublicKey())
+        : SubjectKeyIdentifier.getInstance(JcaX509ExtensionUtils.parseExtensionValue(own));
+  }
+
+  private static SubjectKeyIdentifier idOf(PublicKey key) {
     try {
-      JcaX509ExtensionUtils ids = new JcaX509ExtensionUtils();
-      return new JcaX509v3CertificateBuilder(
-              issuer,
-              new BigInteger(127, RANDOM),
-              Date.from(now.minus(BACKDATE)),
-              Date.from(now.plus(lifetime)),
-              subject,
-              key)
-          .addExtension(Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(key))
-          .addExtension(
-              Extension.authorityKeyIdentifier, false, ids.createAuthorityKeyIdentifier(issuerKey));
+      return new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks SHA-1, which names keys", e);
     }

@@ -9,12 +9,17 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.bouncycastle.asn1.x509.Extension;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.files.Presence;
 import quarry.meta.protocol.Revocations;
@@ -27,6 +32,8 @@ import quarry.meta.protocol.Revocations;
 record Signer(PrivateKey key, List<X509Certificate> chain) {
   /** The key and chain of an authority that has replaced the first, in one file to swap at once. */
   static final String FILE = "signer.pem";
+
+  private static final Duration TRIAL = Duration.ofHours(1);
 
   static Signer of(CredentialFolder authority) throws IOException {
     Path file = authority.path().resolve(FILE);
@@ -57,6 +64,10 @@ record Signer(PrivateKey key, List<X509Certificate> chain) {
       throw new IllegalArgumentException(
           "the first certificate in " + certificate + " may not sign others");
     }
+    if (!Set.of("RSA", "EC").contains(own.getPublicKey().getAlgorithm())) {
+      throw new IllegalArgumentException(
+          "the first certificate in " + certificate + " must have a plain RSA or EC key");
+    }
     try {
       own.checkValidity();
     } catch (GeneralSecurityException e) {
@@ -83,6 +94,10 @@ record Signer(PrivateKey key, List<X509Certificate> chain) {
     return chain.getFirst();
   }
 
+  Instant end() {
+    return certificate().getNotAfter().toInstant();
+  }
+
   String text() throws IOException {
     return Certificates.pem(key) + Certificates.pem(chain);
   }
@@ -90,11 +105,37 @@ record Signer(PrivateKey key, List<X509Certificate> chain) {
   /** Returns a certificate that ends no later than this one, and what leads from it to a root. */
   String issue(Holder holder, PublicKey holdersKey, List<String> hosts, Duration lifetime)
       throws IOException {
-    Duration left = Duration.between(Instant.now(), certificate().getNotAfter().toInstant());
+    Duration left = Duration.between(Instant.now(), end());
+    if (left.isNegative()) {
+      throw new IllegalArgumentException(
+          "the authority ended at " + end() + ". Run 'credentials replace-authority'");
+    }
     Duration granted = lifetime.compareTo(left) < 0 ? lifetime : left;
     List<X509Certificate> intermediates = chain.stream().filter(each -> !isRoot(each)).toList();
     return Certificates.issue(holder, holdersKey, hosts, granted, certificate(), key)
         + Certificates.pem(intermediates);
+  }
+
+  /** Signs a trial certificate for a node, and validates it up to the root, as HTTPS clients do. */
+  void requireUsableFor(Holder node, List<String> hosts) throws IOException {
+    PublicKey trialKey = Certificates.newKey().getPublic();
+    List<X509Certificate> path = new ArrayList<>(parse(issue(node, trialKey, hosts, TRIAL)));
+    X509Certificate root = chain.stream().filter(Signer::isRoot).findFirst().orElseThrow();
+    // Java applies the constraints of a path, and not those of its anchor.
+    if (root.getExtensionValue(Extension.nameConstraints.getId()) != null) {
+      path.add(root);
+    }
+    try {
+      PKIXParameters trusted = new PKIXParameters(Set.of(new TrustAnchor(root, null)));
+      trusted.setRevocationEnabled(false);
+      CertPathValidator.getInstance("PKIX")
+          .validate(CertificateFactory.getInstance("X.509").generateCertPath(path), trusted);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException(
+          "clients would refuse the certificate that this authority signs for %s, with the names %s: %s"
+              .formatted(node.name(), Certificates.hosts(path.getFirst()), e.getMessage()),
+          e);
+    }
   }
 
   private static List<X509Certificate> parse(String pem) throws IOException {

@@ -165,6 +165,15 @@ class CredentialsTest {
   }
 
   @Test
+  void anAddThatFailedBeforeItsCertificateBlocksNoRevocation() throws IOException {
+    Files.createDirectory(temp.resolve("ours/authority/issued/0123456789ABCDEF"));
+
+    assertThat(authority.revoke("reports").keyIds())
+        .contains(Holder.of(reader.certificate()).keyId());
+    assertThat(authority.issued()).hasSize(2);
+  }
+
+  @Test
   void aTokenGivesItsRoleUntilItIsRevokedAndItsNameCanThenBeReused() throws Exception {
     String token = token(reader);
     assertThat(grantOf(token).role()).isEqualTo(Role.READ);

@@ -27,6 +27,7 @@ import quarry.meta.follow.SessionSource;
 import quarry.meta.follow.Source;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.remote.BucketException;
 import quarry.meta.remote.Location;
 
 /**
@@ -376,10 +377,13 @@ public final class Archiver implements Closeable {
         : Optional.of(bases.pin(earliest.get(), archive));
   }
 
-  private <T> Optional<T> tryForBase(IOSupplier<Optional<T>> step) {
+  private <T> Optional<T> tryForBase(IOSupplier<Optional<T>> step) throws IOException {
     try {
       return step.get();
     } catch (IOException | QuarryException e) {
+      if (e instanceof BucketException failure && failure.isRefusal()) {
+        throw failure;
+      }
       LOG.warn("A base could not be copied, and will be tried again: {}", e.getMessage());
       if (e instanceof IOException) {
         bases.drop(writer.current());

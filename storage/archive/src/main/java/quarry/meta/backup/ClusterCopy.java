@@ -25,6 +25,7 @@ import quarry.meta.follow.LogFollower;
 import quarry.meta.follow.ScanProgress;
 import quarry.meta.follow.Source;
 import quarry.meta.follow.SourceReader;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -138,6 +139,10 @@ public final class ClusterCopy implements Closeable {
    * reads the result must compare it with the log's count and digest, as with any source.
    */
   public BackupSource seal(BackupSource pinned) throws IOException {
+    if (log.index() > pinned.index()) {
+      throw QuarryException.of(
+          Replies.error(ErrorCode.CURSOR_AHEAD, "the copy is ahead of the cluster's log"));
+    }
     if (!canBeSealedAt(pinned.index())) {
       throw new IOException(
           "the copy in %s, at index %d, cannot be finished at index %d"

@@ -2,6 +2,7 @@ package quarry.meta.remote;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 
 /** A request to a bucket failed. That says nothing about the data there, so it is never damage. */
 public final class BucketException extends IOException {
@@ -12,6 +13,11 @@ public final class BucketException extends IOException {
   public BucketException(String message, boolean isTransient, @Nullable Throwable cause) {
     super(message, cause);
     this.isTransient = isTransient;
+  }
+
+  /** Whether the server refused, so that beginning again will not help either. */
+  public boolean isRefusal() {
+    return !isTransient && !(getCause() instanceof NoSuchUploadException);
   }
 
   /** Whether the same request may succeed later, unlike a refusal. */

@@ -200,6 +200,19 @@ class BucketArchiveTest extends ArchiveFixture {
         .hasMessageContaining("access denied");
   }
 
+  @Test
+  void aRefusedBaseEndsTheArchiver() throws IOException {
+    bucket.beforeUpload =
+        key -> {
+          if (key.endsWith(".backup")) {
+            throw new BucketException("access denied", false, null);
+          }
+        };
+    try (Archiver archiver = inBucket(LONG)) {
+      assertThatThrownBy(() -> churn(archiver, 3)).hasMessageContaining("access denied");
+    }
+  }
+
   private Archive archiveOfTenBlocks() throws IOException {
     try (Archiver archiver = inBucket(LONG)) {
       catchUp(archiver);

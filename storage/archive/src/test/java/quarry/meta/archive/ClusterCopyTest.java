@@ -3,6 +3,7 @@ package quarry.meta.archive;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -85,6 +86,19 @@ class ClusterCopyTest extends ArchiveFixture {
 
     assertHoldsTheModel(backUp());
     assertThat(scans.pages).hasSize(pages);
+  }
+
+  @Test
+  void aScanThatIsAheadOfItsPinIsOfAnotherLog() throws IOException {
+    scan();
+    cluster = new ModelCluster();
+    cluster.put("logs", "k0").commit();
+
+    try (ClusterCopy copy = open()) {
+      assertThatThrownBy(() -> copy.seal(pin()))
+          .isInstanceOfSatisfying(
+              QuarryException.class, e -> assertThat(ClusterCopy.hasLostLog(e)).isTrue());
+    }
   }
 
   @Test

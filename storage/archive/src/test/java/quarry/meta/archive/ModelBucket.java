@@ -31,6 +31,7 @@ final class ModelBucket implements RemoteBucket {
   IORunnable aroundWrite = () -> {};
 
   IOConsumer<String> beforeRead = _ -> {};
+  IOConsumer<String> beforeUpload = _ -> {};
   boolean ignoresConditions;
 
   @Override
@@ -69,6 +70,7 @@ final class ModelBucket implements RemoteBucket {
 
   @Override
   public void upload(String key, Path file, Duration patience) throws IOException {
+    beforeUpload.accept(key);
     ByteString bytes = ByteString.copyFrom(Files.readAllBytes(file));
     Retries.within(patience, () -> putIf(key, bytes, null));
   }

@@ -211,6 +211,13 @@ class AwsSdkTest {
             copy.apply(r -> r.copySourceIfMatch(etag).ifNoneMatch("*")).copyObjectResult().eTag())
         .isEqualTo(etag);
     assertThat(s3.headObject(r -> r.bucket(bucket).key("b")).metadata()).containsOnlyKeys("m");
+    // AWS's CLI asks that tags and annotations be left out, and no object has any.
+    Consumer<CopyObjectRequest.Builder> bare =
+        r ->
+            r.taggingDirective("REPLACE")
+                .overrideConfiguration(
+                    c -> c.putHeader("x-amz-object-annotation-directive", "EXCLUDE"));
+    assertThat(copy.apply(bare).copyObjectResult().eTag()).isEqualTo(etag);
     Map<Consumer<CopyObjectRequest.Builder>, Integer> refused =
         Map.of(
             r -> r.ifNoneMatch("*"), 412,

@@ -59,9 +59,9 @@ final class ObjectCopy {
     return copy.build();
   }
 
-  /** The header is a path in the form of a URL's, with or without its first slash. */
-  private static Target source(String header) {
-    String url = new String(header.getBytes(UTF_8), ISO_8859_1);
+  /** The header is a URL's path, with or without its first slash. As in S3, a plus is a space. */
+  static Target source(String header) {
+    String url = new String(header.getBytes(UTF_8), ISO_8859_1).replace("+", "%20");
     Target source = Target.parse(url.startsWith("/") ? url : '/' + url, "");
     if (source.key().isEmpty() || !Set.of("versionId").containsAll(source.query().keySet())) {
       throw Refusal.invalidArgument(RequestField.COPY_SOURCE + " must be BUCKET/KEY, URL-encoded");

@@ -98,7 +98,11 @@ enum RequestField {
   SOURCE_IF_MODIFIED_SINCE(header("x-amz-copy-source-if-modified-since", COPY_OBJECT)),
   SOURCE_IF_UNMODIFIED_SINCE(header("x-amz-copy-source-if-unmodified-since", COPY_OBJECT)),
   METADATA_DIRECTIVE(header("x-amz-metadata-directive", COPY_OBJECT).only("COPY", "REPLACE")),
-  TAGGING_DIRECTIVE(header("x-amz-tagging-directive", COPY_OBJECT).only("COPY")),
+
+  // No object has tags or annotations, so a copy has none either way.
+  TAGGING_DIRECTIVE(header("x-amz-tagging-directive", COPY_OBJECT).only("COPY", "REPLACE")),
+  ANNOTATION_DIRECTIVE(
+      header("x-amz-object-annotation-directive", COPY_OBJECT).only("COPY", "EXCLUDE")),
 
   // The body's framing and hashes. They are checked even where the body must be empty.
   CONTENT_SHA256(header(Signature.PAYLOAD_HEADER, Operation.values())),
