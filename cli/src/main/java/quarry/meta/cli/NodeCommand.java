@@ -3,10 +3,15 @@ package quarry.meta.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import quarry.meta.consensus.Watermark;
 import quarry.meta.files.Presence;
 import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
@@ -27,6 +32,14 @@ final class NodeCommand implements Callable<Integer> {
       names = "--moved",
       description = "Confirm that this voter will never be started again at its old address.")
   boolean moved;
+
+  @Option(
+      names = "--discard-writes",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "Give up, for good, committed writes that no voter's log has. 'status' prints the names.")
+  List<String> discardWrites = new ArrayList<>();
 
   @Option(
       names = "--create",
@@ -50,11 +63,13 @@ final class NodeCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--watermark-dir " + watermarkDir + " is not a folder that this user can write");
     }
+    Set<Watermark> discarded =
+        discardWrites.stream().map(Watermark::parse).collect(Collectors.toSet());
     if (create) {
       Node.format(NodeConfig.read(config));
     }
     Path watermarks = watermarkDir != null ? watermarkDir : config.resolveSibling("");
-    Node.run(config, watermarks, new Vouching(trustDisk, moved));
+    Node.run(config, watermarks, new Vouching(trustDisk, moved, discarded));
     return 0;
   }
 }

@@ -19,6 +19,11 @@ public interface LocalProgress {
   /** The history that it knows to be committed. It is asked only while it has applied none. */
   @Nullable History committedHistory();
 
+  /** For a listener, whether the voters were last found on another log than its own. */
+  default boolean isLeftBehind() {
+    return false;
+  }
+
   /** For a voter, its usual round trip to a majority. */
   default long distanceNanos() {
     return 0;

@@ -1,6 +1,10 @@
 package quarry.meta.consensus;
 
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import quarry.meta.consensus.wire.History;
+import quarry.meta.consensus.wire.LostEntry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 
@@ -12,9 +16,38 @@ import quarry.meta.consensus.wire.Position;
  * @param history the history's id, or 0 while it had none
  */
 public record Watermark(long history, long index, long hash) {
+  private static final Pattern NAME =
+      Pattern.compile("(\\p{XDigit}{16})-(\\d{1,18})-(\\p{XDigit}{16})");
+
   /** Takes the newest membership at the position. */
   public static Watermark at(Position position, Membership membership) {
     return new Watermark(membership.getHistory().getId(), position.getIndex(), position.getHash());
+  }
+
+  public static Watermark of(LostEntry entry) {
+    return new Watermark(entry.getHistory(), entry.getIndex(), entry.getHash());
+  }
+
+  /** Reads a {@link #name}. */
+  public static Watermark parse(String name) {
+    Matcher parts = NAME.matcher(name);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "'" + name + "' is not HISTORY-INDEX-HASH. Copy the name that 'status' prints");
+    }
+    return new Watermark(
+        Long.parseUnsignedLong(parts.group(1), 16),
+        Long.parseLong(parts.group(2)),
+        Long.parseUnsignedLong(parts.group(3), 16));
+  }
+
+  /** What an operator calls it. */
+  public String name() {
+    return String.format(Locale.ROOT, "%016x-%d-%016x", history, index, hash);
+  }
+
+  public LostEntry toWire() {
+    return LostEntry.newBuilder().setHistory(history).setIndex(index).setHash(hash).build();
   }
 
   /**

@@ -5,7 +5,9 @@ import java.io.UncheckedIOException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -70,10 +72,23 @@ public final class Node {
   /**
    * As {@link #format}, but the cluster begins with the source's rows. Give every voter the same.
    * Listeners may be among the nodes, and then need no copy from a voter.
+   *
+   * @param watermarkFolders by voter id. The watermarks that are there now will not count against
+   *     the new folders
    */
   public static StoreBuilder.Built load(
-      List<NodeConfig> nodes, BulkSource source, BulkLoad.Sharing sharing) throws IOException {
-    return BulkLoad.run(nodes.stream().map(Node::newStorage).toList(), source, sharing);
+      List<NodeConfig> nodes,
+      Map<String, Path> watermarkFolders,
+      BulkSource source,
+      BulkLoad.Sharing sharing)
+      throws IOException {
+    List<StorageOptions> folders = new ArrayList<>();
+    for (NodeConfig node : nodes) {
+      Path watermarks = watermarkFolders.get(node.id());
+      folders.add(
+          watermarks == null ? newStorage(node) : newStorage(node).withWatermarkIn(watermarks));
+    }
+    return BulkLoad.run(folders, source, sharing);
   }
 
   /** Lets {@link #load} replace a listener's folder, or a voter's if it has never run. */

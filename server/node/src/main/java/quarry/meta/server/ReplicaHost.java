@@ -125,7 +125,11 @@ final class ReplicaHost {
                 host,
                 storage.voterStore(),
                 RaftOptions.defaults(
-                    config.self(), config.voters(), config.votersAdded(), vouching.trustDisk()))
+                    config.self(),
+                    config.voters(),
+                    config.votersAdded(),
+                    vouching.trustDisk(),
+                    vouching.discarded()))
             : null;
     replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
     space =

@@ -8,6 +8,7 @@ import quarry.meta.consensus.wire.Position;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.state.FileVoterStore;
 import quarry.meta.storage.state.StartMark;
+import quarry.meta.storage.state.WatermarkFile;
 
 /**
  * The data folder of a new cluster's node, locked while it is made. It opens only once finished.
@@ -53,7 +54,12 @@ final class NewFolder implements Closeable {
     // With a log that began at 0, a store that was lost would pass for an empty one.
     folder.create(DataFolder.LOG, path -> FileLog.create(disk(), path, start));
     if (mark != null) {
-      FileVoterStore.create(disk(), folder.path(DataFolder.VOTER), mark, options.votersAdded());
+      FileVoterStore.create(
+          disk(),
+          folder.path(DataFolder.VOTER),
+          mark,
+          options.votersAdded(),
+          new WatermarkFile(disk(), options.watermarkFile()));
     }
     folder.finishCreating();
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import quarry.meta.storage.state.FileVoterStore;
 import quarry.meta.storage.state.StartMark;
+import quarry.meta.storage.state.WatermarkFile;
 
 /**
  * Creates the folder of a new cluster's voter. An attempt that was cut short can be repeated, but
@@ -35,7 +36,12 @@ public final class NewVoter {
         return false;
       }
       folder.finishCreating();
-      FileVoterStore.create(folder.disk(), voter, mark, options.votersAdded());
+      FileVoterStore.create(
+          folder.disk(),
+          voter,
+          mark,
+          options.votersAdded(),
+          new WatermarkFile(machine, options.watermarkFile()));
       return true;
     }
   }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +32,7 @@ import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
 
@@ -167,7 +169,10 @@ class OldDisksTest {
     putThrough(listener, "lost");
     lengthenLog();
     client.at(listener.address()).stat(BUCKET, "lost");
+    // A voter that heard it would not go on.
+    cluster.process(listener.id()).pause();
     goBackToImage();
+    cluster.process(listener.id()).resume();
     try (QuarryClient other = connect()) {
       other.put(BUCKET, PutOp.of("first", 1, "e"));
 
@@ -184,6 +189,40 @@ class OldDisksTest {
 
       assertNoPutIsLost(other);
     }
+  }
+
+  @Test
+  void anImageServesBesideAListenerWithLaterWritesOnlyOnceTheyAreDiscardedByName()
+      throws Exception {
+    start(1);
+    ClusterFile.Node listener = cluster.describe().listeners().getFirst();
+    takeImage();
+    putThrough(listener, "lost");
+    client.at(listener.address()).stat(BUCKET, "lost");
+    restartAfterReboot(this::putBackImage);
+    assertThat(awaitObjection()).contains("Listener " + listener.id());
+    cluster.process(listener.id()).kill();
+    // Its first status may come before the proof is saved.
+    cluster.process(VOTER).stop().join();
+    cluster.process(VOTER).restart("--trust-disk");
+
+    String name = awaitObjection().replaceFirst("(?s).*--discard-writes ", "");
+    cluster.process(VOTER).kill();
+    cluster.process(VOTER).restart("--discard-writes", name);
+
+    try (QuarryClient other = connect()) {
+      assertThat(other.stat(BUCKET, "lost").exists()).isFalse();
+    }
+  }
+
+  private String awaitObjection() {
+    NodeStatus refusing =
+        await()
+            .atMost(PATIENCE)
+            .until(
+                () -> cluster.status(VOTER),
+                status -> status != null && status.getProblem().contains("--discard-writes"));
+    return Objects.requireNonNull(refusing).getProblem();
   }
 
   private static void putThrough(ClusterFile.Node node, String key) {
@@ -217,11 +256,12 @@ class OldDisksTest {
   }
 
   private void goBackToImage() throws Exception {
-    reboot(
-        () -> {
-          Disk.deleteTree(live());
-          copy(dir.resolve("image"), live());
-        });
+    reboot(this::putBackImage);
+  }
+
+  private void putBackImage() throws IOException {
+    Disk.deleteTree(live());
+    copy(dir.resolve("image"), live());
   }
 
   private Path live() {
@@ -232,12 +272,16 @@ class OldDisksTest {
     void run() throws IOException;
   }
 
-  private void reboot(Step whileDown) throws Exception {
+  private void restartAfterReboot(Step whileDown) throws Exception {
     String mark = StorageOptions.markName(client.clusterId(), VOTER);
     cluster.process(VOTER).kill();
     Files.delete(StorageOptions.defaultMarkFolder().resolve(mark));
     whileDown.run();
     cluster.process(VOTER).restart();
+  }
+
+  private void reboot(Step whileDown) throws Exception {
+    restartAfterReboot(whileDown);
     await()
         .atMost(PATIENCE)
         .until(() -> cluster.status(VOTER), status -> status != null && status.getReady());

@@ -228,6 +228,10 @@ class LeadershipTest {
     story.write();
     voter.cutPower();
     voter.start();
+    story.world.runFor(4900 * MILLIS);
+    assertThat(story.cluster.leaders()).as("listeners have 5 s to be heard").isEmpty();
+    // By now the listener is past its lag limit, and refuses until it has heard the leader.
+    story.world.runFor(1500 * MILLIS);
 
     assertThat(story.servesRead(story.cluster.machine("l1"))).isTrue();
     assertThat(story.servesRead(voter)).isTrue();

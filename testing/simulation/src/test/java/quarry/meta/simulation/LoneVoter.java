@@ -5,6 +5,7 @@ import static quarry.meta.simulation.world.World.MILLIS;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Peer;
@@ -64,7 +65,14 @@ final class LoneVoter {
     raft =
         new Raft(
             new RaftOptions(
-                peer("v1"), voters, 0, false, 50 * MILLIS, MAX_APPEND_BYTES, MAX_IN_FLIGHT_BYTES),
+                peer("v1"),
+                voters,
+                0,
+                false,
+                Set.of(),
+                50 * MILLIS,
+                MAX_APPEND_BYTES,
+                MAX_IN_FLIGHT_BYTES),
             clock,
             world.dice().fork(),
             (to, _, message) -> sent.add(new Sent(to.id(), message.getRaft())),

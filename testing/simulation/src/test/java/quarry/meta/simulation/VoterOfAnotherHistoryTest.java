@@ -90,7 +90,8 @@ class VoterOfAnotherHistoryTest {
   void aBlankVoterCountsAsLostOnlyIfItIsNotTheDiskThatWasNamed(String suffix, boolean elected) {
     LoneVoter voter = new LoneVoter();
     voter.append(1, voter.log.last(), 1, founding(voter, HISTORY));
-    voter.runFor(400);
+    // A roll call first waits a second for listeners.
+    voter.runFor(1400);
     for (int round = 0; round < 2; round++) {
       for (String id : List.of("v2", "v3")) {
         RaftMessage.Builder grant = voter.grant(id + " restarted");

@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import quarry.meta.consensus.Peer;
 import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
@@ -88,8 +90,10 @@ final class ClusterFolder implements AutoCloseable {
   StoreBuilder.Built load(BulkSource source, BulkLoad.Sharing sharing) throws IOException {
     boolean wasBegun = Presence.exists(dir.resolve(LOADING));
     List<NodeConfig> nodes = new ArrayList<>();
+    Map<String, Path> watermarkFolders = new HashMap<>();
     for (int node = 0; node < shape.nodes(); node++) {
       nodes.add(NodeConfig.read(config(shape.id(node))));
+      watermarkFolders.put(shape.id(node), config(shape.id(node)).resolveSibling(""));
       // Nothing else shows that a listener has never run.
       if (node < shape.voters() || wasBegun) {
         Node.discardIfUnused(nodes.getLast());
@@ -97,6 +101,7 @@ final class ClusterFolder implements AutoCloseable {
     }
     return Node.load(
         nodes,
+        watermarkFolders,
         target -> {
           WholeFile.PRIVATE.writeText(dir.resolve(LOADING), "");
           return source.writeTo(target);

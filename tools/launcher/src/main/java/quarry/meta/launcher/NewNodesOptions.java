@@ -3,7 +3,10 @@ package quarry.meta.launcher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -28,6 +31,12 @@ public final class NewNodesOptions {
       paramLabel = "DIR",
       description = "With --config: also fill a data folder that any listener can start on.")
   private List<Path> listenerDirs = new ArrayList<>();
+
+  @Option(
+      names = "--watermark-dir",
+      paramLabel = "DIR",
+      description = "With --config: as the voter is given it. Default: beside --config.")
+  private @Nullable Path watermarkDir;
 
   @Option(names = "--dir", paramLabel = "D", description = "Create a local cluster for 'up'.")
   private @Nullable Path dir;
@@ -59,9 +68,18 @@ public final class NewNodesOptions {
     if (hasConfig() == hasDir()) {
       throw new IllegalArgumentException("give either --config or --dir");
     } else if (dir == null) {
-      return Node.load(readConfigs(), source, sharing);
+      List<NodeConfig> nodes = readConfigs();
+      Map<String, Path> watermarkFolders = new HashMap<>();
+      for (int i = 0; i < configs.size(); i++) {
+        watermarkFolders.put(
+            nodes.get(i).id(),
+            Objects.requireNonNullElse(watermarkDir, configs.get(i).resolveSibling("")));
+      }
+      return Node.load(nodes, watermarkFolders, source, sharing);
     } else if (!listenerDirs.isEmpty()) {
       throw new IllegalArgumentException("--listener-dir needs --config");
+    } else if (watermarkDir != null) {
+      throw new IllegalArgumentException("--watermark-dir needs --config");
     }
     ClusterSpec spec = new ClusterSpec(dir).voters(voters).listeners(listeners).basePort(basePort);
     return LocalCluster.load(spec, source, sharing);

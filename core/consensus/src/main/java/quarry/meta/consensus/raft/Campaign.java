@@ -7,15 +7,19 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Watermark;
+import quarry.meta.consensus.wire.CommitProof;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.RaftMessage;
+import quarry.meta.consensus.wire.Vote;
 import quarry.meta.consensus.wire.VoteRequest;
 
 /** One round of requests for votes or pre-votes, and the latest answer from each member. */
 final class Campaign {
-  private record Answer(Incarnation incarnation, boolean granted, long at) {}
+  private record Answer(
+      Incarnation incarnation, boolean granted, boolean awaitsListeners, long at) {}
 
   private final VoterContext voter;
   private final VoteRequest request;
@@ -36,9 +40,13 @@ final class Campaign {
   }
 
   void onVote(Peer from, RaftMessage message) {
-    if (message.getVote().getCampaign() == request.getCampaign()) {
+    Vote vote = message.getVote();
+    if (vote.getCampaign() == request.getCampaign()) {
       answers.put(
-          from.id(), new Answer(message.getSender(), message.getVote().getGranted(), voter.now()));
+          from.id(),
+          new Answer(
+              message.getSender(), vote.getGranted(), vote.getAwaitsListeners(), voter.now()));
+      vote.getProofsList().forEach(voter.evidence()::take);
     }
   }
 
@@ -64,10 +72,31 @@ final class Campaign {
     return Quorum.isMet(membership(), this::granting) && !contradictsOwnLog();
   }
 
-  /** Whether no trusted disk is needed, or else the listeners have had time to object. */
-  boolean passesListeners() {
-    return !ListenerEvidence.isNeeded(membership(), this::granting)
-        || voter.listeners().allowsOwnLog();
+  /** Whether a win would rest on a roll call or a trusted disk. */
+  boolean needsEvidence() {
+    return CommitEvidence.isNeeded(membership(), this::granting);
+  }
+
+  /** Whether a win would go against no {@link CommitEvidence}. */
+  boolean passesEvidence() {
+    return !needsEvidence() || objections().isEmpty();
+  }
+
+  /** Whether listeners have had time to reach this voter, and each that backs it. */
+  boolean hasHeardListeners() {
+    return voter.evidence().hasWaited()
+        && answers.entrySet().stream()
+            .noneMatch(
+                each -> granting(each.getKey()) != null && each.getValue().awaitsListeners());
+  }
+
+  /** Whether a member answers, and does not back this one. */
+  boolean isRefused() {
+    return answers.keySet().stream().anyMatch(id -> answering(id) != null && granting(id) == null);
+  }
+
+  boolean isUnanimous() {
+    return RollCall.roll(membership()).stream().allMatch(each -> granting(each.getId()) != null);
   }
 
   RollCall takeRoll() {
@@ -77,7 +106,6 @@ final class Campaign {
   boolean meets(RollCall rollCall) {
     return rollCall.isMet(membership(), this::granting)
         && !contradictsOwnLog()
-        && whoLostMore().isEmpty()
         && !RollCall.haveMostEarlierVotersLostData(voter.log().beforeOpenChange(), this::granting);
   }
 
@@ -106,10 +134,6 @@ final class Campaign {
     String mixed = Origins.describeMismatch(membership(), this::heard);
     if (!mixed.isEmpty()) {
       return mixed;
-    }
-    String behindListener = voter.listeners().obstacle();
-    if (!behindListener.isEmpty() && ListenerEvidence.isNeeded(membership(), this::answering)) {
-      return behindListener;
     }
     List<String> silent = waitingFor();
     boolean rollAnswers = needsRollCall() && silent.isEmpty();
@@ -147,13 +171,10 @@ final class Campaign {
           + ". Start them; or, if no disk was restored from a copy, restart the other voters once"
           + " with --trust-disk.";
     }
-    if (rollAnswers && !whoLostMore().isEmpty()) {
-      return ("This log lacks committed entries that %s had before losing data. Unless another"
-              + " voter has them, bring back the lost disks, or restore a backup into a new"
-              + " cluster.")
-          .formatted(String.join(", ", whoLostMore()));
-    }
-    return "";
+    boolean couldElect = rollAnswers || Quorum.isMet(membership(), this::answering);
+    return couldElect && CommitEvidence.isNeeded(membership(), this::answering)
+        ? objections().advice(membership())
+        : "";
   }
 
   private boolean haveTooManyLostData() {
@@ -180,16 +201,21 @@ final class Campaign {
     return 2 * created > voters.size() ? withHistory : List.of();
   }
 
-  /** The members that have lost a committed entry which this log lacks too. */
-  private List<String> whoLostMore() {
-    return membership().getMembersList().stream()
-        .map(Member::getId)
-        .filter(
-            id -> {
-              Incarnation incarnation = answering(id);
-              return incarnation != null && voter.record().lacksLostEntry(incarnation);
-            })
-        .toList();
+  private Objections objections() {
+    Objections objections = new Objections(voter.options().discarded());
+    for (Member member : membership().getMembersList()) {
+      Incarnation heard = answering(member.getId());
+      if (heard != null) {
+        voter
+            .record()
+            .lackedWatermarks(heard)
+            .forEach(each -> objections.add(member.getId(), each));
+      }
+    }
+    for (CommitProof proof : voter.evidence().unmet()) {
+      objections.add(proof.getWitness(), Watermark.of(proof.getEntry()));
+    }
+    return objections;
   }
 
   private boolean contradictsOwnLog() {

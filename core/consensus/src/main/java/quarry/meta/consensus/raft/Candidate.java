@@ -30,9 +30,9 @@ final class Candidate implements Role {
   public Role poll() {
     if (!voter.record().isSaved()) {
       giveUpAt = voter.now() + timeoutNanos;
-    } else if (campaign.meets(rollCall)) {
+    } else if (campaign.meets(rollCall) && campaign.passesEvidence()) {
       return lead(rollCall);
-    } else if (campaign.hasMajority()) {
+    } else if (campaign.hasMajority() && campaign.passesEvidence()) {
       return lead(RollCall.NONE);
     } else if (voter.now() >= giveUpAt) {
       return new PreCandidate(voter);

@@ -61,7 +61,7 @@ public final class Raft {
             random,
             transport,
             record,
-            new ListenerEvidence(log, record, awake),
+            new CommitEvidence(options, log, record, awake),
             new ElectionBackoff(options.electionNanos()),
             log);
     role = new Follower(voter);
@@ -70,6 +70,9 @@ public final class Raft {
 
   public void onMessage(Peer from, RaftMessage message) {
     voter.clock().advance();
+    if (isLeaderless()) {
+      voter.evidence().onVoter(from.id(), message.getSender());
+    }
     switch (message.getKindCase()) {
       case VOTE_REQUEST -> onVoteRequest(from, message);
       case APPEND, HEARTBEAT, TAKE_OVER -> onLeaderMessage(from, message);
@@ -82,7 +85,7 @@ public final class Raft {
   public void onListener(String id, long historyId, Position last) {
     record.noteListener();
     if (isLeaderless()) {
-      voter.listeners().onListener(id, historyId, last);
+      voter.evidence().onListener(id, historyId, last);
     }
   }
 
@@ -104,7 +107,7 @@ public final class Raft {
   public long poll() {
     voter.clock().advance();
     record.keepHistory();
-    voter.listeners().poll(isLeaderless());
+    voter.evidence().poll(isLeaderless());
     for (Role next = role.poll(); !next.equals(role); next = role.poll()) {
       role = next;
     }
@@ -214,7 +217,7 @@ public final class Raft {
   /** Takes the log back, once the state machine stands at a position that the log holds. */
   public void resume(StateMetadata stateMetadata) {
     log.rebase(stateMetadata);
-    voter.listeners().forget();
+    voter.evidence().waitAgain();
     role = new Follower(voter);
     observeTerm(log.last().getTerm());
   }
@@ -281,7 +284,7 @@ public final class Raft {
       boolean granted =
           eligible
               && !hasLiveLeader()
-              && voter.listeners().allowsVote(message.getSender(), request.getLast());
+              && voter.evidence().allowsVote(message.getSender(), request.getLast());
       if (granted && role instanceof Follower follower) {
         follower.giveWay();
       }
@@ -309,7 +312,11 @@ public final class Raft {
 
   private void answer(Peer to, RaftMessage request, boolean granted) {
     Vote.Builder vote =
-        Vote.newBuilder().setCampaign(request.getVoteRequest().getCampaign()).setGranted(granted);
+        Vote.newBuilder()
+            .setCampaign(request.getVoteRequest().getCampaign())
+            .setGranted(granted)
+            .addAllProofs(voter.evidence().forCandidate())
+            .setAwaitsListeners(!voter.evidence().hasWaited());
     voter.reply(to, request.getSender().getStartId(), RaftMessage.newBuilder().setVote(vote));
   }
 
@@ -329,7 +336,7 @@ public final class Raft {
     Follower follower = role instanceof Follower current ? current : new Follower(voter);
     role = follower;
     follower.onLeaderMessage(from, message);
-    voter.listeners().poll(false);
+    voter.evidence().poll(false);
   }
 
   private void onReply(Peer from, RaftMessage message) {

@@ -2,7 +2,9 @@ package quarry.meta.consensus.raft;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.protocol.Limits;
 
@@ -14,6 +16,7 @@ import quarry.meta.protocol.Limits;
  * @param votersAdded how many promotions the configuration records. It remembers them for a disk
  *     that is an old copy
  * @param trustDisk whether an operator vouches that the disk is not an old copy
+ * @param discarded the proofs of commits that an operator has chosen to go on without
  * @param heartbeatNanos the unit of all Raft timers
  * @param maxAppendBytes the most entry bytes in one message, unless one entry is larger
  * @param maxInFlightBytes the most entry bytes sent to a follower and not yet on its disk
@@ -23,6 +26,7 @@ public record RaftOptions(
     List<Peer> startupVoters,
     int votersAdded,
     boolean trustDisk,
+    Set<Watermark> discarded,
     long heartbeatNanos,
     int maxAppendBytes,
     int maxInFlightBytes) {
@@ -40,6 +44,7 @@ public record RaftOptions(
 
   public RaftOptions {
     startupVoters = List.copyOf(startupVoters);
+    discarded = Set.copyOf(discarded);
     if (heartbeatNanos <= 0 || maxAppendBytes <= 0 || maxInFlightBytes <= 0) {
       throw new IllegalArgumentException("the heartbeat and the byte limits must be positive");
     }
@@ -47,12 +52,17 @@ public record RaftOptions(
   }
 
   public static RaftOptions defaults(
-      Peer self, List<Peer> startupVoters, int votersAdded, boolean trustDisk) {
+      Peer self,
+      List<Peer> startupVoters,
+      int votersAdded,
+      boolean trustDisk,
+      Set<Watermark> discarded) {
     return new RaftOptions(
         self,
         startupVoters,
         votersAdded,
         trustDisk,
+        discarded,
         DEFAULT_HEARTBEAT_NANOS,
         DEFAULT_MAX_APPEND_BYTES,
         DEFAULT_MAX_IN_FLIGHT_BYTES);
@@ -66,6 +76,11 @@ public record RaftOptions(
   /** The silence after which the first follower campaigns. */
   long electionNanos() {
     return 6 * heartbeatNanos;
+  }
+
+  /** How long a candidate that needs a trusted disk leaves to members that have not backed it. */
+  long dissentNanos() {
+    return electionNanos();
   }
 
   /** How long a follower stands by its leader. Others may have last heard it a heartbeat sooner. */

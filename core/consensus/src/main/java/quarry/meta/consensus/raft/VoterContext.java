@@ -14,7 +14,7 @@ record VoterContext(
     RandomGenerator random,
     Transport transport,
     VoterRecord record,
-    ListenerEvidence listeners,
+    CommitEvidence evidence,
     ElectionBackoff backoff,
     RaftLog log) {
 

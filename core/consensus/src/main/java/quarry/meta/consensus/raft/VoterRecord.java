@@ -4,14 +4,18 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.Watermark;
+import quarry.meta.consensus.wire.CommitProof;
 import quarry.meta.consensus.wire.FirstStart;
 import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.Incarnation;
+import quarry.meta.consensus.wire.LostEntry;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
@@ -39,6 +43,7 @@ final class VoterRecord {
   private final boolean vouchedBlank;
   private int configuredVotersAdded;
   private boolean configurationReadOnly;
+  private List<LostEntry> laterWatermarks;
   private VoterState state;
   private Incarnation incarnation = Incarnation.getDefaultInstance();
   private int unsavedPromises;
@@ -82,6 +87,8 @@ final class VoterRecord {
             && mayTrust(lost, log.isBlank())
             && configuredVotersAdded <= found.getVotersAdded();
     this.vouchedBlank = options.trustDisk() && log.isBlank() && !lost;
+    boolean isVerified = keepsStartId(disk, state) && state.getFormerStartIdsCount() == 0;
+    this.laterWatermarks = isVerified ? List.of() : watermarks.ofLaterHistories();
     if (keepsStartId(disk, state)) {
       publishIncarnation();
     } else {
@@ -186,10 +193,29 @@ final class VoterRecord {
     return state.hasHistory() && other.getLoggedHistory() != state.getHistory().getId();
   }
 
-  /** Whether this log lacks a committed entry that a voter has had and lost. */
-  boolean lacksLostEntry(Incarnation other) {
+  /** The committed entries that a voter has had, and that this log lacks. */
+  Stream<Watermark> lackedWatermarks(Incarnation other) {
     boolean unjoined = WatermarkKeeper.isUnjoined(log.membership(), log.isBlank(), state);
-    return WatermarkKeeper.lacksLostEntry(log, unjoined, other);
+    return WatermarkKeeper.lacked(log, unjoined, other);
+  }
+
+  /** The last entry of the log that is known to be committed, in this run or an earlier one. */
+  Position knownCommit() {
+    long index = Math.max(log.commitIndex(), watermarks.index());
+    return log.entries()
+        .positionAt(Math.clamp(index, log.entries().base().getIndex(), log.lastIndex()));
+  }
+
+  List<CommitProof> unmetProofs() {
+    return state.getUnmetProofsList();
+  }
+
+  /** Nothing waits for the save. */
+  void keepUnmetProofs(List<CommitProof> proofs) {
+    if (!proofs.equals(unmetProofs())) {
+      state = state.toBuilder().clearUnmetProofs().addAllUnmetProofs(proofs).build();
+      store.save(state, () -> {});
+    }
   }
 
   /**
@@ -287,6 +313,7 @@ final class VoterRecord {
    */
   private void verify() {
     LOG.info("Verified: this voter now counts toward a majority");
+    laterWatermarks = List.of();
     state =
         state.toBuilder()
             .setVerified(true)
@@ -334,6 +361,7 @@ final class VoterRecord {
                 .setStartId(state.getStartId())
                 .setVerified(state.getVerified())
                 .setLost(state.getLost())
+                .addAllLaterWatermarks(laterWatermarks)
                 .setVouchedBlank(vouchedBlank && !state.getVerified())
                 .addAllVouchedStartIds(
                     state.getVerified() ? state.getFormerStartIdsList() : List.of())

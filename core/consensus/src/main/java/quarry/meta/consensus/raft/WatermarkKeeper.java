@@ -3,6 +3,7 @@ package quarry.meta.consensus.raft;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.VoterStore;
@@ -63,7 +64,32 @@ final class WatermarkKeeper {
     return watermark.speaksOf(newest)
         || (hasRun
             && isUnjoined(newest, blank, state)
-            && !state.getFirstStart().getWatermarksList().contains(asLostEntry(watermark)));
+            && !state.getFirstStart().getWatermarksList().contains(watermark.toWire()));
+  }
+
+  /**
+   * Whether a watermark shows that the voter has been verified in another history since its folder
+   * was made. The folder does not count as lost for that: it may be the real one, which a mistaken
+   * {@code --create} or {@code restore} has displaced. Only an operator can choose.
+   */
+  static boolean isOfLaterHistory(Watermark watermark, Membership newest, VoterState state) {
+    List<LostEntry> earlier =
+        state.hasCreation()
+            ? state.getCreation().getWatermarksList()
+            : state.getFirstStart().getWatermarksList();
+    return (state.hasCreation() || state.hasFirstStart())
+        && watermark.history() != 0
+        && watermark.history() != state.getHistory().getId()
+        && !watermark.speaksOf(newest)
+        && !earlier.contains(watermark.toWire());
+  }
+
+  /** The watermarks found at start that are {@link #isOfLaterHistory of a later history}. */
+  List<LostEntry> ofLaterHistories() {
+    return store.watermarks().stream()
+        .filter(found -> isOfLaterHistory(found, log.membership(), store.initial()))
+        .map(Watermark::toWire)
+        .toList();
   }
 
   /** Whether a folder has yet to see the first entry of a history committed. */
@@ -82,23 +108,25 @@ final class WatermarkKeeper {
 
   /** The watermarks found at start. */
   List<LostEntry> asLostEntries() {
-    return store.watermarks().stream().map(WatermarkKeeper::asLostEntry).toList();
+    return store.watermarks().stream().map(Watermark::toWire).toList();
   }
 
-  private static LostEntry asLostEntry(Watermark watermark) {
-    return LostEntry.newBuilder()
-        .setHistory(watermark.history())
-        .setIndex(watermark.index())
-        .setHash(watermark.hash())
-        .build();
+  /** The watermarks of a voter, this one or another, that bind a log and that it lacks. */
+  static Stream<Watermark> lacked(RaftLog log, boolean unjoined, Incarnation other) {
+    Membership newest = log.membership();
+    return Stream.concat(
+        other.getLostEntriesList().stream()
+            .map(Watermark::of)
+            .filter(lost -> binds(lost, other.getLost(), newest, unjoined))
+            .filter(lost -> lost.isMissingFrom(log.entries())),
+        other.getLaterWatermarksList().stream()
+            .map(Watermark::of)
+            .filter(later -> !later.speaksOf(newest) || later.isMissingFrom(log.entries())));
   }
 
-  /** Whether a log lacks a committed entry that another voter has had and lost. */
-  static boolean lacksLostEntry(RaftLog log, boolean unjoined, Incarnation other) {
-    return other.getLostEntriesList().stream()
-        .map(lost -> new Watermark(lost.getHistory(), lost.getIndex(), lost.getHash()))
-        .filter(lost -> binds(lost, other.getLost(), log.membership(), unjoined))
-        .anyMatch(lost -> lost.isMissingFrom(log.entries()));
+  /** The newest watermark that the log holds, or 0. */
+  long index() {
+    return index;
   }
 
   boolean foundBehind() {

@@ -242,6 +242,7 @@ final class Uplink {
   private Follow.Builder follow() {
     return Follow.newBuilder()
         .setLast(node.log().last())
+        .setLeftBehind(node.progress().isLeftBehind())
         .setRank(rank.wanted())
         .setWidth(node.settings().maxChildren())
         .setSubtreeSize(subtreeSize.getAsInt())

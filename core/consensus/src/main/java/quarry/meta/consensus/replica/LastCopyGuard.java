@@ -77,6 +77,11 @@ final class LastCopyGuard {
         && checks.unansweredNanos(host.clock().nanos()) < FRESH_PROOF_NANOS;
   }
 
+  /** Whether it has found the voters on another log, and has not served since. */
+  boolean isInDoubt() {
+    return inDoubt;
+  }
+
   /** Stores what the checks have found, so that it outlasts a restart. */
   void poll() {
     boolean now = checks.isDiverged() || (inDoubt && !checks.gate().isServing());

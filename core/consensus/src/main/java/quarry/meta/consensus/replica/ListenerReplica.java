@@ -128,6 +128,11 @@ public final class ListenerReplica extends AbstractReplica {
     }
 
     @Override
+    public boolean isLeftBehind() {
+      return guard.isInDoubt();
+    }
+
+    @Override
     public boolean needsCheckpoint() {
       return applier.needsCheckpoint();
     }

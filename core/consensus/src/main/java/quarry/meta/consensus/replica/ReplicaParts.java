@@ -178,6 +178,7 @@ final class ReplicaParts {
     public NodeInfo.Builder describe() {
       NodeInfo.Builder info = NodeInfo.newBuilder();
       if (!progress.isVoter()
+          && !progress.isLeftBehind()
           && !progress.needsCheckpoint()
           && checks.unansweredNanos(host.clock().nanos()) > LEADERLESS_NANOS) {
         info.setLast(host.log().last())

@@ -331,7 +331,7 @@ public final class VoterReplica extends AbstractReplica {
   private static void reportListeners(
       Raft active, Peer from, boolean fromVoter, PeerMessage message) {
     RelayMessage relay = message.getRelay();
-    if (relay.hasFollow() && !fromVoter) {
+    if (relay.hasFollow() && !fromVoter && !relay.getFollow().getLeftBehind()) {
       active.onListener(from.id(), message.getHistory().getId(), relay.getFollow().getLast());
     }
     for (NodeInfo node : relay.getSubtree().getNodesList()) {

@@ -22,6 +22,7 @@ import quarry.meta.consensus.raft.ModelState.Event;
  * @param early a wipe puts back an image of the disk from before the first election
  * @param oddBackup with {@code odd_backup}: a new cluster, whose node 0 has another origin
  * @param listener a listener that every voter hears has each commit, and any disk may be trusted
+ * @param anyHarm with {@code any_harm}: the assumptions about disks are lifted
  * @param checksInvariants false with {@code visible}, which looks only for what a client could see
  */
 record ModelBounds(
@@ -37,6 +38,7 @@ record ModelBounds(
     boolean early,
     boolean oddBackup,
     boolean listener,
+    boolean anyHarm,
     boolean checksInvariants,
     Map<Event, Integer> events) {
   private static final Set<String> SETTINGS =
@@ -53,6 +55,7 @@ record ModelBounds(
           "early",
           "odd_backup",
           "listener",
+          "any_harm",
           "visible");
 
   static ModelBounds parse(String text) {
@@ -79,6 +82,7 @@ record ModelBounds(
         settings.containsKey("early"),
         settings.containsKey("odd_backup"),
         settings.containsKey("listener"),
+        settings.containsKey("any_harm"),
         !settings.containsKey("visible"),
         events);
   }

@@ -124,6 +124,9 @@ final class ModelFaults {
    * harmed.
    */
   boolean keepsAssumptions(ModelState state) {
+    if (bounds.anyHarm()) {
+      return true;
+    }
     ModelLog committed = state.committed;
     int lead = 0;
     for (int n = 0; n < state.nodes.length; n++) {

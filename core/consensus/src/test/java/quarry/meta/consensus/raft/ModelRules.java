@@ -250,8 +250,16 @@ enum ModelRules {
   ONLY_A_TRUSTED_CANDIDATE_ASKS_LISTENERS {
     @Override
     boolean asksListeners(Membership membership, Answers votes, String candidateId) {
-      return super.asksListeners(
-          membership, id -> id.equals(candidateId) ? votes.apply(id) : null, candidateId);
+      Incarnation own = votes.apply(candidateId);
+      return (!isMajority(membership, votes) || (own != null && own.getVouchedStartIdsCount() > 0))
+          && super.asksListeners(membership, votes, candidateId);
+    }
+  },
+
+  A_ROLL_CALL_ASKS_NO_LISTENER {
+    @Override
+    boolean asksListeners(Membership membership, Answers votes, String candidateId) {
+      return isMajority(membership, votes) && super.asksListeners(membership, votes, candidateId);
     }
   },
 
@@ -337,7 +345,7 @@ enum ModelRules {
   }
 
   boolean asksListeners(Membership membership, Answers votes, String candidateId) {
-    return ListenerEvidence.isNeeded(membership, votes);
+    return CommitEvidence.isNeeded(membership, votes);
   }
 
   boolean refusesOrigin(ModelNode voter, ModelNode candidate) {

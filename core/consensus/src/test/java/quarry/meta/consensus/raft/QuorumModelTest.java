@@ -23,6 +23,8 @@ class QuorumModelTest {
       "voters=3 odd_backup trust=3 reboot=1 terms=2 log=3 late visible";
   private static final String TRUSTED_COPY =
       "voters=3 listener harm=1 trust=1 reboot=1 write=1 terms=2 log=3 visible";
+  private static final String OLD_IMAGES =
+      "voters=3 listener any_harm harm=3 write=1 terms=2 log=4 visible";
   private static final String WIPES = "voters=3 wipe=2 terms=3 log=5 visible";
   private static final String FIRST_IMAGES =
       "voters=3 first_images=1 reboot=1 terms=3 log=5 visible";
@@ -56,6 +58,7 @@ class QuorumModelTest {
         READ,
         WIPES,
         TRUSTED_COPY,
+        OLD_IMAGES,
         ODD_BACKUP,
         WIPES + " early",
         WIPES + " early level1",
@@ -99,6 +102,7 @@ class QuorumModelTest {
     "IGNORES_ORIGINS, " + ODD_BACKUP + ", " + MIXED,
     "TRUSTS_A_BLANK_LOG, " + ODD_BACKUP + ", " + MIXED,
     "ONLY_A_TRUSTED_CANDIDATE_ASKS_LISTENERS, " + TRUSTED_COPY + ", " + FORK,
+    "A_ROLL_CALL_ASKS_NO_LISTENER, " + OLD_IMAGES + ", " + FORK,
     "KEEPS_NO_WATERMARK, " + WRONG_FOLDERS + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_REMOVES + ", " + FORK,
     "ANNOUNCES_NO_CHANGE, " + HALF_PROMOTES + ", " + FORK,

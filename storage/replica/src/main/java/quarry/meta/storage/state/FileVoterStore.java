@@ -58,16 +58,35 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
    * Writes the file of a new cluster's voter, and the mark that vouches for it.
    *
    * @param votersAdded what its configuration records, if that has served an earlier cluster
+   * @param watermarkFile where its earlier folders' watermark would be
    */
   public static void create(
-      quarry.meta.storage.Disk storage, Path file, StartMark mark, int votersAdded)
+      quarry.meta.storage.Disk storage,
+      Path file,
+      StartMark mark,
+      int votersAdded,
+      WatermarkFile watermarkFile)
       throws IOException {
-    FORMAT.write(storage, file, first(votersAdded));
+    VoterState.Builder state = VoterState.newBuilder().setVotersAddedAtCreation(votersAdded);
+    if (!watermarkFile.place().isEmpty()) {
+      state
+          .getCreationBuilder()
+          .setWatermarkFile(watermarkFile.place())
+          .addAllWatermarks(
+              findWatermarks(mark, watermarkFile).stream().map(Watermark::toWire).toList());
+    }
+    FORMAT.write(storage, file, first(state.build()));
     mark.stateIsDurable(VoterState.getDefaultInstance(), FIRST_COUNTER);
   }
 
-  private static VoterRecord first(int votersAdded) {
-    VoterState state = VoterState.newBuilder().setVotersAddedAtCreation(votersAdded).build();
+  private static List<Watermark> findWatermarks(StartMark mark, WatermarkFile file) {
+    return Stream.concat(Stream.ofNullable(mark.watermark()), Stream.ofNullable(file.read()))
+        .map(each -> new Watermark(each.getHistory(), each.getIndex(), each.getHash()))
+        .distinct()
+        .toList();
+  }
+
+  private static VoterRecord first(VoterState state) {
     return VoterRecord.newBuilder()
         .setState(state.toByteString())
         .setCounter(FIRST_COUNTER)
@@ -78,7 +97,13 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   public static boolean isUnused(Path file) throws IOException {
     try {
       VoterRecord found = FORMAT.read(file);
-      return found.equals(first(VoterState.parseFrom(found.getState()).getVotersAddedAtCreation()));
+      VoterState state = VoterState.parseFrom(found.getState());
+      return found.equals(first(state))
+          && state.toBuilder()
+              .clearVotersAddedAtCreation()
+              .clearCreation()
+              .build()
+              .equals(VoterState.getDefaultInstance());
     } catch (DamagedDataException | InvalidProtocolBufferException e) {
       return false;
     }
@@ -113,11 +138,10 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
       throw new DamagedDataException(file + " cannot be parsed", e);
     }
     this.watermarkFile = watermarkFile;
-    this.watermarks =
-        Stream.concat(Stream.ofNullable(mark.watermark()), Stream.ofNullable(watermarkFile.read()))
-            .map(each -> new Watermark(each.getHistory(), each.getIndex(), each.getHash()))
-            .distinct()
-            .toList();
+    this.watermarks = findWatermarks(mark, watermarkFile);
+    if (!initial.getCreation().getWatermarkFile().equals(watermarkFile.place())) {
+      initial = initial.toBuilder().clearCreation().build();
+    }
     this.worker = new DiskWorker("voter-state", storage, onFailure);
     this.watermarkWorker = new DiskWorker("watermark", storage, onFailure);
   }

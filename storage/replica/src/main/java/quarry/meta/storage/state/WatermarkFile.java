@@ -32,6 +32,11 @@ public final class WatermarkFile {
     this.file = file;
   }
 
+  /** Its absolute path, or empty if nothing is kept. */
+  String place() {
+    return file == null ? "" : file.toAbsolutePath().normalize().toString();
+  }
+
   /** Null if it is missing, damaged or unreadable, since the next one replaces it anyway. */
   @Nullable StoredWatermark read() {
     try {

@@ -2,9 +2,11 @@ package quarry.meta.simulation.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.Watermark;
 import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.world.MachineClock;
 import quarry.meta.simulation.world.Probe;
@@ -23,6 +25,7 @@ public final class Machine {
   private @Nullable List<Peer> fixedSeeds;
   private boolean knowsPings = true;
   private @Nullable Node node;
+  private Set<Watermark> discarded = Set.of();
   private boolean powered = true;
 
   Machine(Cluster cluster, String id, boolean voter) {
@@ -93,6 +96,15 @@ public final class Machine {
 
   public void configure(Configuration next) {
     configuration = next;
+  }
+
+  /** From its next start, a voter is given {@code --discard-writes}. */
+  public void discardWrites(Set<Watermark> names) {
+    discarded = Set.copyOf(names);
+  }
+
+  Set<Watermark> discarded() {
+    return discarded;
   }
 
   /** Gives it a new address, while it is down. Nothing answers at the old one. */

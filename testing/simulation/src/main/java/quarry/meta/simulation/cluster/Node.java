@@ -318,7 +318,10 @@ public final class Node {
     ReplicaSettings settings = setup.replica(machine.peer(), machine.seeds(), machine.isVoter());
     return machine.isVoter()
         ? new VoterReplica(
-            settings, host, voterStore, setup.raft(machine.peer(), configuration, trustDisk))
+            settings,
+            host,
+            voterStore,
+            setup.raft(machine.peer(), configuration, trustDisk, machine.discarded()))
         : new ListenerReplica(settings, host);
   }
 

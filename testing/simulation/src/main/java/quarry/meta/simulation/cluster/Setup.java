@@ -2,8 +2,10 @@ package quarry.meta.simulation.cluster;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.Zones;
@@ -169,12 +171,14 @@ public record Setup(
     return Duration.ofMillis(mixedPaces && luck % 3 == 0 ? 1 + luck / 3 : 0);
   }
 
-  RaftOptions raft(Peer self, Configuration configuration, boolean trustDisk) {
+  RaftOptions raft(
+      Peer self, Configuration configuration, boolean trustDisk, Set<Watermark> discarded) {
     return new RaftOptions(
         self,
         configuration.voters(),
         configuration.votersAdded(),
         trustDisk,
+        discarded,
         heartbeatNanos,
         batchBytes,
         4 * batchBytes);

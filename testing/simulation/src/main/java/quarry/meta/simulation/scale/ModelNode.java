@@ -119,7 +119,7 @@ final class ModelNode implements ReplicaEvents {
                 settings,
                 host,
                 new SimVoterStore(drive),
-                RaftOptions.defaults(peer, settings.seeds(), 0, false))
+                RaftOptions.defaults(peer, settings.seeds(), 0, false, Set.of()))
             : new ListenerReplica(settings, host);
     Loop loop = new RequestLoop(world, process);
     this.reads =

@@ -1,0 +1,227 @@
+package quarry.meta.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.simulation.Story.status;
+import static quarry.meta.simulation.world.World.SECONDS;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.consensus.Watermark;
+import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.disk.DiskImage;
+
+/** However many disks go back, no voter goes on against a proof of a commit that it lacks. */
+class CommitEvidenceTest {
+  private static final String FLAG = "--discard-writes ";
+
+  @OnManySeeds
+  void oldImagesOfEveryVoterAreRefusedForAListenerEvenAfterAllRestart(long seed) {
+    Story story = new Story(seed, 1 + 2 * (int) (seed % 3), 1);
+    List<Machine> voters = story.cluster.voters();
+    Machine listener = story.cluster.machine("l1");
+    List<DiskImage> images = copies(voters);
+    story.write();
+    story.read(listener);
+    voters.forEach(Machine::cutPower);
+    List<DiskImage> real = copies(voters);
+
+    startOn(voters, images);
+    assertRefused(story, "Listener l1");
+    listener.kill();
+    voters.forEach(Machine::cutPower);
+    voters.forEach(voter -> voter.start(seed % 2 == 0));
+    assertRefused(story, "Listener l1");
+
+    startOn(voters, real);
+    story.write();
+  }
+
+  @OnManySeeds
+  void oneVoterThatHearsTheListenerIsEnough(long seed) {
+    Story story = new Story(seed, 3, 1);
+    List<Machine> voters = story.cluster.voters();
+    Machine listener = story.cluster.machine("l1");
+    List<DiskImage> images = copies(voters);
+    story.write();
+    story.read(listener);
+    voters.forEach(Machine::cutPower);
+    voters.subList(0, 2).forEach(voter -> story.cutBothWays(voter, listener));
+
+    startOn(voters.subList(0, 2), images);
+    story.world.runFor(8 * SECONDS);
+    startOn(voters.subList(2, 3), images.subList(2, 3));
+
+    assertRefused(story, "Listener l1");
+  }
+
+  @OnManySeeds
+  void trustedDisksAreRefusedForTheWatermarkOfAnEmptiedVoter(long seed) {
+    Story story = new Story(seed, 5, 0);
+    List<Machine> trusted = goBackWithTwoLaggards(story, 6 * SECONDS);
+    Machine emptied = story.cluster.machine("v2");
+    emptied.disk().wipe();
+    emptied.start();
+    trusted.forEach(voter -> voter.start(true));
+
+    assertRefused(story, "that v2 had");
+    emptied.kill();
+    trusted.forEach(Machine::kill);
+    trusted.forEach(voter -> voter.start(true));
+    assertRefused(story, "that v2 had");
+
+    story.cluster.machine("v3").start();
+    story.write();
+  }
+
+  /** With no delay, no watermark covers the write, and the sound voter only has the longer log. */
+  @OnManySeeds
+  void trustedDisksLeaveTheElectionToARunningVoterWithTheWrite(long seed) {
+    Story story = new Story(seed, 5, 0);
+    List<Machine> trusted = goBackWithTwoLaggards(story, seed % 2 * 6 * SECONDS);
+    story.cluster.machine("v2").start();
+    trusted.forEach(voter -> voter.start(true));
+
+    story.write();
+    assertThat(story.leader().id()).isEqualTo("v2");
+  }
+
+  @OnManySeeds
+  void anOperatorDiscardsOnlyTheProofThatIsNamed(long seed) {
+    Story story = new Story(seed, 3, 0);
+    List<Machine> voters = story.cluster.voters();
+    Watermark named = new Watermark(7, 1, 1);
+    voters.forEach(Machine::cutPower);
+    voters.forEach(voter -> voter.disk().keep(named));
+    voters.forEach(voter -> voter.start(seed % 2 == 0));
+    assertRefused(story, "ran after this folder was made");
+    assertThat(namesToDiscard(voters.getFirst())).containsExactly(named);
+
+    restartDiscarding(voters, new Watermark(7, 1, 2));
+    assertRefused(story, named.name());
+    restartDiscarding(voters, named);
+    story.write();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aListenerOfALostBranchStopsNoLaterRollCall(boolean hasNoticed) {
+    Story lost = new Story(1, 3, 1);
+    for (int write = 0; write < 20; write++) {
+      lost.write();
+    }
+    // Then its log is ahead in term too, and no entry of the voters' contradicts it.
+    while (hasNoticed && lost.term() < 6) {
+      Machine leader = lost.leader();
+      leader.kill();
+      lost.write();
+      leader.start();
+      lost.read(leader);
+    }
+    Machine survivor = lost.cluster.machine("l1");
+    lost.read(survivor);
+    lost.world.runFor(SECONDS);
+    lost.isolate(List.of(survivor));
+    Story.node(survivor).flush();
+    lost.world.runFor(SECONDS);
+    survivor.kill();
+
+    Story story = new Story(1, 3, 1);
+    Machine listener = story.cluster.machine("l1");
+    listener.kill();
+    listener.disk().restore(survivor.disk().copy());
+    cutPowerAndWrite(story);
+    if (hasNoticed) {
+      listener.start();
+      story.await(() -> Story.node(listener).replica().holdsOtherHistory());
+      story.world.runFor(SECONDS);
+      listener.kill();
+    }
+    story.world.runFor(SECONDS);
+    story.cluster.voters().forEach(Machine::cutPower);
+    listener.start();
+
+    assertThat(cutPowerAndWrite(story)).isLessThan(7 * SECONDS);
+  }
+
+  @OnManySeeds
+  void soundVotersDoNotWaitLongForADeadListener(long seed) {
+    Story story = new Story(seed, 3, 2);
+    story.cluster.machine("l2").cutPower();
+
+    assertThat(cutPowerAndWrite(story)).isLessThan(7 * SECONDS);
+  }
+
+  @OnManySeeds
+  void aFailoverDoesNotWaitBesideARebootedVoter(long seed) {
+    Story story = new Story(seed, 5, 1);
+    Machine leader = story.leader();
+    Machine rebooted = story.followers().getFirst();
+    leader.kill();
+    rebooted.cutPower();
+    rebooted.start();
+
+    assertThat(story.write()).isLessThan(SECONDS);
+  }
+
+  /** Voters v1 to v3 acknowledge a write. Returns the old image of v1, and the two laggards. */
+  private static List<Machine> goBackWithTwoLaggards(Story story, long nanosAfterWrite) {
+    List<Machine> voters = story.cluster.voters();
+    Machine imaged = voters.getFirst();
+    voters.subList(3, 5).forEach(Machine::cutPower);
+    story.write();
+    DiskImage image = imaged.disk().copy();
+    story.write();
+    story.world.runFor(nanosAfterWrite);
+    voters.forEach(Machine::cutPower);
+    imaged.disk().restore(image);
+    imaged.disk().loseWatermarkFile();
+    return List.of(imaged, voters.get(3), voters.get(4));
+  }
+
+  private static long cutPowerAndWrite(Story story) {
+    story.cluster.voters().forEach(Machine::cutPower);
+    story.cluster.voters().forEach(Machine::start);
+    return story.write();
+  }
+
+  private static void restartDiscarding(List<Machine> voters, Watermark name) {
+    for (Machine voter : voters) {
+      voter.kill();
+      voter.discardWrites(Set.of(name));
+      voter.start();
+    }
+  }
+
+  private static Set<Watermark> namesToDiscard(Machine voter) {
+    String advice = status(voter).obstacle();
+    return Stream.of(advice.substring(advice.indexOf(FLAG) + FLAG.length()).split(",", -1))
+        .map(Watermark::parse)
+        .collect(Collectors.toSet());
+  }
+
+  private static List<DiskImage> copies(List<Machine> voters) {
+    return voters.stream().map(voter -> voter.disk().copy()).toList();
+  }
+
+  private static void startOn(List<Machine> voters, List<DiskImage> images) {
+    for (int i = 0; i < voters.size(); i++) {
+      voters.get(i).cutPower();
+      voters.get(i).disk().restore(images.get(i));
+      voters.get(i).disk().loseWatermarkFile();
+    }
+    voters.forEach(Machine::start);
+  }
+
+  private static void assertRefused(Story story, String advice) {
+    long term = story.term();
+    story.world.runFor(15 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term);
+    assertThat(story.cluster.leaders()).isEmpty();
+    assertThat(status(story.cluster.machine("v1")).obstacle()).contains(advice, FLAG);
+  }
+}
