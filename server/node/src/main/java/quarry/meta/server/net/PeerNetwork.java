@@ -19,6 +19,7 @@ import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.replica.Replica;
 import quarry.meta.consensus.voters.AddressBook;
+import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.protocol.Dialing;
 import quarry.meta.protocol.FormatLevel;
@@ -191,24 +192,38 @@ public final class PeerNetwork implements Transport {
           if (link.newestLevel() < requiredLevel()) {
             link.close();
           } else if (message.getRequiredLevel() > 0) {
-            // A listener may be left over from another history, so its word waits for its data.
+            // Any node may be of another history, or of none yet, so its word waits for its data.
             link.setNoticedLevel(message.getRequiredLevel());
-            if (fromVoter) {
-              requireLevel(message.getRequiredLevel());
-            }
           } else if (mayServeAtFirstLevel(link)) {
             link.warn(
                 "it runs an older release at format level 1; see the upgrade steps in"
                     + " CHANGELOG.md");
             link.close();
           } else if (replica != null) {
-            if (listener && (message.getRelay().hasFeed() || message.getCatchUp().hasChunk())) {
+            if (link.noticedLevel() > storedLevel && bringsData(replica, fromVoter, message)) {
               requireLevel(link.noticedLevel());
             }
             follow(link);
             replica.onMessage(from, fromVoter, message);
           }
         });
+  }
+
+  /** Whether a message may put something of its sender's level into this node's folder. */
+  private boolean bringsData(Replica receiver, boolean fromVoter, PeerMessage message) {
+    long own = message.hasHistory() ? receiver.gate().historyId() : 0;
+    if (own != 0 && message.getHistory().getId() != own) {
+      return false;
+    }
+    boolean feeds = message.getRelay().hasFeed() || message.getCatchUp().hasChunk();
+    if (!fromVoter) {
+      return listener && feeds;
+    }
+    return feeds
+        || message.getRaft().hasAppend()
+        || message.getRaft().hasHeartbeat()
+        || message.getCatchUp().hasManifest()
+        || message.getRelay().getRefusal().getReason() == FeedRefusal.Reason.BEHIND;
   }
 
   /** A node of this release never does. An older one has said so by now if it is past level 1. */

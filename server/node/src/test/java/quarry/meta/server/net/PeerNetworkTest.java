@@ -30,16 +30,24 @@ class PeerNetworkTest {
   private final EmbeddedChannel core = new EmbeddedChannel();
   private final AtomicInteger stored = new AtomicInteger(FormatLevel.FIRST);
 
-  /** Or a listener of a cluster that was since restored at level 1 would raise that one too. */
+  /** Or a voter that was created by mistake, or a leftover listener, would raise the cluster. */
   @ParameterizedTest
   @CsvSource({"false, false, 2", "false, true, 1", "true, false, 2", "true, true, 1"})
-  void onlyAVotersWordRaisesTheLevel(boolean onListener, boolean fromListener, int expected) {
+  void onlyAVotersWordRaisesTheLevelAndOnlyOnceItLeads(
+      boolean onListener, boolean fromListener, int expected) {
     PeerNetwork network = network(onListener);
     PeerLink link =
         new PeerLink(network, new Peer("other", "127.0.0.1:2"), Lane.STREAM, FormatLevel.NEWEST);
 
     network.received(
         link, fromListener, PeerMessage.newBuilder().setRequiredLevel(FormatLevel.SECOND).build());
+    PeerMessage.Builder message = PeerMessage.newBuilder();
+    message.getRaftBuilder().getVoteRequestBuilder();
+    network.received(link, fromListener, message.build());
+    assertThat(stored).hasValue(FormatLevel.FIRST);
+
+    message.getRaftBuilder().getAppendBuilder();
+    network.received(link, fromListener, message.build());
 
     assertThat(stored).hasValue(expected);
   }
