@@ -136,11 +136,20 @@ final class BootstrapCommand extends ClientCommand {
             cluster.credentials(),
             Path.of(System.getProperty("user.home"), ".local/state/quarry-meta"));
     Path file = FoundingRecord.fileIn(Objects.requireNonNullElse(recordFolder, usual), clusterId);
+    Path credentials = cluster.credentials();
+    // Other commands keep their record there, whatever --record says.
+    if (credentials != null) {
+      requireNoOtherFounding(FoundingRecord.fileIn(credentials, clusterId), tickets);
+    }
+    requireNoOtherFounding(file, tickets);
+    new FoundingRecord(FoundingRecord.VERSION, Instant.now().toString(), tickets).write(file);
+  }
+
+  private static void requireNoOtherFounding(Path file, Set<Long> tickets) throws IOException {
     FoundingRecord earlier = FoundingRecord.read(file);
     if (earlier != null && Collections.disjoint(earlier.tickets(), tickets)) {
       throw notNew("it was founded at %s, as %s records".formatted(earlier.time(), file));
     }
-    new FoundingRecord(FoundingRecord.VERSION, Instant.now().toString(), tickets).write(file);
   }
 
   private static QuarryException notNew(String evidence) {

@@ -1,6 +1,7 @@
 package quarry.meta.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -9,6 +10,7 @@ import quarry.meta.client.QuarryClient;
 /** A command that works through a client, and has the options common to those. */
 abstract class ClientCommand implements Callable<Integer> {
   static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration GLANCE = Duration.ofSeconds(1);
 
   @Mixin ClientOptions cluster;
   @Mixin Output output;
@@ -30,7 +32,13 @@ abstract class ClientCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     try (QuarryClient client = cluster.builder(usualTimeout()).build()) {
-      return run(client);
+      int exitCode = run(client);
+      Path credentials = cluster.credentials();
+      if (exitCode == ExitCode.OK && credentials != null) {
+        FoundingRecord.noteIfServing(
+            credentials, client.withTimeout(GLANCE).admin(), cluster.seeds());
+      }
+      return exitCode;
     }
   }
 }

@@ -6,13 +6,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.client.ClusterAdmin;
+import quarry.meta.client.CredentialFolder;
+import quarry.meta.client.QuarryException;
 import quarry.meta.files.WholeFile;
+import quarry.meta.security.Holder;
+import quarry.meta.security.Role;
 
 /**
  * The note that a cluster was founded, kept on the operator's machine. It is written before any
- * voter is told, and is all that tells a new cluster from one that has lost every disk.
+ * voter is told, or when an admin's command first finds the cluster serving. It is all that tells a
+ * new cluster from one that has lost every disk.
  *
  * @param tickets what the empty voters offered. While a voter still offers one of these, the first
  *     election has not been held, so a founding that was cut short may go on
@@ -20,10 +30,39 @@ import quarry.meta.files.WholeFile;
 record FoundingRecord(int version, String time, Set<Long> tickets) {
   static final int VERSION = 1;
 
+  private static final Logger LOG = LoggerFactory.getLogger(FoundingRecord.class);
   private static final JsonMapper JSON = new JsonMapper();
 
   static Path fileIn(Path folder, String clusterId) {
     return folder.resolve(clusterId.replaceAll("[^\\w.-]", "_") + ".founded");
+  }
+
+  /**
+   * Records, in an admin's credential folder, a cluster that {@code bootstrap} did not found from
+   * there. It asks the seeds only while there is no record. The command has done its work by then,
+   * so a failure is left to the next.
+   */
+  static void noteIfServing(Path credentials, ClusterAdmin admin, List<String> seeds) {
+    try {
+      Holder holder = Holder.of(new CredentialFolder(credentials).certificate());
+      Path file = fileIn(credentials, holder.clusterId());
+      if (holder.role() == Role.ADMIN
+          && Files.isWritable(credentials)
+          && Files.notExists(file)
+          && seeds.stream().anyMatch(seed -> holdsData(admin, seed))) {
+        new FoundingRecord(VERSION, "some time before " + Instant.now(), Set.of()).write(file);
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.debug("Cannot record the founding in {}", credentials, e);
+    }
+  }
+
+  private static boolean holdsData(ClusterAdmin admin, String seed) {
+    try {
+      return !admin.status(seed).getHistoryId().isEmpty();
+    } catch (QuarryException unanswered) {
+      return false;
+    }
   }
 
   /** Returns null only if there is certainly no such file. */

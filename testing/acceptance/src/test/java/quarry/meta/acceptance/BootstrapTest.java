@@ -100,6 +100,24 @@ class BootstrapTest {
     await().during(Duration.ofSeconds(2)).atMost(PATIENCE).until(() -> ticketOf(1) == ticket);
   }
 
+  /** As for a cluster that began with load or restore, or that another admin founded. */
+  @Test
+  @Tag("slow")
+  void anAdminFolderThatHasSeenTheClusterServeDoesNotFoundItAgain() throws IOException {
+    Cli.PLAIN.ok("credentials", "add", folder(""), "deputy", "--role", "admin");
+    start(1, 2, 3);
+    foundAndWrite();
+    Cli.PLAIN.ok("status", "--seeds", address(1), "--credentials", folder("deputy"));
+
+    loseVotersDisks(true);
+
+    for (String option : List.of("--json", "--record=" + temp.resolve("elsewhere"))) {
+      Cli.Run run = bootstrap("deputy", option);
+      assertThat(run.err()).contains("was founded at", "Nothing was done");
+      assertThat(run.code()).isEqualTo(CONFLICT);
+    }
+  }
+
   @Test
   @Tag("slow")
   void aFoundingThatWasCutShortIsFinished() throws IOException {
