@@ -3,6 +3,7 @@ package quarry.meta.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import quarry.meta.storage.state.FileVoterStore;
+import quarry.meta.storage.state.ReplacedLogNote;
 import quarry.meta.storage.state.StartMark;
 import quarry.meta.storage.state.WatermarkFile;
 
@@ -36,6 +37,7 @@ public final class NewVoter {
         return false;
       }
       folder.finishCreating();
+      ReplacedLogNote.delete(folder.disk(), folder.path(DataFolder.LOG));
       FileVoterStore.create(
           folder.disk(),
           voter,

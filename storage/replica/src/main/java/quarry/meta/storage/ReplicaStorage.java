@@ -27,6 +27,7 @@ import quarry.meta.storage.log.ColdLog;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.state.FileVoterStore;
+import quarry.meta.storage.state.ReplacedLogNote;
 import quarry.meta.storage.state.StartMark;
 import quarry.meta.storage.state.WatermarkFile;
 
@@ -220,7 +221,15 @@ public final class ReplicaStorage implements AutoCloseable {
     var file = folder.path(DataFolder.VOTER);
     return openPart(
         DataFolder.VOTER,
-        () -> new FileVoterStore(disk, file, mark, watermark, host.core(), host.onFailure()),
+        () ->
+            new FileVoterStore(
+                disk,
+                file,
+                folder.path(DataFolder.LOG),
+                mark,
+                watermark,
+                host.core(),
+                host.onFailure()),
         path -> FileVoterStore.createLost(disk, path));
   }
 
@@ -242,10 +251,11 @@ public final class ReplicaStorage implements AutoCloseable {
         DataFolder.LOG,
         () -> new FileLog(folder.path(DataFolder.LOG), stateIndex, sizes, logHost),
         path -> {
-          if (voterStore != null) {
-            voterStore.recordLoss();
-          }
+          long lossCounter = voterStore == null ? 0 : voterStore.recordLoss();
           FileLog.create(disk, path);
+          if (lossCounter > 0) {
+            ReplacedLogNote.write(disk, path, lossCounter);
+          }
         });
   }
 

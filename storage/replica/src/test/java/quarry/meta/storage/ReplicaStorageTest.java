@@ -138,6 +138,43 @@ class ReplicaStorageTest {
   }
 
   @Test
+  void aReplacedLogIsLostBesideAnEarlierVoterFileUntilTheVoterIsVerified() throws IOException {
+    Calls.copyTree(data(), temp.resolve("copy"));
+    Disk.deleteTree(data().resolve("log"));
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.LOST);
+    Calls.copyTree(temp.resolve("copy/voter"), data().resolve("voter"));
+    Disk.deleteTree(temp.resolve("marks"));
+
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.LOST);
+      Calls.finish(done -> storage.voterStore().save(VERIFIED, done));
+    }
+    assertThat(verdict()).isEqualTo(VoterStore.Disk.CURRENT);
+    assertThat(data().resolve("log/replaced")).doesNotExist();
+  }
+
+  @Test
+  void aNewFolderNotesTheWatermarkThatItFoundButOnlyForThatPlace() throws IOException {
+    StorageOptions options = options("c", "v1").withWatermarkIn(temp);
+    Watermark earlier = new Watermark(7, 99, 1);
+    try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
+      Calls.finish(done -> storage.voterStore().keep(earlier, done));
+    }
+    Disk.deleteTree(data());
+    Disk.deleteTree(temp.resolve("marks"));
+    ReplicaStorage.format(options, empty -> {}, CrashDisk.withoutSyncs());
+
+    try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
+      assertThat(storage.voterStore().initial().getCreation().getWatermarksList())
+          .containsExactly(earlier.toWire());
+    }
+    StorageOptions moved = options.withWatermarkIn(temp.resolve("elsewhere"));
+    try (var storage = new ReplicaStorage(moved, HOST, CrashDisk.withoutSyncs())) {
+      assertThat(storage.voterStore().initial().hasCreation()).isFalse();
+    }
+  }
+
+  @Test
   void aLogThatDropsTheMarkedSegmentWithoutBeingAskedToSyncStaysCurrent() throws IOException {
     try (ReplicaStorage storage = open()) {
       storage.log().reset(Position.newBuilder().setIndex(1_000).build());

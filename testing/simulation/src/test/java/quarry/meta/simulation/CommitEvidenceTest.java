@@ -11,8 +11,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.Watermark;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.simulation.cluster.Cluster;
 import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.disk.DiskImage;
+import quarry.meta.simulation.world.World;
 
 /** However many disks go back, no voter goes on against a proof of a commit that it lacks. */
 class CommitEvidenceTest {
@@ -103,6 +107,36 @@ class CommitEvidenceTest {
     restartDiscarding(voters, new Watermark(7, 1, 2));
     assertRefused(story, named.name());
     restartDiscarding(voters, named);
+    story.write();
+  }
+
+  @OnManySeeds
+  void copiesFromBeforeTheFirstStartAreRefusedAndTheRealFoldersGoOn(long seed) {
+    Cluster cluster = new Cluster(new World(seed, null), Setup.plain(3, 0), FormatLevel.NEWEST);
+    List<Machine> voters = cluster.voters();
+    for (Machine voter : voters) {
+      voter.cutPower();
+      voter.disk().keep(new Watermark(7, 99, 1));
+      voter.disk().createAgain(0);
+      voter.disk().noteWatermarks();
+    }
+    List<DiskImage> unstarted = copies(voters);
+    voters.forEach(Machine::start);
+    Story story = new Story(cluster);
+    story.write();
+    story.world.runFor(6 * SECONDS);
+    voters.forEach(Machine::cutPower);
+    List<DiskImage> real = copies(voters);
+
+    for (int i = 0; i < voters.size(); i++) {
+      voters.get(i).disk().restore(unstarted.get(i));
+    }
+    for (int attempt = 0; attempt < 2; attempt++) {
+      voters.forEach(Machine::cutPower);
+      voters.forEach(Machine::start);
+      assertRefused(story, "ran after this folder was made");
+    }
+    startOn(voters, real);
     story.write();
   }
 

@@ -5,14 +5,12 @@ import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.disk.Disk;
 import quarry.meta.simulation.disk.DiskImage;
-import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
 
-/** A voter discards its log and loses power at once. Only its voter file records the loss. */
+/** A voter discards its log and loses power at once. */
 class ErasedLossTest {
   @OnManySeeds
   void theLossOutlastsThePowerCutSoTheDiskCannotBeTrusted(long seed) {
@@ -30,13 +28,10 @@ class ErasedLossTest {
     assertNoElection(seed, true, true, Disk::damageState);
   }
 
-  /** A store that has been flushed makes it an old copy, which nothing here can tell. */
+  /** A store that has been flushed makes it look like a whole disk, but for the log's own note. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/trusted-old-copy-loses-writes.md",
-      withExceptions = Violation.class)
   void anEarlierVoterFileBesideAFlushedStoreCannotBeTrusted() {
-    for (long seed = 1; seed <= 30; seed++) {
+    for (long seed = 1; seed <= 60; seed++) {
       assertNoElection(seed, true, true);
     }
   }

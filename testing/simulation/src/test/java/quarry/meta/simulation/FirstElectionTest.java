@@ -12,7 +12,6 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
@@ -76,7 +75,6 @@ class FirstElectionTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/many-restarts-defeat-trust-disk.md")
   void aDiskCanBeTrustedIfOnlyOtherLogsNameAStartInTheMiddleOfMany() {
     trustAfterManyStarts(40, false, 100);
   }

@@ -335,6 +335,7 @@ public final class Raft {
     }
     Follower follower = role instanceof Follower current ? current : new Follower(voter);
     role = follower;
+    record.noteLeader();
     follower.onLeaderMessage(from, message);
     voter.evidence().poll(false);
   }

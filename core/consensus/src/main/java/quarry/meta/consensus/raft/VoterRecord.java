@@ -280,7 +280,23 @@ final class VoterRecord {
   }
 
   void vote(long term, String id, ByteString startId) {
-    promise(state.toBuilder().setTerm(term).setVotedFor(id).setVotedForStartId(startId));
+    promise(
+        state.toBuilder()
+            .setTerm(term)
+            .setVotedFor(id)
+            .setVotedForStartId(startId)
+            .clearUnnamedStartId());
+  }
+
+  /** A leader may name this start once it has an answer, which must wait until this is saved. */
+  void noteLeader() {
+    if (!mayBeNamed()) {
+      promise(state.toBuilder().clearUnnamedStartId());
+    }
+  }
+
+  private boolean mayBeNamed() {
+    return !state.getUnnamedStartId().equals(state.getStartId());
   }
 
   /**
@@ -326,10 +342,13 @@ final class VoterRecord {
 
   private void startAgain(boolean verified, boolean lost) {
     List<ByteString> former = new ArrayList<>(state.getFormerStartIdsList());
-    former.add(state.getStartId());
+    // So a crash loop without a leader pushes out no id that a log may name.
+    if (former.size() < START_IDS_AT_EACH_END || mayBeNamed()) {
+      former.add(state.getStartId());
+    }
     if (former.size() > 2 * START_IDS_AT_EACH_END) {
-      // A trusted disk counts only under the id that is named. Only a leader names, so a naming
-      // that this log lacks is likeliest just before or after a run of starts without one.
+      // A trusted disk counts only under the id that is named. A naming that this log lacks is
+      // likeliest at either end.
       former
           .subList(START_IDS_AT_EACH_END, former.size() - START_IDS_AT_EACH_END)
           .removeIf(id -> !log.namesStart(id));
@@ -339,6 +358,7 @@ final class VoterRecord {
     promise(
         state.toBuilder()
             .setStartId(ByteString.copyFrom(startId))
+            .setUnnamedStartId(ByteString.copyFrom(startId))
             .setVerified(verified)
             .setLost(lost)
             .clearFormerStartIds()

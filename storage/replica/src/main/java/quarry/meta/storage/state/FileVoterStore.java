@@ -39,6 +39,7 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
 
   private final quarry.meta.storage.Disk storage;
   private final Path file;
+  private final Path logFolder;
   private final StartMark mark;
   private final Executor core;
   private final DiskWorker worker;
@@ -53,6 +54,8 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
 
   /** The opening thread's, then the worker's. */
   private VoterRecord stored;
+
+  private boolean hasReplacedLog;
 
   /**
    * Writes the file of a new cluster's voter, and the mark that vouches for it.
@@ -122,6 +125,7 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   public FileVoterStore(
       quarry.meta.storage.Disk storage,
       Path file,
+      Path logFolder,
       StartMark mark,
       WatermarkFile watermarkFile,
       Executor core,
@@ -129,6 +133,7 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
       throws IOException {
     this.storage = storage;
     this.file = file;
+    this.logFolder = logFolder;
     this.mark = mark;
     this.core = core;
     this.stored = FORMAT.read(file);
@@ -146,16 +151,25 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
     this.watermarkWorker = new DiskWorker("watermark", storage, onFailure);
   }
 
-  /** Durably notes that the disk has lost something. Only before {@link #recovered}. */
-  public void recordLoss() throws IOException {
+  /**
+   * Durably notes that the disk has lost something. Only before {@link #recovered}.
+   *
+   * @return the counter for the {@link ReplacedLogNote}
+   */
+  public long recordLoss() throws IOException {
     write(initial, stored.getCounter() + 1, true);
+    return stored.getCounter();
   }
 
   /** Judges the disk by its mark. */
   @Override
   public void recovered(FoundLog log) throws IOException {
+    long replacedAt = ReplacedLogNote.read(logFolder);
+    hasReplacedLog = replacedAt > 0;
     verdict =
-        stored.getLost() ? Disk.LOST : mark.judge(initial.getStartId(), stored.getCounter(), log);
+        stored.getLost() || stored.getCounter() < replacedAt
+            ? Disk.LOST
+            : mark.judge(initial.getStartId(), stored.getCounter(), log);
     if (verdict == Disk.LOST && !stored.getLost()) {
       LOG.error(
           "This data folder lacks what this voter wrote before: all or part of it is a copy. It"
@@ -197,6 +211,11 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
   public void save(VoterState state, Runnable done) {
     worker.submit(
         () -> {
+          if (hasReplacedLog && state.getVerified()) {
+            // A later voter file may count from 0 again.
+            ReplacedLogNote.delete(storage, logFolder);
+            hasReplacedLog = false;
+          }
           write(state, stored.getCounter() + 1, false);
           mark.stateIsDurable(state, stored.getCounter());
           core.execute(done);

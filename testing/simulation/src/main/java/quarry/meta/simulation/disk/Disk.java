@@ -72,6 +72,15 @@ public final class Disk {
     writeMark();
   }
 
+  /** Notes the watermarks that are there now, as {@code load} and {@code restore} do. */
+  public void noteWatermarks() {
+    VoterState.Builder state = image.voter.toBuilder();
+    state
+        .getCreationBuilder()
+        .addAllWatermarks(watermarks().stream().map(Watermark::toWire).toList());
+    image.voter = state.build();
+  }
+
   /** Formats it from a backup of an empty namespace, which was taken at an index. */
   public void restoreBackup(long index) {
     createAgain(0);
@@ -193,6 +202,7 @@ public final class Disk {
       world.hit(Probe.LOG_DISCARDED, owner);
       discardLog();
     }
+    image.lossRecorded |= image.stateCounter < image.logReplacedAt;
     VoterStore.Disk verdict = Recovery.judge(stamp(), image::evidenceOf, outside.mark);
     image.beginSegment((long) owner.hashCode() << Integer.SIZE | ++openings);
     if (verdict == VoterStore.Disk.LOST && !image.lossRecorded) {
@@ -214,6 +224,7 @@ public final class Disk {
   }
 
   void write(VoterState state) {
+    image.logReplacedAt = state.getVerified() ? 0 : image.logReplacedAt;
     image.voter = state;
     image.lossRecorded = false;
     image.stateCounter++;
@@ -238,6 +249,7 @@ public final class Disk {
   private void discardLog() {
     image.log = new LogContents();
     image.segments = new ArrayList<>();
+    image.logReplacedAt = ++image.stateCounter;
     image.lossRecorded = true;
   }
 

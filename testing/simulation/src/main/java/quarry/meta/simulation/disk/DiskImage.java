@@ -48,10 +48,14 @@ public final class DiskImage {
   /** The voter's state says that something is missing. */
   boolean lossRecorded;
 
+  /** The log's own note of the state counter at which it took the place of a lost one, or 0. */
+  long logReplacedAt;
+
   /** What a tool that copies file by file may make of a node that is running. */
   public static DiskImage mix(DiskImage ofLog, DiskImage ofVoter, DiskImage ofState) {
     DiskImage mixed = ofVoter.copy();
     mixed.log = ofLog.log.copy();
+    mixed.logReplacedAt = ofLog.logReplacedAt;
     mixed.segments = new ArrayList<>(ofLog.segments);
     mixed.copyStateOf(ofState);
     return mixed;
@@ -114,6 +118,7 @@ public final class DiskImage {
     copy.staged = new ArrayList<>(staged);
     copy.segments = new ArrayList<>(segments);
     copy.stateCounter = stateCounter;
+    copy.logReplacedAt = logReplacedAt;
     copy.lossRecorded = lossRecorded;
     return copy;
   }
