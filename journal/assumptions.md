@@ -30,5 +30,4 @@ The tests stay, most of them as expected failures, so that we learn if a later d
 
 The zeroed block could be *noticed*, with a second synced record elsewhere before each acknowledgement. That doubles the syncs of every commit, and brings back no data. Three voters do bring it back.
 
-A roll call of voters that are all on old images could ask the listeners, as an election with `--trust-disk` now does. But every recovery from a power cut would then wait 5 s, for a fault that needs most disks and their
-watermarks to go back together. Such a listener already refuses the new log, keeps its data and says so in `status`. Neither design was built or measured.
+A roll call of voters that are all on old images at first did not ask the listeners, since every recovery from a power cut would then wait 5 s. That was the wrong choice, and [it now does](bugs/voters-ignore-evidence-of-later-writes.md).

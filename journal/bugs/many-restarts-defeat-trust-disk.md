@@ -1,7 +1,7 @@
 # After many starts without a leader, `--trust-disk` has no effect
 
 - **Kind:** crash or hang
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** the simulator, at seed 38533 of `d44f472f`
 - **Cases:** none
 
@@ -32,18 +32,18 @@ Each id that is kept is one under which this disk ran since it was last verified
 
 The first rule alone looked enough. But a naming commits without its voter's help, so that voter's log may lack it. The first 16 cover that, unless as many starts came before.
 
+That left a naming in the middle of two long runs of starts. But a log can name only a start that has voted or answered a leader, and the `voter` file now records whether this one has.
+Past the first 16, ids that cannot be named are not kept, so a crash loop without a leader pushes out nothing. It costs one more save before a rebooted voter's first answer to a leader.
+Keeping every id would let a crash loop grow the voter's state and its messages without limit.
+
 ## What remains
 
-A voter starts 16 times without being verified. Its next start is named, but the cluster stops before the voter has that entry on its disk. It then starts over 16 more times with no leader.
-Keeping every id would close that, but would let a crash loop grow the voter's state and its messages without limit.
-
-In that case, at level 2 or 3, start the missing voter, on an empty folder if need be. At level 1, bring back the lost disk, or
-[restore from a survivor](../../docs/operations/runbook.md#most-of-the-voters-are-lost). Those two were not tried on this state.
+Over 16 starts that each vote or hear a leader, both before and after the named one, with none of them verified and with no later naming that counts.
 
 ## Tests
 
 `FirstElectionTest.aDiskCanBeTrustedAfterManyStartsWithoutALeader` has three cases, of which the last fails without the first rule. Seed 38533 passes, with the simulated operator unchanged.
-`aDiskCanBeTrustedIfOnlyOtherLogsNameAStartInTheMiddleOfMany` is expected to fail, and passes if 2,000 ids are kept.
+`aDiskCanBeTrustedIfOnlyOtherLogsNameAStartInTheMiddleOfMany` failed until ids that cannot be named were left out.
 
 These variants were run once before the fix.
 

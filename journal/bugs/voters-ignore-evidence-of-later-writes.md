@@ -1,7 +1,7 @@
 # Voters serve an old log despite evidence of later writes
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of consensus and the operator's tools
 - **Cases:** consensus/trust-disk-ignores-a-running-voters-watermark, leads/trust-disk-forgets-a-listeners-evidence, leads/old-images-serve-beside-a-listener-that-knows-better, operator/folders-of-a-first-restore-replace-the-cluster, leads/copies-from-before-the-first-start-lose-every-write, operator/bootstrap-empties-a-loaded-cluster
 
@@ -12,10 +12,45 @@
 
 ## Cause
 
-- Watermarks bind only roll calls (`Campaign.meets`), and listeners bind only trusted disks (`ListenerEvidence.isNeeded`). A listener's objection is kept only in memory.
-- A watermark of another history is ignored, and a folder's first start takes any watermark for an earlier cluster's.
-- Only `bootstrap` records that a cluster was founded.
+- Watermarks bound only roll calls, and listeners bound only trusted disks. A listener's objection was kept only in memory.
+- A watermark of another history was ignored, and a folder's first start took any watermark for an earlier cluster's.
+- Only `bootstrap` recorded that a cluster was founded.
 
-## Rejected
+## Fix
 
-Asking listeners in every roll call, with no override, would let a lost branch's listener stop sound voters for good. Refusing every watermark of another history would stop a second restore that loses power.
+**No election without a verified majority elects a log against a proof of a commit that it lacks, unless an operator discards that proof by name.** `CommitEvidence` holds the proofs, and `Campaign.passesEvidence` is the one check.
+
+- A proof is the end of a listener's log, a lost voter's watermark, or the last entry that a voter knows to be committed. Each vote carries the voter's proofs, and says whether it has waited for listeners. So it is enough that one voter hears a witness.
+- Proofs are saved in the `voter` file until the log holds them, or the cluster has gone on. A verified voter saves them only after the wait, since it trails a listener in many ordinary failovers.
+- A proof does not count if it is of another history, if a committed entry contradicts it by index or term, or if its listener has already found the voters on another log.
+- A watermark of another history counts unless it was there before the folder. `load` and `restore` note the watermarks that they find, and where they looked. Other folders use the note of their first start.
+- `--discard-writes HISTORY-INDEX-HASH` discards one proof.
+- The same mistake had one more form: three trusted disks could outvote a running, sound voter whose longer log ends in commits that nobody can prove. A trusted majority now leaves such a voter 1.2 s to win, and a silent one 0.3 s to answer.
+- Any command that succeeds with an admin's credential folder writes `CLUSTER.founded` there, if a seed has a history. `bootstrap` reads that file even with `--record`.
+
+| Other form | Why it was dropped |
+|---|---|
+| A voter refuses its pre-vote while it has a proof | It cannot know whether the election needs it. A lost branch's listener could then stop an ordinary failover |
+| Refuse to start beside a watermark of another history, or mark the folder lost | A mistaken `--create` would condemn the real folders. Refusing only the election changes nothing on disk |
+| One name discards every lower proof too | A flag that stays in a unit file would then discard later writes at lower indexes |
+| End the wait once every known listener has answered | An old image does not know the listeners that came later |
+
+## Tests
+
+`CommitEvidenceTest` in the simulator. `QuorumModelTest` has `any_harm`, which lifts the assumptions about disks: with all three rolled back, the old rule `A_ROLL_CALL_ASKS_NO_LISTENER` forks and the product's does not.
+The model has one witness that every voter hears, so saving and passing on proofs are tested only in the simulator. `OldDisksTest` and `BootstrapTest` use real processes.
+
+Two tests allow for the new wait: `LeadershipTest.aSoleVoterRestartsAndAnswersItsListener`, and `VoterOfAnotherHistoryTest.aBlankVoterCountsAsLostOnlyIfItIsNotTheDiskThatWasNamed`.
+`OldDisksTest.norDoesAListenerThatStillHoldsThatLog` pauses its listener, since it needs the election that is now refused.
+
+## Cost
+
+A roll call, as after a power cut or a sole voter's reboot, takes 5 s from the last voter's start, or 1 s if the voters have never seen a listener. A new cluster's first election and ordinary failovers do not wait.
+Returning to the real folders after a mistaken `--create` has served needs the new flag. No format level changed: all the new fields are optional.
+
+## What remains
+
+- A witness that no voter hears within the wait stops nothing. A candidate of release 0.4.0 follows its own rules.
+- A listener of a lost branch stops a roll call if it has never met the present voters, and is ahead of their commits in both index and term. Nothing tells it from a listener beside old images, so the operator decides.
+- Folders that 0.4.0 loaded, or that were loaded without the voter's `--watermark-dir`, have no note. Copies of them from before the first start still pass for a new restore.
+- An admin folder that is read-only, or has never been used, has no record of the founding.
