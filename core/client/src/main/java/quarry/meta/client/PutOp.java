@@ -42,6 +42,11 @@ public final class PutOp implements Op {
     return new PutOp(Put.newBuilder().setRecord(record));
   }
 
+  /** How many parts its record lists, as only an import's does. */
+  public int listedParts() {
+    return wire.getRecord().getPartListCount();
+  }
+
   public PutOp storageClass(String storageClass) {
     return with(record -> record.setStorageClass(Utf8.checked(storageClass)));
   }

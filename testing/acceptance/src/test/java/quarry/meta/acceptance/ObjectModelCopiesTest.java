@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.Archive;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
@@ -43,6 +42,7 @@ import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.PartPage;
 
 /** What the object model adds survives every kind of copy of a running cluster. */
 @Timeout(200)
@@ -308,9 +308,6 @@ class ObjectModelCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-refuses-the-largest-multipart-objects.md",
-      withExceptions = AssertionError.class)
   void anObjectWithTheMostPartsAndLongLocationsCanBeImported() throws Exception {
     ByteString padding = ByteString.copyFrom(new byte[700]);
     run(
@@ -327,9 +324,16 @@ class ObjectModelCopiesTest {
           }
           client.uploads().complete(upload, CompleteOp.of("e", PARTS));
           cli.ok("export", dir.resolve("all.jsonl"));
+          PartPage before = client.uploads().parts("parts", "talk");
           client.delete("parts", "talk");
 
           cli.ok("import", dir.resolve("all.jsonl"), "--revive", "--blobs-kept");
+
+          PartPage after = client.uploads().parts("parts", "talk");
+          assertThat(after.getPartsList()).isEqualTo(before.getPartsList());
+          assertThat(after.getRecord().toBuilder().clearVersion().clearUploadId().build())
+              .isEqualTo(before.getRecord().toBuilder().clearVersion().clearUploadId().build());
+          assertThat(cli.ok("export", dir.resolve("again.jsonl")).err()).doesNotContain("uploads");
         });
   }
 

@@ -11,7 +11,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import quarry.meta.client.AsyncSession;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -43,7 +42,7 @@ final class ImportWriter {
 
   private final Semaphore readers = new Semaphore(MAX_READERS);
   private final Queue<Refused> refused = new ConcurrentLinkedQueue<>();
-  private final AsyncSession cluster;
+  private final QuarryClient client;
   private final StoredKeys stored;
   private final boolean overwrite;
   private final boolean blobsKept;
@@ -59,7 +58,7 @@ final class ImportWriter {
       boolean blobsKept,
       DeletedKeys deletes,
       Consumer<ImportCounts> counted) {
-    this.cluster = client.async();
+    this.client = client;
     this.stored = new StoredKeys(client, deletes);
     this.blobsKept = blobsKept;
     this.overwrite = overwrite;
@@ -140,8 +139,7 @@ final class ImportWriter {
     if (plan.ops.isEmpty()) {
       return completedFuture(null);
     }
-    return cluster
-        .batch(job.bucket, plan.ops)
+    return LargeObjects.batch(client, job.bucket, plan.ops)
         .handle(
             (_, thrown) -> {
               if (thrown != null) {

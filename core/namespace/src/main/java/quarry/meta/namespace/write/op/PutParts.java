@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
@@ -11,19 +13,31 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
- * Gives the object of a put its parts: those that an import lists, or those that it already has.
+ * Gives the object of a put its parts: those that an import lists or has uploaded, or those that it
+ * already has.
  */
 final class PutParts {
   private final ObjectRecord record;
   private final BlobSharing sharing;
 
+  /** The open upload that the record would be made of. */
+  private final RowKey upload;
+
   PutParts(ByteString bucket, ObjectRecord record) {
     this.record = record;
+    this.upload = UploadRows.key(bucket, record.getKey(), record.getUploadId());
     this.sharing = new BlobSharing(bucket);
   }
 
   void declare(ReadSet reads) {
     sharing.declare(reads);
+    if (mayEndUpload()) {
+      reads.exclusive(upload);
+    }
+  }
+
+  private boolean mayEndUpload() {
+    return record.getPartListCount() == 0 && record.getPartCount() > 0;
   }
 
   /**
@@ -57,6 +71,13 @@ final class PutParts {
                   txn.insert(PartRows.key(id, part.getNumber()), PartRows.encode(part, isCounted)));
       txn.insert(PartRows.PartSet.key(id), PartRows.PartSet.decode(null).encode());
       return record.toBuilder().setUploadId(id).setPartCount(record.getPartListCount()).build();
+    }
+    byte[] open = mayEndUpload() ? txn.get(upload) : null;
+    if (open != null
+        && Records.size(open) == record.getSize()
+        && Records.decode(open).getPartCount() == record.getPartCount()) {
+      txn.delete(upload);
+      return record;
     }
     ObjectRecord stored = old == null ? ObjectRecord.getDefaultInstance() : Records.decode(old);
     if (stored.getUploadId() != record.getUploadId() || stored.getSize() != record.getSize()) {
