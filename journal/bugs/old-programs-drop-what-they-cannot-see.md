@@ -24,6 +24,7 @@ An old program gets all of a record, entry or file, or is refused. `NewData` say
 - A marked scan is refused at the first page with new data, and a reader of full entries at the first such entry. Any other marked reader stops at a bucket's first upload, before it can miss any bytes. The old `backup` and `export` now print that refusal, where they used to call the store damaged.
 - `OldWriter` refuses a marked put that repeats an object without its attributes, also within a batch that moves it. It carries the time of placing over.
 - A native caller's marked put with `ifAbsent` and its own time, which is what the old `import` sends, is refused once the bucket may have had deletes.
+- `ArchivedOwners` refuses to bill from entries whose uploads an old archiver has already missed.
 - An export with new data has version 2, and an archive in a folder version 3. The export's first line is written last, into room that was left for it.
 
 ## Rejected

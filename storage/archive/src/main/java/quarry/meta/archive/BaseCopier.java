@@ -1,6 +1,7 @@
 package quarry.meta.archive;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,8 @@ import quarry.meta.sort.Background;
 final class BaseCopier {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
 
+  private static final int MAX_FAILED_READS = 3;
+
   private record Copy(
       long index,
       Runnable releasePin,
@@ -71,6 +75,7 @@ final class BaseCopier {
   private final BaseScan scan;
   private final DurableFiles disk;
   private final Executor thread;
+  private final AtomicInteger failedReads = new AtomicInteger();
   private @Nullable Copy copy;
   private boolean hasLostPin;
   private boolean mayHaveLeftovers = true;
@@ -263,20 +268,38 @@ final class BaseCopier {
         });
   }
 
+  /**
+   * It may be the only base for its moments. So it is deleted only if it can be read and is wrong
+   * twice, or if the disk has failed to give it in several attempts.
+   */
   private BaseFile readFinished(Point at, String clusterId) throws IOException {
+    boolean isReadable = false;
     try {
-      NewDataSearch search = new NewDataSearch();
-      BackupInfo found = BackupFile.read(folder.nextBase(), search);
-      if (!found.clusterId().equals(clusterId) || found.index() != at.index()) {
-        throw new IOException(folder.nextBase() + " is not the base at " + at);
+      try {
+        return parseFinished(at, clusterId);
+      } catch (IOException perhapsPassing) {
+        Files.copy(folder.nextBase(), OutputStream.nullOutputStream());
+        isReadable = true;
+        return parseFinished(at, clusterId);
       }
-      return describe(at, found, search);
     } catch (IOException e) {
-      if (!Thread.currentThread().isInterrupted()) {
+      if (!Thread.currentThread().isInterrupted()
+          && (isReadable || failedReads.incrementAndGet() >= MAX_FAILED_READS)) {
+        failedReads.set(0);
         Files.deleteIfExists(folder.nextBase());
       }
       throw e;
     }
+  }
+
+  private BaseFile parseFinished(Point at, String clusterId) throws IOException {
+    NewDataSearch search = new NewDataSearch();
+    BackupInfo found = BackupFile.read(folder.nextBase(), search);
+    if (!found.clusterId().equals(clusterId) || found.index() != at.index()) {
+      throw new IOException(folder.nextBase() + " is not the base at " + at);
+    }
+    failedReads.set(0);
+    return describe(at, found, search);
   }
 
   /** Retention will delete older bases on the strength of this one. */

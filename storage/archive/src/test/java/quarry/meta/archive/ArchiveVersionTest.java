@@ -3,6 +3,11 @@ package quarry.meta.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import quarry.meta.namespace.codec.UploadRows;
+import quarry.meta.namespace.codec.OtherRows;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangePage;
+import org.junit.jupiter.api.Test;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,6 +50,18 @@ class ArchiveVersionTest extends ArchiveFixture {
         .isEqualTo(manifest);
     assertThatThrownBy(() -> ManifestFormat.decode(ManifestFormat.forBucket(manifest), "it", false))
         .hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void anUploadThatAnOldArchiverDidNotHearOfIsNoBasisForABill() throws IOException {
+    ByteString name = ByteString.copyFromUtf8("logs");
+    ChangePage.Builder page = ChangePage.newBuilder();
+    page.addEntriesBuilder().addOtherRows(OtherRows.toWire(UploadRows.key(name, name, 1).bytes(), null));
+
+    assertThatThrownBy(() -> ArchivedOwners.requireChanges(page.build()))
+        .hasMessageContaining("left out its change of an upload");
+    page.getEntriesBuilder(0).addChangesBuilder().setKind(Change.Kind.UPLOAD);
+    ArchivedOwners.requireChanges(page.build());
   }
 
   private void writeNewData(boolean isRecord) {

@@ -66,6 +66,11 @@ public final class OtherRows {
             .build();
   }
 
+  /** Unlike {@link #asUpload}, it also takes a row's delete. */
+  public static boolean isUploadRow(StoredRow row) {
+    return kindOf(row) == RowKind.UPLOAD;
+  }
+
   public static boolean isPart(StoredRow row) {
     return kindOf(row) == RowKind.PART;
   }
