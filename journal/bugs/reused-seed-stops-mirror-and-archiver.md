@@ -29,4 +29,4 @@ Without TLS or `--dir`, a tool or consumer that is pointed at a restored cluster
 
 ## What remains
 
-A client whose first call names no cluster takes the first that answers. That includes `ledgerview adopt`, and the first start of a mirror or archiver.
+`ledgerview adopt`, and the first start of a mirror, take the first cluster that answers. Other clients [compare their seeds](write-reaches-another-cluster.md).

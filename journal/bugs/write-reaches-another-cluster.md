@@ -1,7 +1,7 @@
-# A write that was meant for one cluster takes effect in another
+# A write that was meant for one cluster took effect in another
 
 - **Kind:** lost data
-- **State:** open
+- **State:** narrowed
 - **Found by:** independent model-run testing of earlier leads
 - **Cases:** leads/put-goes-to-another-cluster-at-a-reused-seed, leads/versions-repeat-in-a-cluster-made-again
 
@@ -12,5 +12,27 @@
 
 ## Cause
 
-- The first greeting wins in `ClusterIdentity`.
-- `VersionGaps.gap` is 0 for a new log, so its versions repeat the old cluster's.
+- The first greeting won in `ClusterIdentity`.
+- `VersionGaps.gap` was 0 for a new log, so its versions repeated the old cluster's.
+
+## Fix
+
+- A client with several seeds, no TLS and no cluster id holds its first calls until each seed has greeted it or failed. `SeedComparison` refuses them if two clusters answer. A call that names its cluster, and a request for the directory, are not held, so [tools that resume](reused-seed-stops-mirror-and-archiver.md) still find their own.
+- A new log starts at a random version below 2^32. A stale version then matches a given record about once in four billion tries.
+
+## Rejected
+
+Following the majority of the seeds is a guess: two of three ports are as easily reused as one. Starting versions at a restore's 2^44 would add two more bytes to every record.
+
+## Cost
+
+Such a client connects once to every seed. A paused seed delays its first call by 100 ms, or by a second if at most half the seeds answer, and never by more than a quarter of the timeout.
+A version takes five bytes from a cluster's first write on. It used to reach that after 268 million writes, or after pauses before elections that add up to two minutes.
+
+## What remains
+
+Nothing shows another cluster if it is at every seed that answers in time. A mirror's first start, and `ledgerview adopt`, still take the first cluster that answers. TLS, `--dir` and `clusterId` rule both out.
+
+## Tests
+
+`SeedComparisonTest`, and `RestoredVersionsTest.twoNewLogsGiveOutDifferentVersionsThatStayShort`, which replaces a test that a new cluster counts from one.

@@ -31,9 +31,16 @@ class RestoredVersionsTest {
   }
 
   @Test
-  void aClusterThatWasNotRestoredCountsFromOne() {
+  void twoNewLogsGiveOutDifferentVersionsThatStayShort() {
     node.write(Requests.createBucket());
-    assertThat(put()).as("the bucket's id is the first number").isEqualTo(2);
+    long first = put();
+    node.log.clear();
+    node.crashAndLead(0);
+    node.write(Requests.createBucket());
+    long second = put();
+
+    assertThat(Math.abs(first - second)).isGreaterThan(1L << 20);
+    assertThat(Math.max(first, second)).isLessThan(1L << 33);
   }
 
   @Test

@@ -19,8 +19,13 @@ public final class ClusterIdentity {
   /** While there is no id: the cluster that every call has named, else empty; null before any. */
   private volatile @Nullable String sought;
 
+  /** Whether there is more to go by than a first greeting. See {@link SeedComparison}. */
+  private volatile boolean isConfirmed;
+
+  /** For a network that has only one cluster when the client starts. */
   public ClusterIdentity() {
     this("", false);
+    isConfirmed = true;
   }
 
   /**
@@ -31,6 +36,7 @@ public final class ClusterIdentity {
   public ClusterIdentity(String id, boolean certified) {
     this.id = new AtomicReference<>(id);
     this.certified = certified;
+    this.isConfirmed = certified || !id.isEmpty();
   }
 
   /** Returns the id, which is empty until one is given or a node has been reached. */
@@ -61,6 +67,14 @@ public final class ClusterIdentity {
     }
   }
 
+  boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  void confirm() {
+    isConfirmed = true;
+  }
+
   /** The cluster whose nodes are admitted, or empty for any. */
   String wanted() {
     return id().isEmpty() ? Objects.requireNonNullElse(sought, "") : id();
@@ -68,6 +82,9 @@ public final class ClusterIdentity {
 
   boolean admit(String clusterId) {
     String wanted = wanted();
+    if (clusterId.equals(sought) && clusterId.equals(wanted)) {
+      confirm();
+    }
     return (wanted.isEmpty() || wanted.equals(clusterId))
         && clusterId.equals(id.updateAndGet(known -> known.isEmpty() ? clusterId : known));
   }

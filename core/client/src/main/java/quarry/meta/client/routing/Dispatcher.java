@@ -155,6 +155,7 @@ public final class Dispatcher {
    */
   private void onForeign(String address, String clusterId) {
     foreign.add(address, clusterId, now);
+    router.seeds.onForeign(address, clusterId);
     Set<String> known = router.discovery.seedsAndVoters();
     Reply replaced =
         Replies.error(

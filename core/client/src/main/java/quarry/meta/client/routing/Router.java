@@ -18,6 +18,7 @@ final class Router {
   final Deadlines deadlines;
   final LoadShedding shedding;
   final LogSearches searches;
+  final SeedComparison seeds;
   final LeaderClock leaderClock = new LeaderClock();
 
   private final Remotes remotes;
@@ -61,6 +62,7 @@ final class Router {
     this.inFlight = inFlight;
     this.now = now;
     this.hedging = hedging;
+    this.seeds = new SeedComparison(options.seeds(), identity, remotes);
     this.shedding = new LoadShedding(now);
     this.deadlines = new Deadlines(now);
     this.session = new WriteSession(this::start, this::failWaitingWrites);
@@ -289,6 +291,9 @@ final class Router {
     }
     if (call.done) {
       return true;
+    }
+    if (!seeds.admits(call, now)) {
+      return call.done;
     }
     Link link;
     if (call.node != null) {

@@ -148,7 +148,7 @@ final class ScriptedCluster implements Network {
   /** The node that a new connection to an address reaches, if it is not that address's own. */
   final Map<String, String> reached = new LinkedHashMap<>();
 
-  final ClusterIdentity identity = new ClusterIdentity();
+  final ClusterIdentity identity;
   final Dispatcher dispatcher;
   final List<Long> closedSessions = new ArrayList<>();
   @Nullable Reply sessionDenial;
@@ -161,6 +161,11 @@ final class ScriptedCluster implements Network {
 
   /** Voters v1 to v3, and listeners from l1 up. */
   ScriptedCluster(int listeners, RoutingOptions options) {
+    this(listeners, options, new ClusterIdentity());
+  }
+
+  ScriptedCluster(int listeners, RoutingOptions options, ClusterIdentity identity) {
+    this.identity = identity;
     List.of("v1", "v2", "v3").forEach(name -> nodes.put(name, new Node(name)));
     for (int i = 1; i <= listeners; i++) {
       nodes.put("l" + i, new Node("l" + i));

@@ -38,7 +38,9 @@ final class VersionGaps {
   private static long gap(Totals last, long nowMs, LongSupplier random) {
     if (last.payloads() == 0) {
       // A restored state has no time, and every restore of one backup loads the same serial.
-      return last.serial() == 0 ? 0 : Math.floorMod(random.getAsLong(), MAX_RESTORE_GAP);
+      // A new log may be given the export of a cluster whose versions callers still hold.
+      return Math.floorMod(
+          random.getAsLong(), last.serial() == 0 ? MAX_UNTIMED_GAP : MAX_RESTORE_GAP);
     }
     long elapsedMs = nowMs - last.timeMs();
     if (elapsedMs < -CLOCK_SKEW_MS) {

@@ -1,0 +1,65 @@
+package quarry.meta.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.protocol.wire.ErrorCode.INVALID_ARGUMENT;
+import static quarry.meta.protocol.wire.ErrorCode.OK;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+
+/** A client without TLS or a cluster's id has only its seeds to go by. */
+class SeedComparisonTest {
+  private static final Request READ =
+      Request.newBuilder().setReadChanges(ReadChanges.getDefaultInstance()).build();
+  private static final Request WRITE =
+      Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();
+
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(
+          0, RoutingOptions.of(List.of("v1", "v2", "v3")), new ClusterIdentity("", false));
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v1", "v2", "v3", "v1 v2", "v2 v3"})
+  void nothingIsSentWhileTheSeedsAreOfTwoClusters(String taken) {
+    List.of(taken.split(" ")).forEach(seed -> cluster.node(seed).clusterId = "two");
+
+    assertThat(cluster.call(WRITE).code()).isEqualTo(INVALID_ARGUMENT);
+    assertThat(cluster.call(READ).code()).isEqualTo(INVALID_ARGUMENT);
+
+    assertThat(cluster.nodes.values())
+        .allMatch(node -> node.writes.isEmpty() && node.reads.isEmpty());
+  }
+
+  @Test
+  void aCallThatNamesItsClusterSettlesIt() {
+    cluster.node("v3").clusterId = "two";
+
+    assertThat(cluster.call(READ.toBuilder().setClusterId("one").build()).code()).isEqualTo(OK);
+    assertThat(cluster.call(WRITE).code()).isEqualTo(OK);
+  }
+
+  @Test
+  void seedsThatAreDownOrSilentAreNoReasonToRefuse() {
+    cluster.node("v2").dead = true;
+    cluster.node("v3").paused = true;
+
+    assertThat(cluster.call(WRITE).code()).isEqualTo(OK);
+  }
+
+  @Test
+  void aSeedThatIsTakenLaterIsOnlyDead() {
+    assertThat(cluster.call(WRITE).code()).isEqualTo(OK);
+    cluster.node("v3").kill();
+    cluster.node("v3").clusterId = "two";
+    cluster.node("v3").dead = false;
+    cluster.run(1000);
+
+    assertThat(cluster.call(WRITE).code()).isEqualTo(OK);
+  }
+}
