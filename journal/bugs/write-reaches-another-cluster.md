@@ -24,6 +24,8 @@
 
 Following the majority of the seeds is a guess: two of three ports are as easily reused as one. Starting versions at a restore's 2^44 would add two more bytes to every record.
 
+At first the leader drew the start itself. That lengthened the simulator's records too, and a story that copies a checkpoint at 200 bytes a second ran out of time. The node now draws it, so simulated logs still count from one.
+
 ## Cost
 
 Such a client connects once to every seed. A paused seed delays its first call by 100 ms, or by a second if at most half the seeds answer, and never by more than a quarter of the timeout.
@@ -35,4 +37,4 @@ Nothing shows another cluster if it is at every seed that answers in time. A mir
 
 ## Tests
 
-`SeedComparisonTest`, and `RestoredVersionsTest.twoNewLogsGiveOutDifferentVersionsThatStayShort`, which replaces a test that a new cluster counts from one.
+`SeedComparisonTest`, and `ClusterMadeAgainTest`.

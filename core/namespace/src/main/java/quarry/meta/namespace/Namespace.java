@@ -43,11 +43,13 @@ public final class Namespace implements AutoCloseable {
   private final Pins pins;
   private final Reads reads;
   private final LongSupplier random;
+  private final long firstVersion;
 
   /** Takes ownership of the store. */
   public Namespace(OrderedStore store, NamespaceOptions options) {
     this.state = new AppliedState(store, options.cacheBytes());
     this.random = options.random();
+    this.firstVersion = options.firstVersion();
     this.pins = new Pins(options.nanoClock(), random, options.maxPins());
     this.reads = new Reads(state, pins, new Tokens(options.clusterId()), options.maxReplyBytes());
   }
@@ -212,6 +214,10 @@ public final class Namespace implements AutoCloseable {
       pins.close();
       state.close();
     }
+  }
+
+  long firstVersion() {
+    return firstVersion;
   }
 
   LongSupplier random() {

@@ -14,6 +14,8 @@ import quarry.meta.protocol.Limits;
  *     differ between nodes and between restarts
  * @param maxReplyBytes past which a read is refused. Building a reply takes twice its size
  * @param maxPins how many pins it holds at once
+ * @param firstVersion a new log's versions lie above this. It must differ between clusters, since
+ *     one may import the export of another, whose versions callers still hold
  */
 public record NamespaceOptions(
     String clusterId,
@@ -21,10 +23,11 @@ public record NamespaceOptions(
     LongSupplier nanoClock,
     LongSupplier random,
     long maxReplyBytes,
-    int maxPins) {
-  /** For a heap that has room for any reply, and a voter's number of pins. */
+    int maxPins,
+    long firstVersion) {
+  /** For a heap that has room for any reply, a voter's number of pins, and versions from 1. */
   public NamespaceOptions(
       String clusterId, long cacheBytes, LongSupplier nanoClock, LongSupplier random) {
-    this(clusterId, cacheBytes, nanoClock, random, Limits.FRAME_BYTES, Pins.MAX_PINS);
+    this(clusterId, cacheBytes, nanoClock, random, Limits.FRAME_BYTES, Pins.MAX_PINS, 0);
   }
 }

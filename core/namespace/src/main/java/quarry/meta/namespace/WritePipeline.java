@@ -36,7 +36,14 @@ public final class WritePipeline {
    */
   public void lead(long epochNumber) {
     stepDown();
-    epoch = new Epoch(epochNumber, namespace.state(), host, limits, namespace.random());
+    epoch =
+        new Epoch(
+            epochNumber,
+            namespace.state(),
+            host,
+            limits,
+            namespace.random(),
+            namespace.firstVersion());
   }
 
   /** Answers every waiting write with OUTCOME_UNKNOWN if it was proposed, and else NOT_LEADER. */

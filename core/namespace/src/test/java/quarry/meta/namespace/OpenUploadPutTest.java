@@ -41,7 +41,8 @@ class OpenUploadPutTest {
     assertThat(put(record("k", 10, 2).setKeepModified(true))).isEqualTo(ErrorCode.OK);
 
     assertThat(node.stat("k"))
-        .extracting(ObjectRecord::getUploadId, ObjectRecord::getPartCount, ObjectRecord::getModifiedMs)
+        .extracting(
+            ObjectRecord::getUploadId, ObjectRecord::getPartCount, ObjectRecord::getModifiedMs)
         .containsExactly(id, 2, 500L);
     assertThat(abort()).isEqualTo(ErrorCode.NO_SUCH_UPLOAD);
     assertThat(LoggedChanges.of(node.log.getLast().bytes())).allMatch(c -> c.getFreesCount() == 0);

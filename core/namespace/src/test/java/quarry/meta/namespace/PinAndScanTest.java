@@ -281,7 +281,7 @@ class PinAndScanTest {
     byte[] stored = Records.encode(large.setEtag("e").build(), 1, 1);
     MemoryStore store = new MemoryStore();
     store.write(IntStream.range(1000, 2000).mapToObj(i -> row("k" + i, stored)).toList());
-    NamespaceOptions options = new NamespaceOptions("c", 0, () -> 0, () -> 1, 4 << 20, 1);
+    NamespaceOptions options = new NamespaceOptions("c", 0, () -> 0, () -> 1, 4 << 20, 1, 0);
     int objects = 0;
     try (Namespace small = new Namespace(store, options)) {
       Request open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance()).build();

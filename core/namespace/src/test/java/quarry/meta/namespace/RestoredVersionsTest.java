@@ -31,16 +31,9 @@ class RestoredVersionsTest {
   }
 
   @Test
-  void twoNewLogsGiveOutDifferentVersionsThatStayShort() {
+  void aClusterThatWasNotRestoredCountsFromOne() {
     node.write(Requests.createBucket());
-    long first = put();
-    node.log.clear();
-    node.crashAndLead(0);
-    node.write(Requests.createBucket());
-    long second = put();
-
-    assertThat(Math.abs(first - second)).isGreaterThan(1L << 20);
-    assertThat(Math.max(first, second)).isLessThan(1L << 33);
+    assertThat(put()).as("the bucket's id is the first number").isEqualTo(2);
   }
 
   @Test

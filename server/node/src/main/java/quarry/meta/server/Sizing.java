@@ -26,6 +26,9 @@ final class Sizing {
   /** A node that crashes replays up to twice this much, which takes up to five seconds. */
   private static final long MAX_BATCH_BYTES = 128 << 20;
 
+  /** Keeps a stored version within five bytes. */
+  private static final long MAX_FIRST_VERSION = 1L << 32;
+
   /** What the JVM takes beside its heap: classes, compiled code, stacks and socket buffers. */
   private static final long RUNTIME_BYTES = 192 << 20;
 
@@ -134,7 +137,8 @@ final class Sizing {
         maxReplyBytes(),
         isVoter()
             ? Pins.MAX_PINS
-            : (int) Math.min(heapBytes / HEAP_BYTES_PER_PIN, Pins.MAX_LISTENER_PINS));
+            : (int) Math.min(heapBytes / HEAP_BYTES_PER_PIN, Pins.MAX_LISTENER_PINS),
+        new SecureRandom().nextLong(MAX_FIRST_VERSION));
   }
 
   /** Most of what the JVM leaves, up to what holds every page of about 280 million keys. */

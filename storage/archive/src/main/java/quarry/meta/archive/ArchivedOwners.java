@@ -9,8 +9,8 @@ import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.StoredRow;
 
 /**
- * An archiver of release 0.3.0 that followed nodes of 0.4.0 kept the rows of owners and uploads, but
- * not the changes that bills go by.
+ * An archiver of release 0.3.0 that followed nodes of 0.4.0 kept the rows of owners and uploads,
+ * but not the changes that bills go by.
  */
 public final class ArchivedOwners {
   private ArchivedOwners() {}

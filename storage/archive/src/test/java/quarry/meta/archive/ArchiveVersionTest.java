@@ -3,19 +3,19 @@ package quarry.meta.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import quarry.meta.namespace.codec.UploadRows;
-import quarry.meta.namespace.codec.OtherRows;
-import quarry.meta.protocol.wire.Change;
-import quarry.meta.protocol.wire.ChangePage;
-import org.junit.jupiter.api.Test;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.wire.Manifest;
+import quarry.meta.namespace.codec.OtherRows;
+import quarry.meta.namespace.codec.UploadRows;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangePage;
 
 /** A folder has the version that release 0.3.0 reads only while that would miss nothing. */
 class ArchiveVersionTest extends ArchiveFixture {
@@ -56,7 +56,8 @@ class ArchiveVersionTest extends ArchiveFixture {
   void anUploadThatAnOldArchiverDidNotHearOfIsNoBasisForABill() throws IOException {
     ByteString name = ByteString.copyFromUtf8("logs");
     ChangePage.Builder page = ChangePage.newBuilder();
-    page.addEntriesBuilder().addOtherRows(OtherRows.toWire(UploadRows.key(name, name, 1).bytes(), null));
+    page.addEntriesBuilder()
+        .addOtherRows(OtherRows.toWire(UploadRows.key(name, name, 1).bytes(), null));
 
     assertThatThrownBy(() -> ArchivedOwners.requireChanges(page.build()))
         .hasMessageContaining("left out its change of an upload");

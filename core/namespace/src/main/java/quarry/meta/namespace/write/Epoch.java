@@ -42,13 +42,19 @@ public final class Epoch {
   private long heldBytes;
 
   public Epoch(
-      long number, AppliedState state, PipelineHost host, WriteLimits limits, LongSupplier random) {
+      long number,
+      AppliedState state,
+      PipelineHost host,
+      WriteLimits limits,
+      LongSupplier random,
+      long firstVersion) {
     this.state = state;
     this.host = host;
     this.limits = limits;
     EpochStart start = state.epochStart();
     Totals totals =
-        VersionGaps.skip(start.totals(), host.logMillis(start.totals().timeMs()), random);
+        VersionGaps.skip(
+            start.totals(), host.logMillis(start.totals().timeMs()), random, firstVersion);
     LeaderSessions sessions = new LeaderSessions(start.sessions(), limits, random, host.nanoTime());
     LeaderSettings settings = new LeaderSettings(start.settings());
     this.scans = new RangeScans(state, host, pending, limits.oldRecordBytes());

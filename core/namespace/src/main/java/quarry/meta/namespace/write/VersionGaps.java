@@ -30,17 +30,16 @@ final class VersionGaps {
   private VersionGaps() {}
 
   /** Returns the totals that a leader goes on from. */
-  static Totals skip(Totals last, long nowMs, LongSupplier random) {
-    long serial = last.serial() + gap(last, nowMs, random);
+  static Totals skip(Totals last, long nowMs, LongSupplier random, long firstVersion) {
+    boolean isNewLog = last.payloads() == 0 && last.serial() == 0;
+    long serial = isNewLog ? firstVersion : last.serial() + gap(last, nowMs, random);
     return new Totals(last.payloads(), last.timeMs(), serial, last.objects(), last.digest());
   }
 
   private static long gap(Totals last, long nowMs, LongSupplier random) {
     if (last.payloads() == 0) {
       // A restored state has no time, and every restore of one backup loads the same serial.
-      // A new log may be given the export of a cluster whose versions callers still hold.
-      return Math.floorMod(
-          random.getAsLong(), last.serial() == 0 ? MAX_UNTIMED_GAP : MAX_RESTORE_GAP);
+      return Math.floorMod(random.getAsLong(), MAX_RESTORE_GAP);
     }
     long elapsedMs = nowMs - last.timeMs();
     if (elapsedMs < -CLOCK_SKEW_MS) {
