@@ -4,14 +4,19 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.CopyOp;
+import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.QuarryClient;
 
 @Command(description = "Copy an object, atomically. The copy shares the object's blobs.")
@@ -81,11 +86,26 @@ final class CopyCommand extends ClientCommand {
         && (to.key().startsWith(from.key()) || from.key().startsWith(to.key()))) {
       throw new IllegalArgumentException(from + " and " + to + " overlap");
     }
+    UnaryOperator<String> targetOf = key -> to.key() + key.substring(from.key().length());
     new FolderBatches(client, output, from, "Copied")
-        .run(
-            key ->
-                copy(from.bucket(), key, to.key() + key.substring(from.key().length()))
-                    .in(to.bucket()));
+        .into(to)
+        .choosing(page -> onto.ifAbsent ? notYetCopied(client, page, to.bucket(), targetOf) : page)
+        .run(key -> copy(from.bucket(), key, targetOf.apply(key)).in(to.bucket()));
+  }
+
+  /** Lets a command that has failed be run again. Any other object at a target still fails it. */
+  private static List<ObjectInfo> notYetCopied(
+      QuarryClient client, List<ObjectInfo> page, String bucket, UnaryOperator<String> targetOf) {
+    List<String> keys = page.stream().map(ObjectInfo::key).map(targetOf).toList();
+    List<Optional<ObjectInfo>> targets = client.statMany(bucket, keys).value();
+    return IntStream.range(0, page.size())
+        .filter(i -> targets.get(i).filter(each -> hasSameData(each, page.get(i))).isEmpty())
+        .mapToObj(page::get)
+        .toList();
+  }
+
+  private static boolean hasSameData(ObjectInfo one, ObjectInfo other) {
+    return one.size() == other.size() && !one.etag().isEmpty() && one.etag().equals(other.etag());
   }
 
   private CopyOp copy(String fromBucket, String key, String to) {

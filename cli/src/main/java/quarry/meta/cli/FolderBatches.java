@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
@@ -26,9 +27,11 @@ final class FolderBatches {
   private final Output output;
   private final ObjectPath folder;
   private final String verb;
+  private UnaryOperator<List<ObjectInfo>> choice = UnaryOperator.identity();
   private String lastKey = "";
   private int batchKeys = Limits.BATCH_KEYS;
   private long objects;
+  private boolean isEmpty = true;
 
   /**
    * @param verb such as "Removed"
@@ -49,6 +52,23 @@ final class FolderBatches {
     run(DeleteOp::of);
   }
 
+  /** Leaves out the folder's own marker if it would get an empty key in that other folder. */
+  FolderBatches into(ObjectPath target) {
+    if (target.key().isEmpty() && !folder.key().isEmpty()) {
+      lastKey = folder.key();
+      if (session.stat(folder.bucket(), folder.key()).object().isPresent()) {
+        output.err().println("Left out " + folder + ", since a bucket's root has no marker");
+      }
+    }
+    return this;
+  }
+
+  /** Does the operation only to those objects of each page that this function returns. */
+  FolderBatches choosing(UnaryOperator<List<ObjectInfo>> wanted) {
+    choice = wanted;
+    return this;
+  }
+
   /** Goes through the folder once, in order, and prints the result. */
   void run(Function<String, Op> operation) {
     refuseMigration();
@@ -67,7 +87,7 @@ final class FolderBatches {
     }
     output.print(
         () ->
-            objects == 0
+            isEmpty
                 ? "There is nothing under " + folder
                 : done() + ", atomic by batch, by index " + session.index(),
         () -> Output.object().put("objects", objects).put("index", session.index()));
@@ -95,14 +115,18 @@ final class FolderBatches {
   private boolean nextBatch(Function<String, Op> operation) {
     ListQuery query = ListQuery.of(folder.bucket()).prefix(folder.key()).startAfter(lastKey);
     for (int tries = 1; ; ) {
-      List<String> keys = firstKeys(query);
-      if (keys.isEmpty()) {
+      List<ObjectInfo> page = firstObjects(query);
+      if (page.isEmpty()) {
         return false;
       }
+      List<String> keys = choice.apply(page).stream().map(ObjectInfo::key).toList();
       try {
-        session.batch(folder.bucket(), keys.stream().map(operation).toList());
+        if (!keys.isEmpty()) {
+          session.batch(folder.bucket(), keys.stream().map(operation).toList());
+        }
         objects += keys.size();
-        lastKey = keys.getLast();
+        lastKey = page.getLast().key();
+        isEmpty = false;
         return true;
       } catch (QuarryException e) {
         if (e.code() == ErrorCode.INVALID_ARGUMENT && keys.size() > 1) {
@@ -115,10 +139,10 @@ final class FolderBatches {
   }
 
   /** A page may be empty though more follow. */
-  private List<String> firstKeys(ListQuery query) {
+  private List<ObjectInfo> firstObjects(ListQuery query) {
     for (ListPage page : session.listAll(query)) {
       if (!page.objects().isEmpty()) {
-        return page.objects().stream().limit(batchKeys).map(ObjectInfo::key).toList();
+        return page.objects().stream().limit(batchKeys).toList();
       }
     }
     return List.of();

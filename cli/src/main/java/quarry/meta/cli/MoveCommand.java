@@ -70,6 +70,7 @@ final class MoveCommand extends ClientCommand {
       }
     }
     new FolderBatches(client, output, from, "Moved")
+        .into(to)
         .run(key -> rename(key, to.key() + key.substring(from.key().length())));
   }
 

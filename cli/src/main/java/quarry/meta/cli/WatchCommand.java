@@ -100,7 +100,14 @@ final class WatchCommand extends ClientCommand {
     output.err().println("Watching after " + position.token());
     noteShown();
     // The entry in which the cursor stands may have nothing that the nodes' filter would pass.
-    follow(client, filter, false, () -> position.changesSeen() > 0);
+    try {
+      follow(client, filter, false, () -> position.changesSeen() > 0);
+    } catch (QuarryException e) {
+      // Only a filtered watch can have shown such an entry, and its cursor stands just before it.
+      if (!e.needsObjectModel() || filter.bucket().isEmpty()) {
+        throw e;
+      }
+    }
     try {
       follow(client, filter, !filter.bucket().isEmpty(), () -> true);
     } catch (QuarryException e) {

@@ -50,6 +50,43 @@ class UploadsTest {
   }
 
   @Test
+  void aBatchAcrossBucketsCountsOnlyThePartsThatAnObjectUses() {
+    node.write(Requests.createBucket().setBucket("other"));
+    long id = begin("k");
+    Part last = part(Limits.PARTS, "last");
+    node.write(putPart("k", id, part(1, "unused")));
+    node.write(putPart("k", id, last));
+    node.write(complete("k", id, List.of(last)));
+    Write.Builder write = Requests.write();
+    write.getBatchBuilder().addOpsBuilder().getDeleteBuilder().setKey(utf8("k"));
+    ObjectRecord.Builder elsewhere =
+        write
+            .getBatchBuilder()
+            .addOpsBuilder()
+            .setBucket("other")
+            .getPutBuilder()
+            .getRecordBuilder();
+
+    elsewhere.setKey(utf8("n")).setEtag("e").setLocation(last.getLocation());
+    assertThat(node.write(write).getMessage()).contains("collector would free it");
+    elsewhere.setLocation(utf8("unrelated"));
+    assertThat(node.write(write).getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void aShortDiskLetsARenameReplaceAMultipartObject() {
+    String key = "k".repeat(200);
+    long id = begin(key);
+    node.write(complete(key, id, putParts(key, id, 2)));
+    node.write(Requests.write().setPut(Requests.putOf("small", "e")));
+    node.spaceProblem = "the disk is full";
+    Write.Builder rename = Requests.write();
+    rename.getRenameBuilder().setKey(utf8("small")).setTo(utf8(key));
+
+    assertThat(node.write(rename).getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
   void tenThousandPartsCompleteWithoutBeingReadAndAreFreedInStepsAcrossLeaders() {
     long id = begin("k");
     List<Part> parts = putParts("k", id, Limits.PARTS);

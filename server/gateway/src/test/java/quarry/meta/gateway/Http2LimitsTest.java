@@ -6,6 +6,8 @@ import static quarry.meta.gateway.Http2Frames.post;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.meta.gateway.http.Drain;
 import quarry.meta.protocol.ChannelBudgets;
@@ -99,7 +101,9 @@ class Http2LimitsTest extends Http2Fixture {
   void uploadsShareTheNodesMemoryAndAResetGivesItBack() {
     frames.head(1, post("batch", "writer").setInt("content-length", LARGE), END_HEADERS);
     frames.head(3, post("batch", "writer").setInt("content-length", LARGE), END_HEADERS);
-    assertThat(exchange()).containsExactly("3: 503", "3: body", "3: NO_ERROR");
+    assertThat(exchange()).containsExactly("3: 503", "3: body");
+    pass(1);
+    assertThat(exchange()).containsExactly("3: NO_ERROR");
 
     frames.reset(1);
     exchange();
@@ -186,8 +190,15 @@ class Http2LimitsTest extends Http2Fixture {
   void aRequestThatIsRefusedBeforeItsBodyGivesUpItsStream() {
     for (int id = 1; id < 1000; id += 2) {
       frames.head(id, post("put", "wrong").add("expect", "100-continue"), END_HEADERS);
-      assertThat(exchange()).containsExactly(id + ": 401", id + ": body", id + ": NO_ERROR");
+      // The eight newest are spared for a moment, since curl 7.88 drops an answer that is reset.
+      List<String> expected = new ArrayList<>(List.of(id + ": 401", id + ": body"));
+      if (id > 16) {
+        expected.add((id - 16) + ": NO_ERROR");
+      }
+      assertThat(exchange()).isEqualTo(expected);
     }
+    pass(1);
+    assertThat(exchange()).hasSize(8).allMatch(frame -> frame.endsWith("NO_ERROR"));
     frames.data(999, KEY, true).request(1001, post("stat", "writer"), KEY);
 
     assertThat(exchange()).isEmpty();

@@ -83,6 +83,25 @@ class S3ConditionsTest extends S3Fixture {
   }
 
   @Test
+  void aCopyWhoseResultLacksTheEtagNamesTheIndexOfItsWrite() {
+    node.script(
+        request ->
+            request.hasStat()
+                ? Replies.ok(9, EMPTY)
+                : Replies.ok(5, WriteResult.newBuilder().setVersion(5).build()));
+
+    var copied =
+        s3.copyObject(
+            r ->
+                r.sourceBucket(BUCKET)
+                    .sourceKey("a")
+                    .destinationBucket(BUCKET)
+                    .destinationKey("k"));
+
+    assertThat(copied.sdkHttpResponse().firstMatchingHeader("x-quarry-index")).hasValue("5");
+  }
+
+  @Test
   void theHeadOfAPartShowsTheRecordThatWasReadWithIt() {
     ObjectRecord old = EMPTY.toBuilder().setSize(9).setUploadId(3).setPartCount(1).build();
     PartPage page =

@@ -154,6 +154,48 @@ class CopyInterfacesTest {
   }
 
   @Test
+  void aCopyOfAFolderOntoAbsentKeysPassesOverItsOwnCopiesAndNoOthers() {
+    client.batch(
+        from, List.of(CopyOp.of("a", "d/x"), CopyOp.of("a", "d/y"), CopyOp.of("a", "d/z")));
+    cli.ok("cp", from + "/d/x", to + "/e/x");
+    client.put(to, PutOp.of("f/y", 1, "another"));
+
+    assertThat(cli.ok("cp", "-r", "--if-absent", from + "/d", to + "/e").out())
+        .contains("Copied 2 objects");
+    assertThat(cli.run("cp", "-r", "--if-absent", from + "/d", to + "/f").code()).isEqualTo(4);
+    assertThat(client.stat(to, "f/y").object().orElseThrow().etag()).isEqualTo("another");
+  }
+
+  @Test
+  void aFolderWithAMarkerGoesToABucketsRoot() {
+    client.batch(from, List.of(PutOp.of("d/", 0, "e"), CopyOp.of("a", "d/x")));
+
+    assertThat(cli.ok("cp", "-r", from + "/d", to).err()).contains("Left out " + from + "/d/");
+    cli.ok("mv", "-r", from + "/d", from);
+
+    assertThat(client.stat(to, "x").object()).isPresent();
+    assertThat(client.stat(from, "x").object()).isPresent();
+  }
+
+  @Test
+  void aFilteredWatchResumesInsideAnEntryThatSharesBlobsElsewhere() {
+    String plain = "plain-" + start;
+    client.createBucket(plain);
+    long before = client.readIndex();
+    client.batch(
+        plain,
+        List.of(
+            PutOp.of("1", 1, "e"), CopyOp.of("a", "b").from(from).in(to), PutOp.of("2", 1, "e")));
+    String cursor =
+        cli.ok("watch", plain, "--after", before, "--trust-index", "--limit", 1, "--json")
+            .json()
+            .get("cursor")
+            .asText();
+
+    assertThat(cli.ok("watch", plain, "--after", cursor, "--limit", 1).out()).contains("/2");
+  }
+
+  @Test
   void anImportStoresNothingWhereTheBlobsWouldBeCountedOtherwise(@TempDir Path dir)
       throws IOException {
     client.createBucket("filled");

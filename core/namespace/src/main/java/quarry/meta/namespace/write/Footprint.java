@@ -1,6 +1,7 @@
 package quarry.meta.namespace.write;
 
 import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.RowScope;
 
 /** What the changes of one transaction cost in the change stream, on disk and in memory. */
@@ -16,7 +17,9 @@ final class Footprint {
   /** Takes a change with its whole old value. */
   void add(Effect change) {
     hold(change);
-    if (!RowScope.DATA.includes(change.key().bytes())) {
+    // A removal's row is only a note to free more.
+    if (!RowScope.DATA.includes(change.key().bytes())
+        || change.key().kind() == RowKind.PART_REMOVAL) {
       return;
     }
     byte[] before = change.before();

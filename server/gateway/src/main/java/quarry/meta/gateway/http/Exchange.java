@@ -88,6 +88,11 @@ public final class Exchange {
     return index;
   }
 
+  /** For an answer that reflects an earlier reply than the last. */
+  public void setIndex(long reflected) {
+    index = reflected;
+  }
+
   /** What the node was asked, while its reply is being answered. */
   public Request request() {
     return asked;

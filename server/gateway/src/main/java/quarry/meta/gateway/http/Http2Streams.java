@@ -1,5 +1,7 @@
 package quarry.meta.gateway.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,11 +33,18 @@ final class Http2Streams extends Http2EventAdapter {
   /** A long body is written in pieces, which tells how far it has got. */
   private static final int PIECE_BYTES = 128 << 10;
 
+  /** Answered streams that the caller has not ended keep their places for a moment. */
+  private static final int MAX_LINGERING = 8;
+
+  private static final int LINGER_MS = 500;
+
   private final Http2Codec codec;
   private final ConnectionContext caller;
   private final ConnectionBudget budget;
   private final Http2Connection.PropertyKey key;
   private final ArrayDeque<Stream> deferred = new ArrayDeque<>(0);
+  private final ArrayDeque<Http2Stream> lingering = new ArrayDeque<>(0);
+  private boolean isResetDue;
   private int unfinished;
   private long paidBytes;
 
@@ -115,6 +124,25 @@ final class Http2Streams extends Http2EventAdapter {
       stream.onClosed();
     }
     codec.closeIfDone();
+  }
+
+  /** curl 7.88 drops an answer if a reset comes right behind it. */
+  private void resetSoon(Http2Stream answered) {
+    lingering.add(answered);
+    if (lingering.size() > MAX_LINGERING) {
+      codec.reset(lingering.removeFirst(), Http2Error.NO_ERROR);
+    }
+    if (!isResetDue) {
+      isResetDue = true;
+      var _ = caller.channel.eventLoop().schedule(this::resetLingering, LINGER_MS, MILLISECONDS);
+    }
+  }
+
+  private void resetLingering() {
+    isResetDue = false;
+    while (!lingering.isEmpty()) {
+      codec.reset(lingering.removeFirst(), Http2Error.NO_ERROR);
+    }
   }
 
   private final class Stream implements Exchange.Sender {
@@ -287,7 +315,8 @@ final class Http2Streams extends Http2EventAdapter {
       if (--holders == 0) {
         unfinished--;
         if (state.state().remoteSideOpen()) {
-          codec.reset(state, Http2Error.NO_ERROR);
+          finishReceiving();
+          resetSoon(state);
         }
       }
     }

@@ -87,6 +87,7 @@ final class ObjectCopy {
       respond(result, result.getEtag());
       return;
     }
+    Runnable restoreIndex = call.keepIndex();
     call.ask(
         Request.newBuilder()
             .setStat(Stat.newBuilder().setBucket(request.bucket()).setKey(request.key())),
@@ -95,6 +96,7 @@ final class ObjectCopy {
           if (target.getVersion() != result.getVersion()) {
             throw ReplyErrors.outcomeUnknown();
           }
+          restoreIndex.run();
           respond(result, target.getEtag());
         },
         _ -> {

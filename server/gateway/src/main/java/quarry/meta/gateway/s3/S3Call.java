@@ -65,6 +65,12 @@ final class S3Call {
         });
   }
 
+  /** Returns a step that makes the answer name the index of the last reply so far, again. */
+  Runnable keepIndex() {
+    long index = exchange.index();
+    return () -> exchange.setIndex(index);
+  }
+
   private Request build(Request.Builder question) {
     return question.setRequireComplete(isProxied()).build();
   }

@@ -1,7 +1,5 @@
 package quarry.meta.namespace.write.op;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import quarry.meta.namespace.codec.Keys;
@@ -152,14 +151,9 @@ final class BlobMoves {
     counting.removeIf(each -> buckets.size() == 1 || !new BlobSharing(each).countsBlobs(txn));
     List<Dropped> atRisk =
         dropped.stream().filter(old -> !mayPass(old.bucket, takers, counting)).toList();
-    Map<KeyRange, Integer> limits =
-        loadParts(atRisk.stream().filter(old -> old.record.getUploadId() != 0).toList(), txn);
+    loadParts(atRisk.stream().filter(old -> old.record.getUploadId() != 0).toList(), txn);
     for (Dropped old : atRisk) {
-      Stream<Part> parts =
-          old.record.getUploadId() == 0
-              ? Stream.empty()
-              : txn.range(old.parts(), requireNonNull(limits.get(old.parts()))).values().stream()
-                  .map(PartRows::decode);
+      Stream<Part> parts = old.record.getUploadId() == 0 ? Stream.empty() : partsOf(old, txn);
       for (ByteString blob : blobs(old.record, parts)) {
         if (!mayPass(old.bucket, takersByBlob.getOrDefault(blob, Set.of()), counting)) {
           throw old.refusal(
@@ -170,26 +164,43 @@ final class BlobMoves {
     }
   }
 
-  /** Returns how many rows hold each object's parts, among which unused ones may still lie. */
-  private static Map<KeyRange, Integer> loadParts(List<Dropped> objects, Transaction txn)
-      throws WriteRefusal {
+  private static void loadParts(List<Dropped> objects, Transaction txn) throws WriteRefusal {
     txn.load(objects.stream().map(old -> PartRows.PartSet.key(old.record.getUploadId())).toList());
-    Map<KeyRange, Integer> limits = new LinkedHashMap<>();
+    Map<KeyRange, Integer> ranges = new LinkedHashMap<>();
+    List<RowKey> rows = new ArrayList<>();
     int total = 0;
     for (Dropped old : objects) {
-      byte[] partSet = txn.get(PartRows.PartSet.key(old.record.getUploadId()));
-      int rows =
-          Math.max(old.record.getPartCount(), PartRows.PartSet.decode(partSet).used().length());
-      limits.put(old.parts(), rows);
-      total += rows;
+      total += old.record.getPartCount();
       if (total > Limits.PARTS) {
         throw old.refusal(
             "a batch that puts locations into another bucket may drop %d parts, unless the buckets have countBlobs; use separate batches"
                 .formatted(Limits.PARTS));
       }
+      List<RowKey> chosen = chosenParts(old, txn);
+      if (chosen.isEmpty()) {
+        ranges.put(old.parts(), old.record.getPartCount());
+      }
+      rows.addAll(chosen);
     }
-    txn.loadRanges(limits);
-    return limits;
+    txn.load(rows);
+    txn.loadRanges(ranges);
+  }
+
+  private static Stream<Part> partsOf(Dropped old, Transaction txn) {
+    List<RowKey> chosen = chosenParts(old, txn);
+    Stream<byte[]> rows =
+        chosen.isEmpty()
+            ? txn.range(old.parts(), old.record.getPartCount()).values().stream()
+            : chosen.stream().map(txn::get).filter(Objects::nonNull);
+    return rows.map(PartRows::decode);
+  }
+
+  /** Empty if the object uses every part of its upload. Otherwise unused ones may lie between. */
+  private static List<RowKey> chosenParts(Dropped old, Transaction txn) {
+    long id = old.record.getUploadId();
+    return PartRows.PartSet.decode(txn.get(PartRows.PartSet.key(id))).used().stream()
+        .mapToObj(number -> PartRows.key(id, number))
+        .toList();
   }
 
   private static boolean mayPass(
