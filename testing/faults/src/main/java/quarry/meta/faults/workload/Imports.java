@@ -8,9 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -71,9 +69,7 @@ final class Imports implements Chore {
   /** Racing writes that have yet to be. Each is repeated until it is, and no import can undo it. */
   private final List<Row> racing = new ArrayList<>();
 
-  /** Each key's newest row so far. A racing write counts as later than any row. */
-  private final Map<String, Long> latestMs = new HashMap<>();
-
+  private final DueReports reports = new DueReports();
   private @Nullable Instant migratingSince;
   private int files;
   private long startUs;
@@ -108,7 +104,7 @@ final class Imports implements Chore {
     }
     Output output = runAmongWrites(command);
     desk.require(isAllowed(output, isLast), "import", output);
-    if (output.code() == 0) {
+    if (reports.areIn(output)) {
       readBack(isLast);
     }
   }
@@ -126,8 +122,8 @@ final class Imports implements Chore {
     }
   }
 
-  private static boolean isAllowed(Output output, boolean isLast) {
-    return output.code() == 0 || (!isLast && RESUMABLE.contains(output.code()));
+  private boolean isAllowed(Output output, boolean isLast) {
+    return reports.areIn(output) || (!isLast && RESUMABLE.contains(output.code()));
   }
 
   private void writeFile() throws IOException {
@@ -151,16 +147,12 @@ final class Imports implements Chore {
         .limit(migratingSince == null ? 0 : RACING_DELETES)
         .forEach(row -> racing.add(Row.deletionOf(row.key())));
     Collections.shuffle(racing, random);
-    racing.forEach(row -> latestMs.put(row.key(), Long.MAX_VALUE));
-    Files.write(file, given.stream().map(this::lineOf).toList());
-  }
-
-  /** A plain row that is older than its key may be an undelete, so such a row gives its arrival. */
-  private String lineOf(Row row) {
-    ObjectNode line = History.JSON.<ObjectNode>valueToTree(row).put("bucket", bucket);
-    boolean isOlder = latestMs.merge(row.key(), row.modifiedMs(), Math::max) > row.modifiedMs();
-    return (isOlder && migratingSince != null ? line.put("placedMs", row.modifiedMs()) : line)
-        .toString();
+    reports.expect(given, racing, migratingSince != null);
+    Files.write(
+        file,
+        given.stream()
+            .map(row -> History.JSON.<ObjectNode>valueToTree(row).put("bucket", bucket).toString())
+            .toList());
   }
 
   private Output runAmongWrites(List<String> command) throws InterruptedException {

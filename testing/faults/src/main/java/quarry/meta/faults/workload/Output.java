@@ -19,6 +19,7 @@ record Output(int code, String text) {
   /** The codes that docs/reference/cli.md gives. */
   static final int FAILED = 1;
 
+  static final int CONFLICT = 4;
   static final int UNAVAILABLE = 5;
   static final int OUTCOME_UNKNOWN = 6;
   static final int PARTLY_DONE = 8;
