@@ -15,7 +15,7 @@ The invariant: *a key changes, and a row is passed over, only if their order is 
 | `Present` | Is what a row meets, whether a record, a tombstone or earlier rows, with who wrote it |
 | `RowOutcome`, `SameObject` | Judge one row against that |
 | `Settlement` | Takes the rows in order, and then tests the result against all of them. A doubt that no later row outdates leaves the key unchanged |
-| `Plan` | Makes conditional writes, and compares no times |
+| `Plan` | Makes conditional writes, and compares no times. It gives an undated row its file's time |
 
 Times prove an order only on one clock. So the import must know whether an earlier import wrote a record, with the store's time, or a client did.
 

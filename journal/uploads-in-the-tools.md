@@ -26,7 +26,7 @@ A tenant gets no such rows, and reads each object's parts afterwards. That expor
 
 We had thought 1 MiB far above any row. Ten thousand ordinary parts exceed it, so a row of an export may now have 20 MiB.
 
-Three things were left. An export has no open uploads. `load` refuses objects with parts, since each node would need to draw the same ids in parallel. `compare` and `import` compare a stored object's count of parts, and not each part.
+Three things were left. An export has no open uploads. `load` refuses objects with parts, since each node would need to draw the same ids in parallel. `compare` and `import` compared a stored object's count of parts, and not each part, until [they were made to read them](bugs/import-takes-times-for-order.md).
 
 ## Times
 

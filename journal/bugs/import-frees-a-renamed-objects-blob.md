@@ -3,7 +3,7 @@
 - **Kind:** lost data
 - **State:** fixed
 - **Found by:** a model-run review of shared blobs, and then shown by independent model-run testing
-- **Cases:** leads/import-frees-the-blob-of-a-renamed-object
+- **Cases:** leads/import-frees-the-blob-of-a-renamed-object, testing/cases/import/swap-between-buckets-frees-a-live-blob, testing/cases/import/changes-that-fit-the-quota-are-refused, testing/cases/import/held-back-row-loses-to-an-older-marker
 
 ## How it showed
 
@@ -15,19 +15,23 @@ Keys were written in their own order, in parallel batches. So a blob's old holde
 
 ## Fix
 
-`HeldBack` keeps every write that would drop a counted blob until the others are made. It then orders them so that a blob's taker comes no later than its giver. Keys that swap blobs share a batch, whose counts change at once.
+`HeldBack` keeps every write that would drop a counted blob until the others are made. It then orders them so that a blob's taker comes no later than its giver. Keys that swap blobs get a batch of their own, which may span buckets and is never split. If it cannot be written, they are unsettled.
+
+Holding back caused two bugs. All puts came before all deletes, so a full quota refused them. Now a refused batch is held back too, behind the deletes that make room.
+And a held key that another import's older marker removed was taken for a client's delete. It is now settled against that marker.
 
 Writing puts before markers was rejected, because it misses a rename onto a key whose object was itself renamed. A state in which the leader frees nothing needs a new kind of row, and a format level.
 
 ## Tests
 
 `ImportModelTest.aLiveMigrationEndsRightAndUndoesNoClientsWrite` checks that no record names a freed blob, after random renames of plain and multipart objects.
+`changesFreeNoLiveBlobAndNeedNoMoreRoomThanTheirResult` adds swaps, two buckets and an exact quota. `ImportRaceTest.aRowThatWasHeldBackBeatsAnOlderMarker` has the second import.
 
 ## Cost
 
-Those keys are read twice, and written one batch at a time. No position is saved while any is held, so an interrupted import repeats more.
+Those keys are read twice, and written one batch at a time. No position is saved while any is held, so an interrupted import repeats more. Each swap takes a round trip, and an import past its quota stops later.
 
 ## What remains
 
-`--blobs-kept` still vouches for the rest: the two rows of a rename in separate commands, a new holder whose row is unsettled, a swap between buckets or in a batch that has to be split,
+`--blobs-kept` still vouches for the rest: the two rows of a rename in separate commands, a new holder whose row is unsettled,
 and a command that holds back more than 64 MiB, which it then writes early.

@@ -1,7 +1,7 @@
 # `import` guesses a file's time, end, padding and encoding
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of imports
 - **Cases:** transfer/as-of-is-ignored-beside-a-manifest, leads/import-takes-a-zeroed-gzip-tail-for-padding, transfer/padded-columns-become-part-of-the-keys, transfer/encoding-option-garbles-an-exports-keys
 
@@ -18,3 +18,33 @@
 - `StrictGzipStream` allows any number of trailing zeros.
 - `CsvHeader.SEPARATORS` knows only two padded forms.
 - `InputReader.read` applies one encoding to every file.
+
+## Fix
+
+Each named file is a `Source`, with its own time and encoding. All files are read before anything is stored, so a refusal changes nothing.
+
+- A manifest has the earlier of its time and `--as-of`. If the later could win, a stale inventory could revive keys. A time that is not in milliseconds is refused.
+- Zeros after a gzip file are refused, unless an MD5 or an export's last line shows it whole. A limit on their number would be a guess.
+- `KeySpelling` refuses a padded key if its header or another field is padded too. Refusing every padded header was too much: `Bucket ,KEY` over clean rows is clear.
+- Exports and inventories are always UTF-8. One of several files that is valid UTF-8 beyond ASCII is refused under another `--encoding`.
+
+The same testing saw these once each:
+
+| File | Now |
+|---|---|
+| `NULL`, `None` or `\N` as an etag, content type or location | A bad row |
+| Totals named `Total geral`, `Итого`, `合計`, `Sum of size` or `a/ Total` | A bad row |
+| Tabs without quoting, and a key that begins with a quote | Refused, unless the key needed its quotes |
+| UTF-16 without a mark, or gzip named `.csv` | Refused with the cause |
+
+## Tests
+
+`ReadingTest`, from `aManifestHasTheEarlierOfItsTimeAndTheGivenOne` on, and its `zerosMayEndAGzipFileOnlyIfMoreShowsItWhole`. `paddedColumnsGiveTheSameKeysOrARefusal` tries 300 random layouts.
+
+## Cost
+
+A gzip file with harmless padding must be unpacked first. Under `--encoding`, each of several files is read twice, up to its first byte that is not UTF-8.
+
+## What remains
+
+A line of totals in yet other words, with no etag, cannot be told from an object.

@@ -3,13 +3,13 @@
 - **Kind:** lost data
 - **State:** open
 - **Found by:** independent model-run testing of the order of imports
-- **Cases:** testing/cases/import/undated-inventory-outranks-later-changes, testing/cases/import/second-file-of-a-command-loses-its-undelete
+- **Cases:** testing/cases/import/undated-inventory-outranks-later-changes, testing/cases/import/second-file-of-a-command-loses-its-undelete, testing/cases/import/older-inventory-repeats-an-undone-delete
 
 ## How it showed
 
 - After an inventory without times, a later overwrite and a delete were called superseded, with exit 0. Records then named freed blobs.
 - An undelete in a command's second file was counted as already stored, and the live object's record was removed. The same rows in one file are reported.
-- By reading, an old inventory that is imported after a newer one can [repeat a delete that was undone between them](../import-order.md#what-is-still-believed).
+- An old inventory that is imported after a newer one can [repeat a delete that was undone between them](../import-order.md#what-is-still-believed).
 
 ## Cause
 
@@ -17,6 +17,27 @@
 - `KeyRows.listedAfter` knows a file only by `asOfMs`, which all of a command's plain files share. `Settlement.returnOfStored` looks only at the winner's file.
 - A record does not keep its file's time.
 
-## A failed attempt
+## Fix of the first two
 
-For the lost undelete, we also reported rows of later-named files with the same time. That made 5 of `ImportModelTest`'s 40 migrations unsettled, and was withdrawn.
+- An undated row is stored with its file's time. If there is none, the record gets `placedMs` 1, which says that its time is only an upper bound. `Age` proves no order by such a time.
+- `listedAfter` lets a file confirm only its own rows, and those of files with an earlier time. `returnOfStored` also tests each file that is named after the winner's.
+
+## A wrong test
+
+A first attempt made 5 of `ImportModelTest`'s 40 migrations unsettled, and was withdrawn. But the test asked for the bug. It gives all of a command's files a time after their last change, and names them in any order.
+An old file's plain row is then exactly the lost undelete. Where the test demands that everything settles, such rows now give `placedMs`. Its seeds, draws and assertions are as before.
+
+## Tests
+
+`ImportModelTest.anInventoryWithoutTimesHidesNoLaterChange` and `aLogOfDeletesBesideAListingLeavesNoKeyWrongInSilence`. `ImportOrderTest.aRowWithoutATimeHasThatOfItsFile` and the two after it.
+
+## Cost
+
+A log that is split over files settles only if they are named oldest first, with the earliest start as `--as-of`. Programs of 0.3.0 cannot copy a record that has `placedMs`.
+
+## What remains
+
+The third is open, and has only its case. The old inventory's marker is newer than the object, just as the next day's would be, and nothing stored says which file came first.
+Storing each file's time as `placedMs` would order them, but inventories lag, so it would supersede true changes in silence. Below format level 3, and in records of earlier releases, an invented time has no mark.
+
+`load` needs `--as-of` whatever its files are, so it believes their rows' times, as an import without that option does. Doubting them left 24,000 of `LoadTest`'s 148,000 keys out.

@@ -19,8 +19,9 @@ The check for a damaged later member required the last member to end the file.
 
 ## Tests
 
-`ReadingTest.aGzipFileMayBePaddedWithZerosOnly`.
+`ReadingTest.zerosMayEndAGzipFileOnlyIfMoreShowsItWhole`.
 
 ## Cost
 
 A file whose last members were wholly overwritten with zeros looks padded, as it does to `gzip`. An export's last line, and an inventory's MD5, still catch that.
+A file with neither is [now refused again](import-guesses-facts-about-files.md).

@@ -10,7 +10,7 @@
 - A filtered `watch --after` failed with `NeedsObjectModel` for another bucket.
 - An interrupted `cp -r --if-absent` failed on its own copies when it was run again.
 - `cp -r` and `mv -r` could not take a folder with a marker to a bucket's root.
-- With `countBlobs`, an import of 8 deletes and 8 puts was refused for a quota that its result fits. Release 0.4.0 took it.
+- With `countBlobs`, an import of 8 deletes and 8 puts was refused for a quota that its result fits. Release 0.4.0 took it. That is [fixed](import-frees-a-renamed-objects-blob.md).
 - On a short disk, a rename over a multipart object was refused as a new key.
 - A read-only PostgreSQL role could not `bill` after the mirror's upgrade from 0.3.0.
 

@@ -33,8 +33,8 @@ final class CompareCommand extends ClientCommand {
       paramLabel = "TIME",
       converter = PastOptions.TimeConverter.class,
       description =
-          "When the store began the inventory, such as 2027-01-06T09:30:00Z. Default: the time in"
-              + " the manifest.")
+          "When the store began the inventory, such as 2027-01-06T09:30:00Z. Beside a manifest,"
+              + " the earlier of the two times counts.")
   private @Nullable Instant asOf;
 
   @Option(

@@ -32,7 +32,7 @@ final class ImportCommand extends ClientCommand {
       converter = PastOptions.TimeConverter.class,
       description =
           "When the store began to write the files, such as 2027-01-06T09:30:00Z. A migration needs"
-              + " it, unless a manifest gives it.")
+              + " it, unless a manifest gives it. Of the two, the earlier counts.")
   private @Nullable Instant asOf;
 
   @Option(

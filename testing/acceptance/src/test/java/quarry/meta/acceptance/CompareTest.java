@@ -9,15 +9,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.RenameOp;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
 
 /** A comparison clears a bucket's mark for a real difference, and for nothing else. */
 @ExtendWith(SharedCluster.Extension.class)
@@ -50,9 +57,7 @@ class CompareTest {
     client.rename(bucket, "moved", "target");
 
     Cli.Run run =
-        compare(
-            asOf,
-            "key,size,etag\nsame,1,e\ndeleted,1,e\nreplaced,1,e\nmoved,1,e\nshort-lived,1,e\n");
+        compare(asOf, listing(asOf, "same", "deleted", "replaced", "moved", "short-lived"));
 
     assertThat(run.out()).contains("1 the same, 6 changed since the inventory, 0 different");
     assertThat(run.code()).isZero();
@@ -112,12 +117,12 @@ class CompareTest {
     String other = cluster.newBucket();
     String rows =
         IntStream.range(0, 100_500)
-            .mapToObj(i -> bucket + ",k" + i + ",1,e\n")
-            .collect(joining("", "bucket,key,size,etag\n", ""));
+            .mapToObj(i -> bucket + ",k" + i + ",1,e," + LONG_AGO + "\n")
+            .collect(joining("", "bucket,key,size,etag,modified\n", ""));
     cli.ok("import", Files.writeString(dir.resolve("first.csv"), rows), "--state-dir", dir);
     cli.ok("update-bucket", bucket, other, "--complete");
 
-    Cli.Run run = compare(beginInventory(), rows + other + ",a,1,e\nnever-made,a,1,e\n");
+    Cli.Run run = compare(beginInventory(), rows + other + ",a,1,e,\nnever-made,a,1,e,\n");
 
     assertThat(run.out()).contains(bucket + ": 100,500 the same", "never-made: 0 the same");
     assertThat(List.of(bucket, other)).map(this::isComplete).containsExactly(true, false);
@@ -146,6 +151,125 @@ class CompareTest {
 
     assertThat(cli.ok("compare", manifest, "--state-dir", dir).out()).contains("1 changed since");
     assertThat(cli.run("compare", data).err()).contains("Say with --as-of");
+  }
+
+  @Test
+  void noBucketsVerdictDependsOnAnothersManifest() throws IOException {
+    String other = cluster.newBucket();
+    String emptied = cluster.newBucket();
+    client.put(emptied, PutOp.of("a", 1, "e"));
+    Instant early = beginInventory();
+    put("unlisted", "deleted");
+    client.delete(bucket, "deleted");
+    Instant late = beginInventory();
+    List<Path> manifests =
+        List.of(
+            manifest(bucket, late, "deleted"),
+            manifest(other, early, "a"),
+            manifest(emptied, late));
+
+    Cli.Run together = run(manifests.toArray());
+
+    assertThat(together.out())
+        .contains(
+            bucket + ": 0 the same, 0 changed since the inventory, 2 different",
+            emptied + ": 0 the same, 0 changed since the inventory, 1 different");
+    for (Path manifest : manifests) {
+      assertThat(together.out()).contains(run(manifest).out().lines().findFirst().orElseThrow());
+    }
+  }
+
+  @Test
+  void anEarlierTimeCountsBesideAManifest() throws IOException {
+    Instant lagging = beginInventory();
+    put("fresh");
+
+    assertThat(run(manifest(bucket, beginInventory()), "--as-of", lagging).code()).isZero();
+  }
+
+  @Test
+  void filesThatProveNothingAreRefusedOrUndecided() throws IOException {
+    put("a");
+    Instant asOf = beginInventory();
+    Path first = Files.writeString(dir.resolve("first.csv"), listing(asOf, "a"));
+    Path second = Files.copy(first, dir.resolve("second.csv"));
+
+    assertThat(run(manifest(bucket, asOf, "a"), manifest(bucket, beginInventory())).err())
+        .contains("both list");
+    assertThat(run(first, second, "--bucket", bucket, "--as-of", asOf).out())
+        .contains("0 the same", "1 undecided");
+    assertThat(compare(asOf, "key,size,etag\na,1,e\n").out()).contains("0 the same", "1 undecided");
+    assertThat(compare(LONG_AGO, listing(asOf, "a")).err()).contains("cannot have been begun");
+    assertThat(run(manifest(cluster.newBucket(), asOf), "--bucket", bucket).err())
+        .contains("No file lists");
+    assertThat(isComplete(bucket)).isTrue();
+  }
+
+  @Test
+  void aRecordsTimeIsCheckedBothWaysAndProvesNoWrite() throws IOException {
+    put("invented");
+    client.put(bucket, PutOp.of("future", 1, "e").modified(Instant.now().plusSeconds(3600)));
+
+    Cli.Run run = compare(beginInventory(), listing(LONG_AGO, "invented"));
+
+    assertThat(run.out()).contains("2 different");
+    assertThat(run.err()).contains("invented' is older", "future' is not in");
+  }
+
+  @Test
+  void aLogThatIsBeingTrimmedGivesTheVerdictsThatItCan() throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
+    try (LocalCluster small =
+            LocalCluster.start(spec.small().withoutLedgerview().logRetention(64L << 10));
+        QuarryClient own = QuarryClient.builder(small.describe().addresses()).build();
+        ExecutorService writer = Executors.newSingleThreadExecutor()) {
+      List.of("logs", "data").forEach(own::createBucket);
+      for (String key : List.of("renamed", "tiered", "gone")) {
+        own.put("data", PutOp.of(key, 1, "e").modified(LONG_AGO));
+      }
+      Instant asOf = own.put("logs", PutOp.of("a", 1, "e")).modified();
+      own.rename("data", RenameOp.of("renamed", "target").keepModified());
+      own.put("data", PutOp.of("tiered", 1, "e").modified(LONG_AGO).storageClass("GLACIER"));
+      Cursor written = own.cursor();
+      await().atMost(MixedCluster.PATIENCE).until(() -> ImportOrderTest.fillsLogPast(own, written));
+      Path file = Files.writeString(dir.resolve("k.csv"), listing(LONG_AGO, "renamed", "tiered"));
+      Object[] words = {"compare", file, "--bucket=data", "--as-of", asOf, "--state-dir", dir};
+
+      for (int round = 0; round < 30; round++) {
+        Future<?> writes = writer.submit(() -> ImportOrderTest.fillsLogPast(own, written));
+        Cli.Run run = new Cli(dir.resolve("c")).run(words);
+        writes.get();
+        assertThat(run.out())
+            .as(run.err())
+            .contains("0 the same, 1 changed since the inventory, 1 different, 2 undecided");
+      }
+    }
+  }
+
+  private static String listing(Instant modified, String... keys) {
+    return Stream.of(keys)
+        .map(key -> key + ",1,e,STANDARD," + modified + "\n")
+        .collect(joining("", "key,size,etag,storageClass,modified\n", ""));
+  }
+
+  private Path manifest(String source, Instant asOf, String... keys) throws IOException {
+    Path data = Files.createTempFile(dir, "data", ".csv");
+    Files.write(data, Stream.of(keys).map(key -> source + "," + key + ",1," + asOf).toList());
+    return Files.writeString(
+        Files.createTempFile(dir, "manifest", ".json"),
+        """
+        {"sourceBucket":"%s","creationTimestamp":"%d","files":[%s],
+         "fileFormat":"CSV","fileSchema":"Bucket, Key, Size, LastModifiedDate"}
+        """
+            .formatted(
+                source,
+                asOf.toEpochMilli(),
+                keys.length == 0 ? "" : "{\"key\":\"" + data.getFileName() + "\"}"));
+  }
+
+  private Cli.Run run(Object... arguments) {
+    return cli.run(
+        Stream.concat(Stream.of("compare", "--state-dir", dir), Stream.of(arguments)).toArray());
   }
 
   private void put(String... keys) {

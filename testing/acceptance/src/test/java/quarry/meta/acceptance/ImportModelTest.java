@@ -25,6 +25,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,6 +54,7 @@ class ImportModelTest {
   /** With this skew, the store's clock stays within the minute that counts as the present. */
   private static final int SKEW_MS = 20_000;
 
+  private static final long LONG_AGO_MS = 1_600_000_000_000L;
   private static final int COMMANDS = 5;
   private static final Pattern REPORT = Pattern.compile("([^/\\s]+:\\d+): not imported");
 
@@ -65,6 +67,9 @@ class ImportModelTest {
 
   private final StringBuilder notices = new StringBuilder();
   private final String bucket = "model-" + UUID.randomUUID();
+
+  /** Holds the key "a" of each folder. */
+  private String bucketOfA = bucket;
 
   /** Not the shared cluster, whose other readers know nothing of counted blobs. */
   @BeforeAll
@@ -84,6 +89,10 @@ class ImportModelTest {
     return IntStream.range(0, 20);
   }
 
+  static IntStream fewSeeds() {
+    return IntStream.range(0, 8);
+  }
+
   /** Follows docs/guides/object-store.md. With an odd seed, the files' times are whole seconds. */
   @ParameterizedTest
   @MethodSource("seeds")
@@ -98,19 +107,23 @@ class ImportModelTest {
     Set<String> ofClients = new HashSet<>();
     Set<String> unsettled = new HashSet<>();
     store.run(150);
-    List<Path> files = new ArrayList<>(List.of(lines(List.copyOf(store.latest.values()), unitMs)));
+    List<List<Event>> files = new ArrayList<>(List.of(List.copyOf(store.latest.values())));
     for (int command = 0; command < COMMANDS; command++) {
       for (int more = random.nextInt(3); more > 0 || files.isEmpty(); more--) {
         int from = store.history.size() - random.nextInt(60);
         store.run(1 + random.nextInt(100));
-        files.add(lines(store.history.subList(from, store.history.size()), unitMs));
+        files.add(List.copyOf(store.history.subList(from, store.history.size())));
       }
       Instant asOf = Instant.ofEpochMilli(Math.max(sinceMs, store.tick()));
       IntStream.range(0, 3).forEach(kind -> ofClients.add(writeAsClient(kind, random)));
       Collections.shuffle(files, random);
+      List<Path> paths = new ArrayList<>();
+      for (List<Event> file : files) {
+        paths.add(lines(file, unitMs, unitMs == 1 ? outdated(file, store) : Set.of()));
+      }
       Map<String, Item> before = records();
 
-      unsettled.addAll(load(files, "--as-of", asOf, "--blobs-kept"));
+      unsettled.addAll(load(paths, "--as-of", asOf, "--blobs-kept"));
 
       files.clear();
       Map<String, Item> after = records();
@@ -134,7 +147,8 @@ class ImportModelTest {
       List<Event> last =
           unsettled.stream().map(key -> new Event(key, store.itemOf(key), pausedMs)).toList();
       Instant asOf = Instant.ofEpochMilli(Math.max(sinceMs, pausedMs));
-      assertThat(load(List.of(lines(last, unitMs)), "--as-of", asOf, "--blobs-kept")).isEmpty();
+      assertThat(load(List.of(lines(last, unitMs, Set.of())), "--as-of", asOf, "--blobs-kept"))
+          .isEmpty();
     }
     Map<String, Item> end = records();
     store.latest.keySet().stream()
@@ -152,8 +166,7 @@ class ImportModelTest {
   void inventoriesLeaveNoKeyWrongInSilence(int seed) throws IOException {
     Random random = new Random(seed);
     client.createBucket(bucket);
-    long startMs =
-        seed % 2 == 0 ? 1_600_000_000_000L : client.migrations().begin(bucket).toEpochMilli();
+    long startMs = seed % 2 == 0 ? LONG_AGO_MS : client.migrations().begin(bucket).toEpochMilli();
     OldStore store = new OldStore(random, startMs / 1000 * 1000 + random.nextInt(1000, SKEW_MS));
     for (int command = 0; command < COMMANDS; command++) {
       List<Path> manifests = new ArrayList<>();
@@ -166,16 +179,118 @@ class ImportModelTest {
 
       Set<String> reported = load(manifests);
 
-      Map<String, Item> after = records();
-      for (String key : store.latest.keySet()) {
-        if (!reported.contains(key) || !Objects.equals(after.get(key), before.get(key))) {
-          assertThat(listed(after.get(key)))
-              .as(() -> story(store, key) + " over " + before.get(key))
-              .isEqualTo(listed(store.itemOf(key)));
-        }
-      }
-      assertThat(after).as("some keys are settled").isNotEqualTo(before);
+      assertRightOrReported(store, before, reported);
     }
+  }
+
+  /** With an odd seed, not even the inventory's file has a time. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void anInventoryWithoutTimesHidesNoLaterChange(int seed) throws IOException {
+    client.createBucket(bucket);
+    OldStore store = new OldStore(new Random(seed), LONG_AGO_MS);
+    store.run(150);
+    Path inventory =
+        write(live(store), ".jsonl", event -> plain(event).replaceAll(",\"modifiedMs\":\\d+", ""));
+    Object[] asOf = {"--as-of", Instant.ofEpochMilli(store.tick())};
+    assertThat(load(List.of(inventory), seed % 2 == 0 ? asOf : new Object[0])).isEmpty();
+    int from = store.history.size();
+    store.run(150);
+    Map<String, Item> before = records();
+
+    Set<String> reported =
+        load(List.of(lines(store.history.subList(from, store.history.size()), 1, Set.of())));
+
+    assertRightOrReported(store, before, reported);
+  }
+
+  /** The listing does not date renames or undeletes, and either file may be named first. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void aLogOfDeletesBesideAListingLeavesNoKeyWrongInSilence(int seed) throws IOException {
+    Random random = new Random(seed);
+    client.createBucket(bucket);
+    OldStore store = new OldStore(random, LONG_AGO_MS);
+    for (int command = 0; command < COMMANDS; command++) {
+      store.run(50 + random.nextInt(150));
+      List<Event> deletes = store.history.stream().filter(event -> event.item() == null).toList();
+      List<Path> files = new ArrayList<>();
+      files.add(write(deletes, ".jsonl", this::plain));
+      files.add(random.nextInt(2), write(live(store), ".jsonl", this::plain));
+      Map<String, Item> before = records();
+
+      Set<String> reported = load(files, "--as-of", Instant.ofEpochMilli(store.tick()));
+
+      assertRightOrReported(store, before, reported);
+    }
+  }
+
+  /** With an odd seed a folder's keys are in two buckets. Otherwise a quota leaves no room. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void changesFreeNoLiveBlobAndNeedNoMoreRoomThanTheirResult(int seed) throws IOException {
+    Random random = new Random(seed);
+    bucketOfA = seed % 2 == 0 ? bucket : bucket + "-a";
+    long sinceMs = 0;
+    for (String name : buckets()) {
+      client.createBucket(name, BucketUpdate.of().countBlobs(true));
+      sinceMs = client.migrations().begin(name).toEpochMilli();
+    }
+    ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
+    OldStore store = new OldStore(random, LONG_AGO_MS);
+    for (int command = 0; command < COMMANDS; command++) {
+      int from = store.history.size();
+      IntStream.range(0, 5).forEach(_ -> store.swap());
+      store.run(100);
+      if (seed % 2 == 0) {
+        client.updateBucket(bucket, BucketUpdate.of().quotaObjects(live(store).size()));
+      }
+      Path file = lines(store.history.subList(from, store.history.size()), 1, Set.of());
+
+      assertThat(load(List.of(file), "--as-of", Instant.ofEpochMilli(sinceMs), "--blobs-kept"))
+          .isEmpty();
+
+      assertThat(records())
+          .isEqualTo(live(store).stream().collect(Collectors.toMap(Event::key, Event::item)));
+    }
+    assertThat(records().values().stream().flatMap(item -> item.blobs().stream()))
+        .doesNotContainAnyElementsOf(freed(stream));
+  }
+
+  private void assertRightOrReported(
+      OldStore store, Map<String, Item> before, Set<String> reported) {
+    Map<String, Item> after = records();
+    for (String key : store.latest.keySet()) {
+      if (!reported.contains(key) || !Objects.equals(after.get(key), before.get(key))) {
+        assertThat(listed(after.get(key)))
+            .as(() -> story(store, key) + " over " + before.get(key))
+            .isEqualTo(listed(store.itemOf(key)));
+      }
+    }
+    assertThat(after).as("some keys are settled").isNotEqualTo(before);
+  }
+
+  private static List<Event> live(OldStore store) {
+    return store.latest.values().stream().filter(event -> event.item() != null).toList();
+  }
+
+  /**
+   * Returns a file's rows of the keys that have changed since. The file is given a time after those
+   * changes, so without a time of arrival each would read as an undelete.
+   */
+  private static Set<Event> outdated(List<Event> file, OldStore store) {
+    Map<String, Event> last = new HashMap<>();
+    file.forEach(event -> last.put(event.key(), event));
+    last.values().removeAll(store.latest.values());
+    return file.stream().filter(event -> last.containsKey(event.key())).collect(Collectors.toSet());
+  }
+
+  private List<String> buckets() {
+    return Stream.of(bucket, bucketOfA).distinct().toList();
+  }
+
+  private String bucketOf(String key) {
+    return key.endsWith("/a") ? bucketOfA : bucket;
   }
 
   private String writeAsClient(int kind, Random random) {
@@ -209,11 +324,13 @@ class ImportModelTest {
   private Map<String, Item> records() {
     Map<String, Item> records = new HashMap<>();
     for (ObjectInfo object :
-        client.listAll(ListQuery.of(bucket).fullRecords()).objects().toList()) {
+        buckets().stream()
+            .flatMap(name -> client.listAll(ListQuery.of(name).fullRecords()).objects())
+            .toList()) {
       List<ByteString> blobs =
           object.record().getPartCount() == 0
               ? List.of(object.location())
-              : client.uploads().parts(bucket, object.key()).getPartsList().stream()
+              : client.uploads().parts(bucketOf(object.key()), object.key()).getPartsList().stream()
                   .map(Part::getLocation)
                   .toList();
       long timeMs = object.modified().toEpochMilli();
@@ -242,15 +359,27 @@ class ImportModelTest {
         .formatted(Base64.getEncoder().encodeToString((bucket + blob).getBytes(UTF_8)));
   }
 
-  private Path lines(List<Event> events, int unitMs) throws IOException {
-    return write(events, ".jsonl", event -> line(event, unitMs).replace('\'', '"'));
+  /** Takes the rows that give their arrival even if it is the object's own time. */
+  private Path lines(List<Event> events, int unitMs, Set<Event> placed) throws IOException {
+    return write(events, ".jsonl", event -> json(event, unitMs, placed.contains(event)));
   }
 
-  private String line(Event event, int unitMs) {
+  /** As a listing has it, with no data and no time of arrival. */
+  private String plain(Event event) {
+    return json(event, 1, false).replaceAll(",\"(placedMs|location|partCount)\".*", "}");
+  }
+
+  private String json(Event event, int unitMs, boolean isPlaced) {
+    String fields = line(event, unitMs, isPlaced).substring(1);
+    return ("{'bucket':'" + bucketOf(event.key()) + "'," + fields).replace('\'', '"');
+  }
+
+  private String line(Event event, int unitMs, boolean isPlaced) {
     Item item = event.item();
     long timeMs = cut(event.timeMs(), unitMs);
     if (item == null) {
-      return "{'key':'%s','isDeleteMarker':true,'modifiedMs':%d}".formatted(event.key(), timeMs);
+      return "{'key':'%s','isDeleteMarker':true,'modifiedMs':%d%s}"
+          .formatted(event.key(), timeMs, isPlaced ? ",'placedMs':" + timeMs : "");
     }
     String data =
         item.blobs().size() == 1
@@ -267,7 +396,7 @@ class ImportModelTest {
             item.etag(),
             item.storageClass(),
             cut(item.modifiedMs(), unitMs),
-            event.timeMs() == item.modifiedMs() ? "" : "'placedMs':" + timeMs + ",",
+            event.timeMs() == item.modifiedMs() && !isPlaced ? "" : "'placedMs':" + timeMs + ",",
             data);
   }
 

@@ -185,7 +185,7 @@ class ImportOrderTest {
     }
   }
 
-  private static boolean fillsLogPast(QuarryClient client, Cursor cursor) {
+  static boolean fillsLogPast(QuarryClient client, Cursor cursor) {
     Random random = new Random(client.index());
     for (int i = 0; i < 100; i++) {
       byte[] body = new byte[4096];
@@ -362,6 +362,35 @@ class ImportOrderTest {
     assertThat(stored()).containsExactly("a e STANDARD");
     assertThat(load(dated, "--overwrite").code()).isZero();
     assertThat(stored()).containsExactly("a e STANDARD");
+  }
+
+  @Test
+  void aRowWithoutATimeHasThatOfItsFile() throws IOException {
+    load(csv("a,5,old,,,", "b,5,old,,,"), "--as-of", MARCH);
+
+    assertThat(load(csv("a,5,new," + JUNE + ",,", "b,,," + JUNE + ",,true")).code()).isZero();
+
+    assertThat(stored()).containsExactly("a new STANDARD");
+  }
+
+  @Test
+  void theTimeOfAnImportOutdatesNoRow() throws IOException {
+    load(csv("a,5,old,,,"));
+
+    assertThat(load(csv("a,5,new," + JUNE + ",,")).out()).contains("0 superseded, 1 unsettled");
+  }
+
+  @Test
+  void aLaterFileThatListsTheStoredObjectKeepsIt() throws IOException {
+    Path listing = csv("a,5,e," + JANUARY + ",,");
+    Path deletes = csv("a,,," + MARCH + ",,true");
+    load(listing);
+
+    assertThat(load(deletes, listing).code()).isEqualTo(4);
+    assertThat(load(listing, deletes, "--as-of", JUNE).code()).isEqualTo(4);
+    assertThat(stored()).containsExactly("a e STANDARD");
+    assertThat(load(listing, deletes, "--as-of", JANUARY).code()).as("oldest first").isZero();
+    assertThat(stored()).isEmpty();
   }
 
   @Test

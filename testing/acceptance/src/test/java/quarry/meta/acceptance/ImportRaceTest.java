@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.wire.DeleteTracking.State;
 import quarry.meta.transfer.ImportOptions;
 import quarry.meta.transfer.ImportReport;
@@ -87,6 +93,54 @@ class ImportRaceTest {
     }
   }
 
+  /** The row waits for the import's end, since it takes a counted blob from the record. */
+  @Test
+  void aRowThatWasHeldBackBeatsAnOlderMarker() throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
+    try (LocalCluster own = LocalCluster.start(spec.small().withoutLedgerview());
+        QuarryClient client = QuarryClient.builder(own.describe().addresses()).build()) {
+      Cli cli = new Cli(dir.resolve("c"));
+      client.createBucket("data", BucketUpdate.of().countBlobs(true));
+      Instant since = client.migrations().begin("data");
+      Consumer<Path> load =
+          file -> cli.ok("import", file, "--blobs-kept", "--as-of", since, "--state-dir", dir);
+      String header = "bucket,key,size,etag,modifiedMs,location,isDeleteMarker\n";
+      load.accept(Files.writeString(dir.resolve("0.csv"), header + "data,a,1,old,1001,T0xE,"));
+      Path monday = Files.writeString(dir.resolve("1.csv"), header + "data,a,,,2001,,true");
+      Path tuesday = Files.writeString(dir.resolve("2.csv"), header + "data,a,1,new,3001,TkVX,");
+      Path other =
+          Files.writeString(
+              dir.resolve("other.jsonl"),
+              """
+              {"format":"quarry-meta-export","version":1,"clusterId":"another","index":1}
+              {"bucket":"other","key":"b","size":1,"storageClass":"%s"}
+              {"end":"quarry-meta-export","rows":1}
+              """
+                  .formatted(NEW_CLASS));
+      ImportOptions options = ImportOptions.DEFAULTS.withAge(since, false);
+
+      new Importer(List.of(tuesday, other), options, racing(() -> load.accept(monday)))
+          .load(client, dir, true);
+
+      assertThat(hasRaced).isTrue();
+      assertThat(client.stat("data", "a").object()).map(ObjectInfo::etag).contains("new");
+    }
+  }
+
+  private Observer racing(Runnable write) {
+    return new Observer() {
+      @Override
+      public void onNotice(String message) {
+        if (message.contains(NEW_CLASS) && !hasRaced.getAndSet(true)) {
+          write.run();
+        }
+      }
+
+      @Override
+      public void onProgress(double fraction, long rows) {}
+    };
+  }
+
   private Path exportDeletes(QuarryClient client, String bucket) throws IOException {
     putAndDelete(client, bucket, "raced");
     putAndDelete(client, bucket, "quiet");
@@ -109,18 +163,7 @@ class ImportRaceTest {
 
   private ImportReport undoDeletesInARace(QuarryClient client, String bucket) throws IOException {
     Path export = exportDeletes(client, bucket);
-    Observer racer =
-        new Observer() {
-          @Override
-          public void onNotice(String message) {
-            if (message.contains(NEW_CLASS) && !hasRaced.getAndSet(true)) {
-              putAndDelete(client, bucket, "raced");
-            }
-          }
-
-          @Override
-          public void onProgress(double fraction, long rows) {}
-        };
+    Observer racer = racing(() -> putAndDelete(client, bucket, "raced"));
     ImportReport report =
         new Importer(List.of(export), ImportOptions.DEFAULTS, racer).load(client, dir, false);
     if (hasRaced.get()) {

@@ -51,6 +51,15 @@ final class OldStore {
     }
   }
 
+  /** Two keys of a folder exchange what they hold. */
+  void swap() {
+    String folder = "f" + random.nextInt(FOLDERS);
+    Item first = itemOf(folder + "/a");
+    tick();
+    set(folder + "/a", itemOf(folder + "/b"));
+    set(folder + "/b", first);
+  }
+
   private void step(String folder) {
     String key = folder + NAMES.get(random.nextInt(4));
     String target = folder + NAMES.get(random.nextInt(3));

@@ -110,7 +110,8 @@ class UploadInterfacesTest {
         {'key':'other-etag','size':2,'etag':'f-2'%2$s}
         {'key':'other-blobs','size':2,'etag':'e-2'%3$s}
         """
-            .formatted(one, two, two.replace("eA==", "eQ=="));
+            .formatted(one, two, two.replace("eA==", "eQ=="))
+            .replace("{'key'", "{'modified':'" + asOf + "','key'");
     Path file = Files.writeString(dir.resolve("inventory.jsonl"), rows.replace('\'', '"'));
 
     Cli.Run run = cli.run("compare", file, "--bucket", bucket, "--as-of", asOf, "--state-dir", dir);

@@ -31,6 +31,8 @@ enum Age {
     long otherMs = other.record().getModifiedMs();
     if (rowMs <= latest(otherMs) && otherMs <= latest(rowMs)) {
       return SAME;
+    } else if ((rowMs < otherMs ? other : row).mayBeEarlier()) {
+      return UNKNOWN;
     } else if ((rowMs < otherMs ? row : other).toTheMinute()
         && Math.abs(rowMs - otherMs) < KeyState.MINUTE_MS) {
       return SAME_MINUTE;

@@ -3,13 +3,18 @@ package quarry.meta.transfer;
 /** How one bucket's keys compare with an inventory. Each key counts once. Not thread-safe. */
 public final class BucketComparison {
   private final String bucket;
+
+  /** When its inventory began. */
+  final long asOfMs;
+
   long same;
   long changed;
   long different;
   long undecided;
   long withoutContentType;
 
-  BucketComparison(String bucket) {
+  BucketComparison(String bucket, long asOfMs) {
+    this.asOfMs = asOfMs;
     this.bucket = bucket;
   }
 

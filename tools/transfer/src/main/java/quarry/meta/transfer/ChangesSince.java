@@ -2,7 +2,7 @@ package quarry.meta.transfer;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import quarry.meta.client.ChangePages;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
@@ -22,32 +22,49 @@ record ChangesSince(QuarryClient client, long sinceMs) {
   }
 
   /**
-   * Hands over the changes to objects that the log still has, and returns whether it had them all.
+   * Hands over the changes to objects that the log still has, each with its time.
+   *
+   * @return the time from which none is missing
    */
-  boolean replay(Consumer<Change> consumer) {
+  long replay(ObjLongConsumer<Change> consumer) {
     long end = client.readIndex();
-    long start = end;
-    boolean isWhole = true;
-    for (long low = 0; low < start; ) {
-      long middle = (low + start) >>> 1;
-      Next next = probe(middle, end);
-      if (next == Next.WANTED) {
-        start = middle;
-      } else {
-        low = middle + 1;
-        isWhole = next == Next.TOO_EARLY;
+    while (true) {
+      long start = end;
+      boolean isWhole = true;
+      for (long low = 0; low < start; ) {
+        long middle = (low + start) >>> 1;
+        Next next = probe(middle, end);
+        if (next == Next.WANTED) {
+          start = middle;
+        } else {
+          low = middle + 1;
+          isWhole = next == Next.TOO_EARLY;
+        }
+      }
+      try {
+        long afterFirstMs = read(start, end, consumer);
+        return isWhole ? sinceMs : afterFirstMs;
+      } catch (QuarryException e) {
+        // The log was trimmed meanwhile. Each search starts later, so this ends.
+        if (e.code() != ErrorCode.CURSOR_COMPACTED) {
+          throw e;
+        }
       }
     }
+  }
+
+  /** Returns a time that is later than all entries before these. */
+  private long read(long start, long end, ObjLongConsumer<Change> consumer) {
+    long afterFirstMs = Long.MAX_VALUE;
     for (ChangeStream changes = after(start); changes.cursor().index() < end; ) {
-      changes
-          .next(Duration.ZERO)
-          .forEach(
-              entry ->
-                  entry.getChangesList().stream()
-                      .filter(change -> change.getKind() == Change.Kind.OBJECT)
-                      .forEach(consumer));
+      for (ChangeEntry entry : changes.next(Duration.ZERO)) {
+        afterFirstMs = Math.min(afterFirstMs, entry.getTimeMs() + 1);
+        entry.getChangesList().stream()
+            .filter(change -> change.getKind() == Change.Kind.OBJECT)
+            .forEach(change -> consumer.accept(change, entry.getTimeMs()));
+      }
     }
-    return isWhole;
+    return afterFirstMs;
   }
 
   private Next probe(long index, long end) {

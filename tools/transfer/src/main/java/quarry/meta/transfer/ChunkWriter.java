@@ -190,7 +190,13 @@ final class ChunkWriter {
   private void writeHeldBack() {
     batches.holdBack(false);
     for (HeldBack.Batch batch : batches.heldBack.take()) {
-      start(batch.keys().size(), () -> batches.store(batch.bucket(), batch.keys()));
+      if (batch.isSwap()) {
+        batches.swap(batch);
+      } else {
+        batch
+            .keys()
+            .forEach((bucket, keys) -> start(keys.size(), () -> batches.store(bucket, keys)));
+      }
       awaitAll();
       retryRefused();
     }

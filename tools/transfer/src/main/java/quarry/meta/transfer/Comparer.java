@@ -1,14 +1,17 @@
 package quarry.meta.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ListPage;
@@ -26,12 +29,14 @@ public final class Comparer {
       ByteString.unsignedLexicographicalComparator();
 
   private final List<BucketComparison> results = new ArrayList<>();
-  private final List<Input> inputs = new ArrayList<>();
+  private final List<Source> sources;
   private final QuarryClient client;
   private final ImportOptions options;
-  private final long asOfMs;
   private final Observer observer;
   private final Mismatches mismatches;
+
+  /** The buckets that have yet to be started, with the times of their inventories. */
+  private final NavigableMap<String, Long> waiting = new TreeMap<>();
 
   // The listing of the last bucket in the results, and its next record.
   private Iterator<ListPage> pages = Collections.emptyIterator();
@@ -51,20 +56,12 @@ public final class Comparer {
       Observer observer,
       Consumer<String> onDifferingBucket)
       throws IOException {
-    for (Path file : files) {
-      inputs.addAll(Input.resolve(file, options));
-    }
-    this.asOfMs = inputs.stream().mapToLong(Input::asOfMs).min().orElse(options.asOfMs());
-    if (asOfMs == 0) {
-      throw new IllegalArgumentException("Say with --as-of when the store began the inventory");
-    } else if (asOfMs > System.currentTimeMillis()) {
-      throw new IllegalArgumentException(
-          "The inventory's time, " + Instant.ofEpochMilli(asOfMs) + ", is in the future");
-    }
+    this.sources = Source.resolveAll(files.stream().distinct().toList(), options, observer);
+    sources.forEach(InventoryTimes::requireTime);
     this.client = client;
     this.options = options;
     this.observer = observer;
-    this.mismatches = new Mismatches(new ChangesSince(client, asOfMs), observer, onDifferingBucket);
+    this.mismatches = new Mismatches(client, observer, onDifferingBucket);
   }
 
   /**
@@ -74,24 +71,23 @@ public final class Comparer {
    */
   public List<BucketComparison> compare(Path scratch) throws IOException {
     try (SortedInput rows = new SortedInput(scratch)) {
-      InputReader.read(inputs, options, observer, rows);
+      InputReader.read(Source.inputsOf(sources), options, observer, rows);
       if (rows.dropped().bad() > 0) {
         throw new IllegalArgumentException(
             "Nothing was compared, because the inventory has bad rows");
-      } else if (rows.size() == 0) {
-        if (options.bucket() == null) {
-          throw new IllegalArgumentException(
-              "The inventory lists no object; name its bucket with --bucket");
-        }
-        startBucket(options.bucket());
       }
+      waiting.putAll(InventoryTimes.of(sources, rows, options.bucket()));
       for (SortedKeys keys = rows.keys(); keys.hasMore(); ) {
         compareChunk(keys.next());
         observer.onProgress((double) keys.taken() / rows.size(), keys.taken());
       }
     }
+    while (!waiting.isEmpty()) {
+      startBucket(waiting.firstKey());
+    }
     finishBucket();
     mismatches.settle();
+    results.sort(Comparator.comparing(BucketComparison::bucket));
     return results;
   }
 
@@ -101,8 +97,7 @@ public final class Comparer {
     }
     chunk.objects.forEach(
         (bucket, keys) -> {
-          if (results.isEmpty() || !results.getLast().bucket().equals(bucket)) {
-            finishBucket();
+          if (waiting.containsKey(bucket)) {
             startBucket(bucket);
           }
           keys.forEach(this::compareUpTo);
@@ -110,7 +105,8 @@ public final class Comparer {
   }
 
   private void startBucket(String bucket) {
-    results.add(new BucketComparison(bucket));
+    finishBucket();
+    results.add(new BucketComparison(bucket, requireNonNull(waiting.remove(bucket))));
     if (client.statBucket(bucket).isPresent()) {
       pages = client.listAll(ListQuery.of(bucket).fullRecords()).iterator();
       advance();
@@ -127,13 +123,30 @@ public final class Comparer {
     while (ahead != null && KEY_ORDER.compare(aheadKey, rows.key()) < 0) {
       takeRecord(null);
     }
-    Row newest = rows.newest();
-    Row listed = newest.state().deleted() ? null : newest;
-    if (ahead != null && aheadKey.equals(rows.key())) {
+    boolean isRecorded = ahead != null && aheadKey.equals(rows.key());
+    Settlement.Winner winner = lastWord(rows);
+    if (winner == null) {
+      mismatches.countUndecided(
+          results.getLast(), rows.key(), "has rows in several files, or rows in no clear order");
+      if (isRecorded) {
+        advance();
+      }
+      return;
+    }
+    Row listed = winner.state().deleted() ? null : winner.row();
+    if (isRecorded) {
       takeRecord(listed);
     } else if (listed != null) {
       count(rows.key(), listed, null);
     }
+  }
+
+  /** Files that repeat a key may be two inventories, of which the older lists deleted keys. */
+  private static Settlement.@Nullable Winner lastWord(KeyRows key) {
+    Path file = key.rows().getFirst().place().file();
+    return key.rows().stream().allMatch(row -> row.place().file().equals(file))
+        ? Settlement.of(null, key, Settlement.Evidence.NONE, false).winner()
+        : null;
   }
 
   private void takeRecord(@Nullable Row listed) {
@@ -150,11 +163,13 @@ public final class Comparer {
     if (recorded != null && recorded.getContentType().isEmpty()) {
       counts.withoutContentType++;
     }
-    Mismatch mismatch = Mismatch.of(listed, recorded, asOfMs);
-    if (mismatch == null) {
-      counts.same++;
-    } else {
+    Mismatch mismatch = Mismatch.of(listed, recorded, counts.asOfMs);
+    if (mismatch != null) {
       mismatches.add(counts, key, mismatch);
+    } else if (listed != null && !listed.state().dated()) {
+      mismatches.countUndecided(counts, key, "has no time in the inventory; add LastModifiedDate");
+    } else {
+      counts.same++;
     }
   }
 

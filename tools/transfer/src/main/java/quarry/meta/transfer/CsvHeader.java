@@ -13,8 +13,9 @@ import org.apache.commons.csv.CSVRecord;
  * A CSV file's separator and columns.
  *
  * @param linesBefore how many lines precede the first row
+ * @param hasQuotes whether any name is in quotes
  */
-record CsvHeader(String separator, List<String> names, int linesBefore) {
+record CsvHeader(String separator, List<String> names, int linesBefore, boolean hasQuotes) {
   /** A space belongs to the separator only if the header has it, since a key may begin with one. */
   private static final List<String> SEPARATORS = List.of(", ", ",", "; ", ";", "\t", "|");
 
@@ -24,11 +25,11 @@ record CsvHeader(String separator, List<String> names, int linesBefore) {
   /** Reads up to the first line that, under one of the separators, names a key and a size. */
   static CsvHeader find(BufferedReader text) throws IOException {
     for (int number = 1; number <= SEARCHED_LINES; number++) {
-      String line = text.readLine();
-      CsvHeader widest = new CsvHeader(",", List.of(), number);
+      String line = Objects.toString(text.readLine(), "");
+      CsvHeader widest = new CsvHeader(",", List.of(), number, false);
       for (String separator : SEPARATORS) {
         CsvHeader header =
-            new CsvHeader(separator, split(Objects.toString(line, ""), separator), number);
+            new CsvHeader(separator, split(line, separator), number, line.contains("\""));
         if (header.hasKeyAndSize() && header.names.size() > widest.names.size()) {
           widest = header;
         }
@@ -44,6 +45,11 @@ record CsvHeader(String separator, List<String> names, int linesBefore) {
 
   static CSVFormat format(String separator) {
     return CSVFormat.RFC4180.builder().setDelimiter(separator).get();
+  }
+
+  /** Many programs separate by tabs or bars, and write a quote like any other character. */
+  boolean mayNotQuote() {
+    return !hasQuotes && (separator.equals("\t") || separator.equals("|"));
   }
 
   boolean hasKeyAndSize() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
@@ -20,10 +21,23 @@ final class CsvRows implements RowReader {
   /** What spreadsheets and people call that line, perhaps with a count: "Total (3 objects):". */
   private static final Pattern TOTALS =
       Pattern.compile(
-          "(grand"
-              + " |sub-?)?(totals?|totale|totaal|sum|summe|suma|somme|gesamt(summe|ergebnis)?|ergebnis)("
-              + " size| bytes| g[eé]n[eé]ral)?:?( \\(.*\\):?)?",
-          Pattern.CASE_INSENSITIVE);
+          "(.+ (totals?|ergebnis)|sum of .+|(grand"
+              + " |sub-?)?(totals?|totale|totaal|sum|summe|suma|somme"
+              + "|gesamt(summe|ergebnis)?|ergebnis|итого|всего|合計|合计|總計|总计|総計|합계)( size| bytes|"
+              + " geral| g[eé]n[eé]ral)?):?( \\(.*\\):?)?",
+          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+
+  /** How databases and scripts write a missing value. */
+  private static final Set<String> NULLS = Set.of("NULL", "null", "None", "\\N", "NaN", "<NA>");
+
+  /** The columns in which such a word would pass for a value. */
+  private static final Set<ImportColumn> FREE_TEXT =
+      Set.of(
+          ImportColumn.ETAG,
+          ImportColumn.CONTENT_TYPE,
+          ImportColumn.LOCATION,
+          ImportColumn.ATTRIBUTES,
+          ImportColumn.BODY);
 
   private final CsvHeader header;
   private final ImportRow.Dialect dialect;
@@ -31,6 +45,7 @@ final class CsvRows implements RowReader {
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final TextFile file;
+  private final KeySpelling spelling;
 
   /** The columns up to the last one that has a name; a separator may end the header. */
   private final int namedColumns;
@@ -60,7 +75,8 @@ final class CsvRows implements RowReader {
       }
     }
     this.namedColumns = named;
-    this.parser = CsvHeader.format(header.separator()).parse(rest);
+    this.spelling = new KeySpelling(header);
+    this.parser = CsvHeader.format(header.separator()).parse(spelling.watch(rest));
     this.records = parser.iterator();
   }
 
@@ -85,7 +101,14 @@ final class CsvRows implements RowReader {
 
   private String @Nullable [] nextFields() throws IOException {
     try {
-      return records.hasNext() ? records.next().values() : null;
+      if (!records.hasNext()) {
+        return null;
+      }
+      CSVRecord record = records.next();
+      if (dialect == ImportRow.Dialect.PLAIN) {
+        spelling.check(record);
+      }
+      return record.values();
     } catch (UncheckedIOException e) {
       throw e.getCause() instanceof CSVException
           ? new IOException("a quoted field is not closed, or has text behind its closing quote", e)
@@ -105,6 +128,11 @@ final class CsvRows implements RowReader {
       // CSV cannot tell an empty field from a missing one.
       if (column != null && !fields[i].isEmpty()) {
         row.set(column, fields[i]);
+        if (FREE_TEXT.contains(column) && NULLS.contains(row.text(column))) {
+          throw new BadRow(
+              Texts.quote(fields[i])
+                  + " may stand for a missing value; if so, leave the field empty");
+        }
       }
     }
     if (dialect == ImportRow.Dialect.PLAIN && isLineOfTotals(row)) {

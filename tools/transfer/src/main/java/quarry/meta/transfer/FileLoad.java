@@ -22,6 +22,7 @@ import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.UpdateBucket;
 
 /**
@@ -55,12 +56,13 @@ public final class FileLoad implements BulkSource {
       Path scratch,
       Observer observer)
       throws IOException {
-    this.inputs = Input.resolveAll(files, options);
+    List<Source> sources = Source.resolveAll(files, options, observer);
+    this.inputs = Source.inputsOf(sources);
     this.options = options;
     this.scratch = scratch;
     this.observer = observer;
     classes.addAll(moreClasses);
-    long latest = inputs.stream().mapToLong(Input::asOfMs).max().orElse(options.asOfMs());
+    long latest = sources.stream().mapToLong(Source::asOfMs).max().orElse(options.asOfMs());
     if (latest > 0) {
       this.asOfMs = latest;
     } else if (fallback != null) {
@@ -144,30 +146,47 @@ public final class FileLoad implements BulkSource {
       return ByteString.EMPTY;
     }
     // Nearly every key has one row, which has nothing to be settled against.
-    KeyState state = key.rows().size() == 1 ? key.rows().getFirst().state() : settle(key, counts);
-    if (state == null) {
+    Row first = key.rows().getFirst();
+    Settlement.Winner winner =
+        key.rows().size() == 1 ? new Settlement.Winner(first, first.state()) : settle(key, counts);
+    if (winner == null) {
       return ByteString.EMPTY;
-    } else if (state.deleted()) {
+    }
+    KeyState state = winner.state();
+    if (state.deleted()) {
       counts.unchanged();
     } else if (state.record().getPartListCount() > 0) {
       throw new IllegalArgumentException(
           key.rows().getFirst().place().file()
               + " has objects that are made of parts, which only 'import' can store");
     } else {
+      ObjectRecord record = state.record();
+      long timeMs = state.dated() ? record.getModifiedMs() : winner.row().standInMs();
+      if (!state.dated() && timeMs == 0) {
+        timeMs = asOfMs;
+        record = record.toBuilder().setPlacedMs(KeyState.PLACED_EARLIER).build();
+      }
       // A version need only differ from the key's others, and one for all packs best. As a time,
       // it also differs from that of an earlier load of other files.
-      loader.add(
-          bucket, state.record(), asOfMs, state.dated() ? state.record().getModifiedMs() : asOfMs);
+      loader.add(bucket, record, asOfMs, timeMs);
       counts.stored(state);
     }
     return state.record().getLocation();
   }
 
-  private static @Nullable KeyState settle(KeyRows key, ImportCounts counts) {
-    Settlement settlement = Settlement.of(null, key, Settlement.Evidence.NONE, false);
+  private static Settlement.@Nullable Winner settle(KeyRows key, ImportCounts counts) {
+    // A load must be given a time whatever its files are, so that time orders none of them.
+    long newestFileMs = key.inOrder().getLast().asOfMs();
+    Settlement.Evidence evidence =
+        new Settlement.Evidence() {
+          @Override
+          public boolean isEarlier(Row row) {
+            return newestFileMs != 0 && row.asOfMs() == newestFileMs;
+          }
+        };
+    Settlement settlement = Settlement.of(null, key, evidence, false);
     counts.add(settlement.others);
-    Settlement.Winner winner = settlement.winner();
-    return winner == null ? null : winner.state();
+    return settlement.winner();
   }
 
   /** Leaves out rows of an unknown class, for the reason that {@link ClassAdmission} gives. */

@@ -7,14 +7,17 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
- * The keys whose writes would drop a counted blob. They wait for the import's other writes, which
- * may give that blob a new holder, as the two rows of a rename do. Thread-safe.
+ * The keys whose writes wait for the import's others. One that would drop a counted blob waits
+ * since another may give that blob a new holder, as the two rows of a rename do. One that a quota
+ * has refused waits since another may make room. Thread-safe.
  */
 final class HeldBack {
   /** Enough for about 100,000 plain keys. */
@@ -23,11 +26,50 @@ final class HeldBack {
   /** About what the objects of a decoded part or entry take. A row counts as three. */
   private static final int ITEM_BYTES = 150;
 
-  /** Keys to be written in one step. */
-  record Batch(String bucket, List<KeyRows> keys) {}
+  /**
+   * Keys to be written in one step, by bucket.
+   *
+   * @param isSwap whether no order of them keeps every blob held, so that they cannot be split.
+   *     Only such a batch has more than one bucket
+   */
+  record Batch(Map<String, List<KeyRows>> keys, boolean isSwap) {
+    int size() {
+      return keys.values().stream().mapToInt(List::size).sum();
+    }
+  }
+
+  /** The order of writes that no blob links. */
+  enum Turn {
+    MAKES_ROOM,
+    REPLACES,
+    /** Not all of its blobs are known, so it waits for as many writes as it can. */
+    DROPS_PARTS,
+    NEEDS_ROOM
+  }
 
   /** A key, with the blobs that it has and is to have. */
-  record Change(String bucket, KeyRows key, List<ByteString> before, List<ByteString> after) {}
+  record Change(
+      String bucket, KeyRows key, Turn turn, List<ByteString> before, List<ByteString> after) {
+    static Change of(String bucket, KeyRows key, KeyState stored, KeyState next) {
+      boolean shrinks = next.deleted() || next.record().getSize() < stored.record().getSize();
+      Turn turn =
+          stored.record().getPartCount() == 0
+              ? (shrinks ? Turn.MAKES_ROOM : Turn.REPLACES)
+              : (next.hasBlobs() ? Turn.REPLACES : Turn.DROPS_PARTS);
+      return new Change(bucket, key, turn, stored.blobs(), next.blobs());
+    }
+
+    /** For a key of a batch that a quota has refused. It drops no counted blob. */
+    static Change overQuota(String bucket, KeyRows key) {
+      Turn turn = key.newest().state().deleted() ? Turn.MAKES_ROOM : Turn.NEEDS_ROOM;
+      List<ByteString> named =
+          key.rows().stream().flatMap(row -> row.state().blobs().stream()).toList();
+      return new Change(bucket, key, turn, List.of(), named);
+    }
+  }
+
+  /** Changes in the order in which they can be written, unless they form a cycle. */
+  private record Chain(List<Change> changes, boolean hasCycle) {}
 
   private final List<Change> changes = new ArrayList<>();
   private long bytes;
@@ -55,8 +97,7 @@ final class HeldBack {
    * later than its old one, and keys that swap blobs share a batch.
    */
   synchronized List<Batch> take() {
-    // No write waits for one that takes no blob.
-    changes.sort(Comparator.comparing(change -> change.after.isEmpty()));
+    changes.sort(Comparator.comparing(Change::turn));
     Map<ByteString, Deque<Integer>> takers = new HashMap<>();
     for (int i = 0; i < changes.size(); i++) {
       for (ByteString blob : changes.get(i).after) {
@@ -65,43 +106,60 @@ final class HeldBack {
     }
     List<Batch> batches = new ArrayList<>();
     BitSet seen = new BitSet();
-    for (int i = 0; i < changes.size(); i = seen.nextClearBit(i)) {
-      List<Change> chain = chainTo(i, takers, seen);
-      int room = chain.size();
-      for (Change change : chain) {
-        if (batches.isEmpty()
-            || !batches.getLast().bucket.equals(change.bucket)
-            || batches.getLast().keys.size() + room > Limits.BATCH_KEYS) {
-          batches.add(new Batch(change.bucket, new ArrayList<>()));
-        }
-        batches.getLast().keys.add(change.key);
-        room = 1;
+    // Those that wait for nothing make room for the chains.
+    for (int i = 0; i < changes.size() && changes.get(i).turn == Turn.MAKES_ROOM; i++) {
+      if (changes.get(i).before.stream().noneMatch(takers::containsKey)) {
+        append(chainTo(i, takers, seen), batches);
       }
+    }
+    for (int i = seen.nextClearBit(0); i < changes.size(); i = seen.nextClearBit(i)) {
+      append(chainTo(i, takers, seen), batches);
     }
     changes.clear();
     bytes = 0;
     return batches;
   }
 
+  private static void append(Chain chain, List<Batch> batches) {
+    if (chain.hasCycle) {
+      batches.add(new Batch(new HashMap<>(), true));
+    }
+    int room = chain.changes.size();
+    for (Change change : chain.changes) {
+      if (!chain.hasCycle
+          && (batches.isEmpty()
+              || batches.getLast().isSwap
+              || !batches.getLast().keys.containsKey(change.bucket)
+              || batches.getLast().size() + room > Limits.BATCH_KEYS)) {
+        batches.add(new Batch(new HashMap<>(), false));
+      }
+      batches.getLast().keys.computeIfAbsent(change.bucket, _ -> new ArrayList<>()).add(change.key);
+      room = 1;
+    }
+  }
+
   /** Returns a change behind all those, not yet seen, that it must wait for. */
-  private synchronized List<Change> chainTo(
+  private synchronized Chain chainTo(
       int last, Map<ByteString, Deque<Integer>> takers, BitSet seen) {
     List<Change> chain = new ArrayList<>();
-    Deque<Integer> path = new ArrayDeque<>(List.of(last));
+    boolean hasCycle = false;
+    SequencedSet<Integer> path = new LinkedHashSet<>(List.of(last));
     seen.set(last);
     while (!path.isEmpty()) {
       Integer taker = null;
-      for (ByteString blob : changes.get(path.getFirst()).before) {
+      for (ByteString blob : changes.get(path.getLast()).before) {
         Deque<Integer> waiting = takers.get(blob);
         taker = taker == null && waiting != null ? waiting.poll() : taker;
       }
       if (taker == null) {
-        chain.add(changes.get(path.pop()));
+        chain.add(changes.get(path.removeLast()));
       } else if (!seen.get(taker)) {
         seen.set(taker);
-        path.push(taker);
+        path.add(taker);
+      } else {
+        hasCycle |= path.contains(taker) && !taker.equals(path.getLast());
       }
     }
-    return chain;
+    return new Chain(chain, hasCycle);
   }
 }

@@ -3,7 +3,10 @@ package quarry.meta.transfer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,8 +14,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import quarry.meta.client.Op;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -31,6 +36,9 @@ final class ImportWriter {
 
   /** So many batches may hold stored records, which can take 50 MB each once decoded. */
   private static final int MAX_READERS = 6;
+
+  private static final String WRITTEN_MEANWHILE =
+      "a client has written the key while the import ran";
 
   /** One call of {@link #store}, whose attempts follow one another, and whether it is a reader. */
   private record Job(String bucket, AtomicBoolean reads) {}
@@ -70,6 +78,62 @@ final class ImportWriter {
   CompletableFuture<Void> store(String bucket, List<KeyRows> keys) {
     Job job = new Job(bucket, new AtomicBoolean());
     return attempt(job, keys, 1).whenComplete((_, _) -> readers.release(job.reads.get() ? 1 : 0));
+  }
+
+  /** Writes keys that swap blobs in one batch, or else leaves them all unchanged. Blocks. */
+  void swap(HeldBack.Batch batch) {
+    String obstacle = "there are too many of them";
+    for (int round = 1; round <= MAX_ROUNDS && batch.size() <= Limits.BATCH_KEYS; round++) {
+      try {
+        trySwap(batch.keys());
+        return;
+      } catch (QuarryException e) {
+        obstacle = e.getMessage();
+        if (e.code() == ErrorCode.INVALID_ARGUMENT) {
+          break;
+        } else if (!isRace(e.code())) {
+          throw e;
+        }
+      }
+    }
+    ImportCounts left = new ImportCounts();
+    String reason = "keys that swap blobs need one batch, which failed: " + obstacle;
+    for (List<KeyRows> keys : batch.keys().values()) {
+      places(keys).forEach(row -> left.unsettledAlike(row, reason));
+    }
+    counted.accept(left);
+  }
+
+  private void trySwap(Map<String, List<KeyRows>> keys) {
+    String home = keys.keySet().iterator().next();
+    Map<String, Plan> plans = new HashMap<>();
+    List<Op> ops = new ArrayList<>();
+    ImportCounts counts = new ImportCounts();
+    keys.forEach(
+        (bucket, some) -> {
+          StoredKeys.Found found = stored.read(bucket, some);
+          Plan plan = new Plan(bucket, deletes, found.tracking(), overwrite);
+          for (StoredKeys.Key key : found.keys()) {
+            if (key.isClients() && !overwrite) { // The batch's receipt would cover its record.
+              places(List.of(key.rows())).forEach(row -> counts.unsettled(row, WRITTEN_MEANWHILE));
+            } else {
+              plan.against(List.of(key), Plan.Drops.MADE);
+            }
+          }
+          plan.ops.forEach(op -> ops.add(bucket.equals(home) ? op : op.in(bucket)));
+          counts.add(plan.settled);
+          counts.add(plan.ifStored);
+          plans.put(bucket, plan);
+        });
+    if (!ops.isEmpty()) {
+      client.batch(home, ops);
+    }
+    counted.accept(counts);
+    plans.forEach((bucket, plan) -> store(bucket, plan.unfinished).join());
+  }
+
+  private static boolean isRace(ErrorCode code) {
+    return code == ErrorCode.PRECONDITION_FAILED || code == ErrorCode.NO_SUCH_KEY;
   }
 
   /** Hands over what was set aside. Call it while no batch is under way. */
@@ -162,9 +226,12 @@ final class ImportWriter {
     if (failure.isUnknownStorageClass() && setsAside) {
       refused.add(new Refused(job.bucket, keys));
       return completedFuture(null);
+    } else if (failure.isQuotaExceeded() && holdsBack) {
+      keys.forEach(key -> heldBack.add(HeldBack.Change.overQuota(job.bucket, key)));
+      return completedFuture(null);
     } else if (code == ErrorCode.INVALID_ARGUMENT) {
       return splitOrLeaveOut(failure, job, keys, round - 1);
-    } else if (code != ErrorCode.PRECONDITION_FAILED && code != ErrorCode.NO_SUCH_KEY) {
+    } else if (!isRace(code)) {
       return failedFuture(thrown);
     }
     if (round < FIRST_HALVED_ROUND || keys.size() == 1) {

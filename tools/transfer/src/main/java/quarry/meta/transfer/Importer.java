@@ -28,7 +28,7 @@ public final class Importer {
   public Importer(List<Path> files, ImportOptions options, Observer observer) throws IOException {
     this.options = options;
     this.observer = observer;
-    this.inputs = Input.resolveAll(files, options);
+    this.inputs = Source.inputsOf(Source.resolveAll(files, options, observer));
   }
 
   /**

@@ -3,63 +3,30 @@ package quarry.meta.transfer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.apache.commons.codec.digest.DigestUtils;
-import quarry.meta.files.Presence;
 import quarry.meta.protocol.Texts;
 
 /**
  * One file of rows.
  *
+ * @param encoding unless it has a byte-order mark
  * @param schema the columns of an inventory's data file, which has no header; otherwise empty
  * @param md5 what the file must hash to, or empty
  * @param asOfMs when its source began to write it, or 0 if that is unknown
  */
-record Input(Path file, ImportOptions.Format format, List<String> schema, String md5, long asOfMs) {
-  /** Returns all files of rows, in the order in which they count. */
-  static List<Input> resolveAll(List<Path> files, ImportOptions options) throws IOException {
-    List<Input> inputs = new ArrayList<>();
-    for (Path file : files) {
-      inputs.addAll(resolve(file, options));
-    }
-    // Of two classes that one object has at the same time, the later file's wins.
-    if (inputs.stream().allMatch(input -> input.asOfMs() != 0)) {
-      inputs.sort(Comparator.comparingLong(Input::asOfMs));
-    }
-    return inputs;
-  }
-
-  /** Returns the file, or for an inventory's manifest, the data files that it names. */
-  static List<Input> resolve(Path file, ImportOptions options) throws IOException {
-    if (!Presence.isRegularFile(file)) {
-      throw new IllegalArgumentException(
-          file + (Presence.exists(file) ? " is not a file" : " does not exist"));
-    }
-    ImportOptions.Format format = options.format() != null ? options.format() : formatOf(file);
-    return format == ImportOptions.Format.INVENTORY
-        ? Inventory.read(file, options.asOfMs())
-        : List.of(new Input(file, format, List.of(), "", options.asOfMs()));
-  }
-
-  private static ImportOptions.Format formatOf(Path file) {
-    String name =
-        String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
-    if (name.matches(".*manifest.*\\.json")) {
-      return ImportOptions.Format.INVENTORY;
-    } else if (name.matches(".*\\.(jsonl|ndjson|json)")) {
-      return ImportOptions.Format.JSONL;
-    } else if (name.matches(".*\\.(csv|tsv|txt)")) {
-      return ImportOptions.Format.CSV;
-    }
-    throw new IllegalArgumentException(
-        file + " is not named *.csv, *.jsonl or manifest.json; say what it is with --format");
-  }
+record Input(
+    Path file,
+    ImportOptions.Format format,
+    Charset encoding,
+    List<String> schema,
+    String md5,
+    long asOfMs) {
+  private static final int GZIP_FIRST_BYTE = 0x1f;
 
   /** Checks the file against its manifest, before any of its rows is believed. */
   void verify() throws IOException {
@@ -73,16 +40,35 @@ record Input(Path file, ImportOptions.Format format, List<String> schema, String
     }
   }
 
+  /** Names the cause where every row would be bad. */
+  private static void requireText(BufferedReader text) throws IOException {
+    text.mark(2);
+    int first = text.read();
+    int second = text.read();
+    text.reset();
+    if (first == GZIP_FIRST_BYTE) {
+      throw new IOException("the file seems to be packed with gzip; add .gz to its name");
+    } else if ((first == 0) != (second == 0)) {
+      throw new IOException(
+          "the file seems to be UTF-16; give --encoding UTF-16" + (first == 0 ? "BE" : "LE"));
+    }
+  }
+
   RowReader rows(TextFile text, Observer observer) throws IOException {
     Consumer<String> unknown =
         name -> observer.onNotice(file + ": ignoring the field " + Texts.quote(name));
+    BufferedReader lines = new BufferedReader(text);
+    requireText(lines);
     return switch (format) {
-      case JSONL -> new JsonRows(text, unknown);
+      case JSONL -> new JsonRows(text, lines, unknown);
       case INVENTORY ->
           new CsvRows(
-              text, text, new CsvHeader(",", schema, 0), ImportRow.Dialect.INVENTORY, _ -> {});
+              text,
+              lines,
+              new CsvHeader(",", schema, 0, false),
+              ImportRow.Dialect.INVENTORY,
+              _ -> {});
       case CSV -> {
-        BufferedReader lines = new BufferedReader(text);
         CsvHeader header = CsvHeader.find(lines);
         if (header.linesBefore() > 1) {
           observer.onNotice(

@@ -43,7 +43,7 @@ final class InputReader {
     // Handing rows to other threads pays only while cores are idle.
     Executor decoders = target.lanes < Parallel.cores() ? ForkJoinPool.commonPool() : Runnable::run;
     try (SortedInput.FileRows sorted = target.open(file);
-        TextFile text = TextFile.open(input.file(), options.encoding())) {
+        TextFile text = TextFile.open(input.file(), input.encoding())) {
       RowGroups groups =
           new RowGroups(new RowDecoder(options, input.asOfMs()), sorted, decoders, this::report);
       RowReader rows = open(input, text);
@@ -56,6 +56,12 @@ final class InputReader {
         }
       }
       groups.finish();
+      if (text.endsInZeros() && input.md5().isEmpty() && !rows.hasLastLine()) {
+        throw new IOException(
+            input.file()
+                + ": the gzip file ends in zeros, which a crash may have left in place of rows;"
+                + " if they are only padding, unpack the file and import that");
+      }
       target.addWholeExports(rows.wholeExports());
       bytesSeen.addAndGet(text.bytesRead() - shownBytes);
       rowsSeen.addAndGet(count % ROWS_PER_PROGRESS);
@@ -88,7 +94,11 @@ final class InputReader {
     } catch (IOException e) {
       groups.finish(); // Reports the bad rows above this one.
       String cause = Objects.requireNonNullElse(e.getMessage(), "cut short");
-      throw new IOException(new Place(input.file(), rows.line()).say(cause), e);
+      String message = new Place(input.file(), rows.line()).say(cause);
+      if (e instanceof UnclearFile) {
+        throw new IllegalArgumentException(message, e);
+      }
+      throw new IOException(message, e);
     }
     return true;
   }

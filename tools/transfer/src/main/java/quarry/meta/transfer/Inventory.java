@@ -1,6 +1,7 @@
 package quarry.meta.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.file.PathUtils;
 import quarry.meta.files.Presence;
@@ -16,10 +18,15 @@ import quarry.meta.protocol.Texts;
 
 /** Reads an S3 Inventory's manifest, and finds its data files in the downloaded folders. */
 final class Inventory {
+  /** A present time that is given in seconds is below this, and one in microseconds above that. */
+  private static final long EARLIEST_MS = 100_000_000_000L;
+
+  private static final long LATEST_MS = 1000 * EARLIEST_MS;
+
   private Inventory() {}
 
-  /** Takes the inventory's time, in case the manifest has none. */
-  static List<Input> read(Path manifestFile, long givenAsOfMs) throws IOException {
+  /** Takes the user's time for the inventory, or 0. It may be earlier, if inventories lag. */
+  static Source read(Path manifestFile, long givenAsOfMs) throws IOException {
     verify(manifestFile);
     JsonNode manifest;
     try {
@@ -36,12 +43,13 @@ final class Inventory {
           manifestFile, "has the format " + Texts.quote(format) + "; only CSV can be read");
     }
     List<String> schema = List.of(manifest.path("fileSchema").asText().split(",", -1));
-    if (!new CsvHeader(",", schema, 0).hasKeyAndSize()) {
+    if (!new CsvHeader(",", schema, 0, false).hasKeyAndSize()) {
       throw invalid(
           manifestFile,
           "has no Key and Size in its fileSchema; add Size to the inventory's fields");
     }
-    long asOfMs = manifest.path("creationTimestamp").asLong(givenAsOfMs);
+    long statedMs = timeOf(manifestFile, manifest);
+    long asOfMs = LongStream.of(statedMs, givenAsOfMs).filter(time -> time != 0).min().orElse(0);
     List<Input> inputs = new ArrayList<>();
     for (JsonNode entry : manifest.path("files")) {
       Path data = locate(manifestFile, entry.path("key").asText());
@@ -49,11 +57,27 @@ final class Inventory {
           new Input(
               data,
               ImportOptions.Format.INVENTORY,
+              UTF_8,
               schema,
               entry.path("MD5checksum").asText(""),
               asOfMs));
     }
-    return inputs;
+    return new Source(
+        manifestFile, true, manifest.path("sourceBucket").textValue(), statedMs, asOfMs, inputs);
+  }
+
+  private static long timeOf(Path manifestFile, JsonNode manifest) {
+    if (!manifest.hasNonNull("creationTimestamp")) {
+      return 0;
+    }
+    JsonNode time = manifest.get("creationTimestamp");
+    if (time.asLong() < EARLIEST_MS || time.asLong() > LATEST_MS) {
+      throw invalid(
+          manifestFile,
+          "has the creationTimestamp %s, which is not in milliseconds since 1970"
+              .formatted(Texts.quote(time.asText())));
+    }
+    return time.asLong();
   }
 
   /** S3 writes the manifest's MD5 beside it. A manifest that lost a file would lose its keys. */

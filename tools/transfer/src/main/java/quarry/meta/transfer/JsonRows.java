@@ -1,5 +1,7 @@
 package quarry.meta.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -36,6 +38,8 @@ final class JsonRows implements RowReader {
   private final List<ExportFormat.Origin> wholeExports = new ArrayList<>();
   private long line;
 
+  private boolean endsWithExport;
+
   /** Whether every line so far was blank. A program that failed often leaves such a file. */
   private boolean empty = true;
 
@@ -44,9 +48,9 @@ final class JsonRows implements RowReader {
 
   private ExportFormat.@Nullable Origin export;
 
-  JsonRows(TextFile file, Consumer<String> unknownName) {
+  JsonRows(TextFile file, BufferedReader lines, Consumer<String> unknownName) {
     this.file = file;
-    this.lines = new BufferedReader(file);
+    this.lines = lines;
     this.unknownName = unknownName;
   }
 
@@ -69,10 +73,15 @@ final class JsonRows implements RowReader {
       }
       empty &= text.isBlank();
       if (text.contains(ExportFormat.NAME) && acceptMark(text)) {
+        if (!file.hasMark && !file.encoding.equals(UTF_8)) {
+          throw new UnclearFile("an export is in UTF-8, so it needs a file of its own");
+        }
         file.allowRowsOfAnExport();
+        endsWithExport = true;
         continue;
       }
       if (!text.isBlank()) {
+        endsWithExport = false;
         exportRows += exportRows < 0 ? 0 : 1;
         return parse(text);
       }
@@ -87,6 +96,11 @@ final class JsonRows implements RowReader {
   @Override
   public List<ExportFormat.Origin> wholeExports() {
     return wholeExports;
+  }
+
+  @Override
+  public boolean hasLastLine() {
+    return endsWithExport;
   }
 
   /** Takes an export's first or last line; returns false for any other. */

@@ -1,12 +1,12 @@
 package quarry.meta.transfer;
 
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +56,11 @@ record KeyRows(List<Row> rows, boolean found) {
     return ordered;
   }
 
-  /** The files' last word on the key. */
+  /** The files' last word on the key. Only a file with a later time overrules the rows' times. */
   Row newest() {
     Row last = inOrder().getLast();
-    return rows.size() == 1
-        ? last
-        : Objects.requireNonNullElse(listedAfter(last.state(), _ -> false), last);
+    Row later = rows.size() == 1 ? null : listedAfter(last.state(), _ -> false);
+    return later != null && later.asOfMs() > last.asOfMs() ? later : last;
   }
 
   /**
@@ -73,12 +72,17 @@ record KeyRows(List<Row> rows, boolean found) {
   @Nullable Row listedAfter(KeyState state, Predicate<Row> isEarlier) {
     Present present = new Present(state, Present.Writer.IMPORT);
     Row latest = null;
-    // A file that goes on to the state has told the key's history, and contradicts nothing.
+    // A file that goes on to the state has told the key's history, and contradicts nothing. Nor
+    // does one that was begun before that file. Two files with one time may be in either order.
+    Set<Path> confirming = new HashSet<>();
     long confirmedMs = -1;
     for (Row row : inOrder().reversed()) {
       if (!(RowOutcome.of(row, present) instanceof RowOutcome.Superseded)) {
+        confirming.add(row.place().file());
         confirmedMs = Math.max(confirmedMs, row.asOfMs());
-      } else if (row.asOfMs() > confirmedMs
+      } else if (!confirming.contains(row.place().file())
+          && row.asOfMs() >= confirmedMs
+          && (row.asOfMs() != 0 || confirming.isEmpty())
           && row.mayHoldAfter(state.arrivalMs())
           && !isEarlier.test(row)
           && (latest == null || row.asOfMs() > latest.asOfMs())) {

@@ -16,6 +16,12 @@ import quarry.meta.protocol.wire.Part;
 record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toTheMinute) {
   static final int MINUTE_MS = 60_000;
 
+  /**
+   * As a record's {@code placedMs}: neither its row nor its file had a time, so it has that of the
+   * import. The key took the object at some unknown time before that.
+   */
+  static final long PLACED_EARLIER = 1;
+
   /** Spells a stat's record as a row would: an empty class in a row is one that is not known. */
   static KeyState stored(ByteString key, ObjectRecord record) {
     ObjectRecord.Builder spelt =
@@ -47,6 +53,11 @@ record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toT
   /** Is 0 if it has no time. */
   long arrivalMs() {
     return Math.max(record.getPlacedMs(), record.getModifiedMs());
+  }
+
+  /** Whether its time is only the latest at which the key can have taken it. */
+  boolean mayBeEarlier() {
+    return record.getPlacedMs() == PLACED_EARLIER;
   }
 
   boolean hasBlobs() {

@@ -1,5 +1,10 @@
 package quarry.meta.transfer;
 
+import static quarry.meta.transfer.Mismatch.Verdict.CHANGED;
+import static quarry.meta.transfer.Mismatch.Verdict.DIFFERENT;
+import static quarry.meta.transfer.Mismatch.Verdict.UNDECIDED;
+
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -8,22 +13,52 @@ import quarry.meta.protocol.wire.ObjectRecord;
  * A key on which an inventory and the cluster disagree. A write since the inventory may explain it.
  *
  * @param listed the inventory's object, if it has one
- * @param isRecorded whether the cluster has a record
- * @param isRecent whether that record is from after the inventory began
+ * @param verdicts what it comes to if the log shows no such write
  */
-record Mismatch(@Nullable Row listed, boolean isRecorded, boolean isRecent, String cause) {
+record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
   /** The store and the cluster each date a write by their own clock. */
-  private static final long CLOCK_MARGIN_MS = 60_000;
+  private static final long CLOCK_MARGIN_MS = Age.CLOCK_MARGIN.toMillis();
+
+  enum Verdict {
+    CHANGED,
+    DIFFERENT,
+    UNDECIDED
+  }
+
+  /** If the log goes back to the inventory, and if it does not. */
+  record Verdicts(Verdict byWholeLog, Verdict byShortLog) {}
 
   /** Returns null if the two agree. */
   static @Nullable Mismatch of(@Nullable Row listed, @Nullable ObjectRecord recorded, long asOfMs) {
-    if (recorded == null) {
-      return listed == null ? null : new Mismatch(listed, false, false, "is only in the inventory");
+    if (listed == null) {
+      return recorded == null
+          ? null
+          : new Mismatch(null, "is not in the inventory", ofUnlisted(recorded, asOfMs));
     }
-    String cause = listed == null ? "is not in the inventory" : difference(listed, recorded);
-    return cause == null
-        ? null
-        : new Mismatch(listed, true, recorded.getModifiedMs() >= asOfMs, cause);
+    String cause = recorded == null ? "is only in the inventory" : difference(listed, recorded);
+    if (cause == null) {
+      return null;
+    }
+    // A delete leaves no time, and a change to the same bytes need not.
+    boolean mayBeLater =
+        recorded == null || arrivalMs(recorded) >= asOfMs || otherObject(listed, recorded) == null;
+    return new Mismatch(listed, cause, new Verdicts(DIFFERENT, mayBeLater ? UNDECIDED : DIFFERENT));
+  }
+
+  private static Verdicts ofUnlisted(ObjectRecord recorded, long asOfMs) {
+    long arrivalMs = arrivalMs(recorded);
+    if (arrivalMs < asOfMs) {
+      return new Verdicts(DIFFERENT, DIFFERENT);
+    }
+    // If the store's clock is ahead, the log has the write before the inventory's time.
+    return new Verdicts(
+        arrivalMs < asOfMs + CLOCK_MARGIN_MS ? UNDECIDED : DIFFERENT,
+        Age.isInFuture(Instant.ofEpochMilli(arrivalMs)) ? UNDECIDED : CHANGED);
+  }
+
+  /** When its key took it, as far as the record shows. */
+  static long arrivalMs(ObjectRecord record) {
+    return Math.max(record.getModifiedMs(), record.getPlacedMs());
   }
 
   /** Whether the inventory lists this record, which the key has held since the inventory began. */
@@ -35,10 +70,9 @@ record Mismatch(@Nullable Row listed, boolean isRecorded, boolean isRecent, Stri
   private static @Nullable String difference(Row row, ObjectRecord recorded) {
     ObjectRecord listed = row.state().record();
     boolean isWhole = row.export() != null;
-    if (listed.getSize() != recorded.getSize()) {
-      return "has another size in the inventory";
-    } else if (differs(listed.getEtag(), recorded.getEtag())) {
-      return "has another etag in the inventory";
+    String other = otherObject(row, recorded);
+    if (other != null) {
+      return other;
     } else if (differs(listed.getStorageClass(), StorageClasses.of(recorded))) {
       return "has another storage class in the inventory";
     } else if ((isWhole || !listed.getContentType().isEmpty())
@@ -53,11 +87,26 @@ record Mismatch(@Nullable Row listed, boolean isRecorded, boolean isRecent, Stri
     } else if (recorded.getPartListCount() > 0
         && !recorded.getPartListList().equals(listed.getPartListList())) {
       return "has other parts in the inventory";
+    } else if ((isWhole || !listed.getLocation().isEmpty())
+        && !listed.getLocation().equals(recorded.getLocation())) {
+      return "has another location in the inventory";
     } else if ((isWhole || !listed.getAttributes().isEmpty())
         && !listed.getAttributes().equals(recorded.getAttributes())) {
       return "has other attributes in the inventory";
-    } else if (listed.getModifiedMs() > recorded.getModifiedMs() + CLOCK_MARGIN_MS) {
-      return "is newer in the inventory";
+    }
+    return null;
+  }
+
+  /** Compares the fields that only a new object changes. */
+  private static @Nullable String otherObject(Row row, ObjectRecord recorded) {
+    ObjectRecord listed = row.state().record();
+    long newerMs = row.state().dated() ? listed.getModifiedMs() - recorded.getModifiedMs() : 0;
+    if (listed.getSize() != recorded.getSize()) {
+      return "has another size in the inventory";
+    } else if (differs(listed.getEtag(), recorded.getEtag())) {
+      return "has another etag in the inventory";
+    } else if (Math.abs(newerMs) > CLOCK_MARGIN_MS) {
+      return newerMs > 0 ? "is newer in the inventory" : "is older in the inventory";
     }
     return null;
   }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -22,30 +24,26 @@ final class Mismatches {
   private record Pending(BucketComparison counts, Mismatch mismatch) {}
 
   private final Map<Name, Pending> pending = new LinkedHashMap<>();
-  private final ChangesSince changes;
+  private final QuarryClient client;
   private final Observer observer;
   private final Consumer<String> onDifferingBucket;
   private long bytes;
 
-  Mismatches(ChangesSince changes, Observer observer, Consumer<String> onDifferingBucket) {
-    this.changes = changes;
+  Mismatches(QuarryClient client, Observer observer, Consumer<String> onDifferingBucket) {
+    this.client = client;
     this.observer = observer;
     this.onDifferingBucket = onDifferingBucket;
   }
 
   void add(BucketComparison counts, ByteString key, Mismatch mismatch) {
-    if (mismatch.listed() == null && mismatch.isRecent()) {
-      counts.changed++;
-    } else {
-      Row row = mismatch.listed();
-      ObjectRecord listed = row == null ? ObjectRecord.getDefaultInstance() : row.state().record();
-      pending.put(new Name(counts.bucket(), key), new Pending(counts, mismatch));
-      bytes +=
-          Math.max(key.size(), listed.getSerializedSize())
-              + OVERHEAD_BYTES * (1L + listed.getUserMetadataCount());
-      if (bytes > MAX_BYTES) {
-        settle();
-      }
+    Row row = mismatch.listed();
+    ObjectRecord listed = row == null ? ObjectRecord.getDefaultInstance() : row.state().record();
+    pending.put(new Name(counts.bucket(), key), new Pending(counts, mismatch));
+    bytes +=
+        Math.max(key.size(), listed.getSerializedSize())
+            + OVERHEAD_BYTES * (1L + listed.getUserMetadataCount());
+    if (bytes > MAX_BYTES) {
+      settle();
     }
   }
 
@@ -54,42 +52,63 @@ final class Mismatches {
     if (pending.isEmpty()) {
       return;
     }
-    boolean isLogWhole = changes.replay(this::excuse);
+    long sinceMs = pending.values().stream().mapToLong(left -> left.counts.asOfMs).min().orElse(0);
+    long wholeSinceMs = new ChangesSince(client, sinceMs).replay(this::excuse);
     pending.forEach(
-        (name, left) -> countUnexplained(left.counts, name.key, left.mismatch, isLogWhole));
+        (name, left) ->
+            countUnexplained(
+                left.counts, name.key, left.mismatch, wholeSinceMs <= left.counts.asOfMs));
     pending.clear();
     bytes = 0;
   }
 
-  private void excuse(Change change) {
-    Name name = new Name(change.getBucket(), change.getKey());
+  void countUndecided(BucketComparison counts, ByteString key, String cause) {
+    if (++counts.undecided <= NAMED_PER_BUCKET) {
+      report(counts, key, cause);
+    }
+  }
+
+  private void excuse(Change change, long timeMs) {
+    excuseIf(
+        new Name(change.getBucket(), change.getKey()), timeMs, found -> explains(change, found));
+    // A rename may keep an old time.
+    excuseIf(
+        new Name(change.getBucket(), change.getMovedTo()),
+        timeMs,
+        moved -> moved.mismatch.listed() == null);
+  }
+
+  private static boolean explains(Change change, Pending found) {
+    if (found.mismatch.listed() == null) {
+      // No put of an old record does, since an import may have just brought back a deleted key.
+      return change.hasAfter() && Mismatch.arrivalMs(change.getAfter()) >= found.counts.asOfMs;
+    }
+    return (change.hasBefore() && found.mismatch.isExplainedBy(change.getBefore()))
+        || (change.hasAfter() && found.mismatch.isExplainedBy(change.getAfter()));
+  }
+
+  private void excuseIf(Name name, long timeMs, Predicate<Pending> isExplained) {
     Pending found = pending.get(name);
-    if (found != null
-        && ((change.hasBefore() && found.mismatch.isExplainedBy(change.getBefore()))
-            || (change.hasAfter() && found.mismatch.isExplainedBy(change.getAfter())))) {
+    if (found != null && timeMs >= found.counts.asOfMs && isExplained.test(found)) {
       pending.remove(name);
       found.counts.changed++;
-    }
-    // A rename may keep an old time. No put excuses an old record that the inventory lacks, since
-    // an import may have just brought back a deleted key.
-    Name target = new Name(change.getBucket(), change.getMovedTo());
-    Pending moved = pending.get(target);
-    if (moved != null && moved.mismatch.listed() == null) {
-      pending.remove(target);
-      moved.counts.changed++;
     }
   }
 
   private void countUnexplained(
       BucketComparison counts, ByteString key, Mismatch mismatch, boolean isLogWhole) {
-    if (isLogWhole || (mismatch.isRecorded() && !mismatch.isRecent())) {
-      countDifferent(counts, key, mismatch);
-    } else if (++counts.undecided <= NAMED_PER_BUCKET) {
-      report(
-          counts,
-          key,
-          mismatch.cause()
-              + ", but the log no longer goes back to the inventory; use a newer inventory");
+    switch (isLogWhole ? mismatch.verdicts().byWholeLog() : mismatch.verdicts().byShortLog()) {
+      case CHANGED -> counts.changed++;
+      case DIFFERENT -> countDifferent(counts, key, mismatch);
+      case UNDECIDED ->
+          countUndecided(
+              counts,
+              key,
+              mismatch.cause()
+                  + (isLogWhole
+                      ? ", and the clocks disagree on whether it was written before that began"
+                      : ", but the log no longer goes back to the inventory")
+                  + "; use a newer inventory");
     }
   }
 

@@ -99,11 +99,11 @@ final class Plan {
     } else if (dropsBlobs && drops == Drops.REFUSED) {
       leave(settlement).unsettledAlike(winner.row().place(), FREES_BLOB);
     } else if (dropsBlobs && drops == Drops.HELD_BACK) {
-      heldBack.add(new HeldBack.Change(bucket, key.rows(), stored.blobs(), state.blobs()));
+      heldBack.add(HeldBack.Change.of(bucket, key.rows(), stored, state));
     } else if (state.deleted()) {
       add(key.rows(), settlement, delete(state).ifVersion(key.version())).stored(state);
     } else if (!wouldInheritParts(state, stored.record())) {
-      PutOp put = put(state).ifVersion(key.version());
+      PutOp put = put(winner).ifVersion(key.version());
       // A client's record that gets another class stays the client's.
       boolean earnsReceipt = isMigrating() && (overwrite || !key.isClients());
       put = earnsReceipt ? put.ifNotDeletedSince(tracking, key.tombstone()) : put;
@@ -141,7 +141,7 @@ final class Plan {
     } else if (!winner.state().deleted() && deletes.vetoOfFreeKeys != null) {
       leave(settlement).unsettledAlike(winner.row().place(), deletes.vetoOfFreeKeys);
     } else if (!winner.state().deleted()) {
-      PutOp put = put(winner.state()).ifAbsent();
+      PutOp put = put(winner).ifAbsent();
       boolean isGuarded =
           isMigrating()
               || deletes.needsWatch(winner.row())
@@ -216,11 +216,17 @@ final class Plan {
     return deletes.areTracked ? delete.asMarker(Instant.ofEpochMilli(marker.arrivalMs())) : delete;
   }
 
-  private static PutOp put(KeyState state) {
-    ObjectRecord record = state.record();
-    // Parts that are stored already are kept by their upload's id.
-    PutOp put =
-        PutOp.of(record.getUploadId() == 0 ? record : record.toBuilder().clearPartList().build());
-    return state.dated() ? put.modified(Instant.ofEpochMilli(record.getModifiedMs())) : put;
+  private PutOp put(Settlement.Winner winner) {
+    ObjectRecord.Builder record = winner.state().record().toBuilder();
+    if (record.getUploadId() != 0) {
+      record.clearPartList(); // Parts that are stored already are kept by their upload's id.
+    }
+    long timeMs = winner.state().dated() ? record.getModifiedMs() : winner.row().standInMs();
+    if (winner.state().dated() || timeMs != 0) {
+      return PutOp.of(record.build()).modified(Instant.ofEpochMilli(timeMs));
+    } else if (deletes.areTracked) {
+      record.setPlacedMs(KeyState.PLACED_EARLIER);
+    }
+    return PutOp.of(record.build());
   }
 }

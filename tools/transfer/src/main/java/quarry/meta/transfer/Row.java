@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,13 @@ import org.jspecify.annotations.Nullable;
 record Row(Place place, KeyState state, ExportFormat.@Nullable Origin export, long asOfMs) {
   /** Whether it says when the key took its state, and not only when the data was written. */
   boolean givesArrival() {
-    return state.record().getPlacedMs() != 0;
+    return state.record().getPlacedMs() > KeyState.PLACED_EARLIER;
+  }
+
+  /** For a row without a time: one at which the key had its state, or 0 if none is known. */
+  long standInMs() {
+    long timeMs = givesArrival() ? state.record().getPlacedMs() : asOfMs;
+    return Age.isInFuture(Instant.ofEpochMilli(timeMs)) ? 0 : timeMs;
   }
 
   /** Whether there is a sign that the key had the row's state after this time. */

@@ -63,6 +63,9 @@ final class RowDecoder {
     if (!deleted) {
       readObject(row, record);
     }
+    if (!row.text(ImportColumn.PLACED_MS).isEmpty()) {
+      record.setPlacedMs(number(row, ImportColumn.PLACED_MS, "placedMs"));
+    }
     KeyState state = dated(row, record, deleted);
     Put put = Put.newBuilder().setRecord(state.record()).setKeepModified(state.dated()).build();
     check(Validation.check(bucket, put));
@@ -105,9 +108,6 @@ final class RowDecoder {
     record.setStorageClass(implied ? StorageClasses.STANDARD : storageClass);
     if (row.exact(ImportColumn.BODY) != null) {
       record.setBody(base64(row, ImportColumn.BODY, "body"));
-    }
-    if (!row.text(ImportColumn.PLACED_MS).isEmpty()) {
-      record.setPlacedMs(number(row, ImportColumn.PLACED_MS, "placedMs"));
     }
     if (row.dialect == ImportRow.Dialect.EXPORT || !row.text(ImportColumn.PARTS).isEmpty()) {
       addParts(row, record);

@@ -12,6 +12,11 @@ interface RowReader {
   /** The line on which the latest row began, from 1. */
   long line();
 
+  /** Whether the file, which has been read to its end, says itself that nothing more follows. */
+  default boolean hasLastLine() {
+    return false;
+  }
+
   /** The exports read so far that list everything that their cluster held. */
   default List<ExportFormat.Origin> wholeExports() {
     return List.of();

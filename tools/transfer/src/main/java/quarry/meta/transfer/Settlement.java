@@ -1,7 +1,10 @@
 package quarry.meta.transfer;
 
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.transfer.Present.Writer;
 
@@ -161,16 +164,23 @@ final class Settlement {
   }
 
   /**
-   * Returns the last row of the winner's file, if it lists the stored object that the winner would
-   * remove. That is how a rename away and back reads, if it has no time of its own.
+   * Returns the last row of the winner's file, or of a later one, if it lists the stored object
+   * that the winner would remove. That is how a rename away and back reads, if it has no time of
+   * its own.
    */
   private @Nullable Row returnOfStored(KeyRows key) {
     if (winner == null || stored == null || SameObject.isShown(winner.state, stored.state())) {
       return null;
     }
+    Set<Path> files = new HashSet<>();
     for (Row row : key.rows().reversed()) {
-      if (row.place().file().equals(winner.row.place().file())) {
-        return !row.givesArrival() && SameObject.isShown(row.state(), stored.state()) ? row : null;
+      if (files.add(row.place().file())
+          && !row.givesArrival()
+          && !evidence.isEarlier(row)
+          && SameObject.isShown(row.state(), stored.state())) {
+        return row;
+      } else if (files.contains(winner.row.place().file())) {
+        break;
       }
     }
     return null;

@@ -40,8 +40,18 @@ final class SortedInput implements Closeable {
   private record BucketRow(
       String name, CreateBucket made, Place place, ExportFormat.@Nullable Origin export) {}
 
+  /**
+   * What one file's good rows list, with old versions aside.
+   *
+   * @param latestMs the latest of their times that is not in the future, or 0
+   */
+  record Listed(Set<String> buckets, long latestMs) {}
+
   /** Every bucket that a good row names. */
   final Map<String, InputBucket> buckets = new HashMap<>();
+
+  /** What each file lists, by its place among the inputs. */
+  final Map<Integer, Listed> listed = new HashMap<>();
 
   /** How many files may be open at once. */
   final int lanes;
@@ -79,6 +89,8 @@ final class SortedInput implements Closeable {
     private long rows;
     private long oldVersions;
     private long bad;
+    private long latestMs;
+    private final long nowMs = System.currentTimeMillis();
 
     private FileRows(int file, int lane) {
       this.file = file;
@@ -91,6 +103,9 @@ final class SortedInput implements Closeable {
         source = packing.addSourceOf(row);
       }
       named.computeIfAbsent(bucket, _ -> new InputBucket()).addObject(row);
+      if (row.state().arrivalMs() <= nowMs) {
+        latestMs = Math.max(latestMs, row.state().arrivalMs());
+      }
       long number = (long) file << ROW_BITS | rows++;
       try {
         sorter.add(
@@ -126,6 +141,9 @@ final class SortedInput implements Closeable {
 
   private synchronized void include(FileRows file) {
     file.named.forEach((name, found) -> bucket(name).addObjectsOf(found));
+    Set<String> names = new HashSet<>(file.named.keySet());
+    file.bucketRows.forEach(row -> names.add(row.name));
+    listed.put(file.file, new Listed(names, file.latestMs));
     bucketRowsByFile.put(file.file, file.bucketRows);
     dropped = dropped.plus(new ImportReport(0, 0, 0, file.oldVersions, 0, file.bad));
     size += file.rows;

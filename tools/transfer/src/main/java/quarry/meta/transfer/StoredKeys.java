@@ -104,7 +104,8 @@ final class StoredKeys {
    */
   private ObjectRecord withParts(String bucket, KeyRows key, ObjectRecord record) {
     int count = record.getPartCount();
-    if (count == 0 || key.rows().stream().noneMatch(row -> row.state().hasBlobs())) {
+    if (count == 0
+        || key.rows().stream().noneMatch(row -> row.state().hasBlobs() || row.state().deleted())) {
       return record;
     }
     boolean needsAll =

@@ -19,6 +19,8 @@ final class StrictGzipStream extends GZIPInputStream {
   /** Where in the file the bytes end that the inflater was last given. */
   private long filledTo;
 
+  private boolean endsInZeros;
+
   /** How far the file has been read. */
   private static final class Progress extends ObservableInputStream.Observer {
     long bytes;
@@ -48,6 +50,11 @@ final class StrictGzipStream extends GZIPInputStream {
     this.file = progress;
   }
 
+  /** They may be padding, or members that a crash has lost. Known once the end has been read. */
+  boolean endsInZeros() {
+    return endsInZeros;
+  }
+
   @Override
   protected void fill() throws IOException {
     super.fill();
@@ -63,6 +70,7 @@ final class StrictGzipStream extends GZIPInputStream {
       if (file.bytesBeforeZeros > memberEnd) {
         throw new ZipException("the gzip file is damaged or cut short after byte " + memberEnd);
       }
+      endsInZeros = file.bytes > memberEnd;
     }
     return count;
   }

@@ -5,7 +5,6 @@ import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
@@ -29,13 +28,27 @@ final class TextFile extends FilterReader {
 
   private static final int BUFFER_BYTES = 1 << 16;
 
+  /** Whether it begins with a byte-order mark, which outranks any other word on its encoding. */
+  final boolean hasMark;
+
+  final Charset encoding;
+
   private final BoundedInputStream counted;
+  private final InputStream unpacked;
   private long charsInRow;
   private int maxRowChars = ROW_CHARS;
 
-  private TextFile(Reader text, BoundedInputStream counted) {
-    super(text);
+  private TextFile(
+      BOMInputStream marked,
+      CharsetDecoder decoder,
+      BoundedInputStream counted,
+      InputStream unpacked)
+      throws IOException {
+    super(new InputStreamReader(marked, decoder));
+    this.hasMark = marked.hasBOM();
+    this.encoding = decoder.charset();
     this.counted = counted;
+    this.unpacked = unpacked;
   }
 
   static TextFile open(Path file, Charset usualEncoding) throws IOException {
@@ -54,7 +67,7 @@ final class TextFile extends FilterReader {
               .onMalformedInput(CodingErrorAction.REPLACE)
               .onUnmappableCharacter(CodingErrorAction.REPLACE)
               .replaceWith(UNDECODABLE);
-      return new TextFile(new InputStreamReader(marked, decoder), counted);
+      return new TextFile(marked, decoder, counted, bytes);
     } catch (IOException e) {
       counted.close();
       throw new IOException(
@@ -75,6 +88,11 @@ final class TextFile extends FilterReader {
       }
     }
     return true;
+  }
+
+  /** Whether zeros follow its last gzip member. It must have been read to its end. */
+  boolean endsInZeros() {
+    return unpacked instanceof StrictGzipStream gzip && gzip.endsInZeros();
   }
 
   long bytesRead() {

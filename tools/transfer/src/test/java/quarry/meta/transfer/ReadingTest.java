@@ -3,6 +3,7 @@ package quarry.meta.transfer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,9 +16,12 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -177,11 +181,13 @@ class ReadingTest {
   }
 
   @Test
-  void aGzipFileMayBePaddedWithZerosOnly() throws IOException {
+  void zerosMayEndAGzipFileOnlyIfMoreShowsItWhole() throws IOException {
     byte[] whole = gzip(CSV);
+    byte[] export = gzip(export("a"));
     for (int zeros : List.of(1, 512, 200_000)) {
       byte[] padded = Arrays.copyOf(whole, whole.length + zeros);
-      assertThat(read("k.csv.gz", padded)).isEqualTo(ROWS);
+      assertThatThrownBy(() -> read("k.csv.gz", padded)).hasMessageContaining("ends in zeros");
+      assertThat(read("e.jsonl.gz", Arrays.copyOf(export, export.length + zeros))).hasSize(1);
 
       padded[padded.length - 1] = 1;
       assertThatThrownBy(() -> read("k.csv.gz", padded))
@@ -293,7 +299,117 @@ class ReadingTest {
     assertThatThrownBy(() -> read(name, manifest)).hasMessageContaining("MD5");
   }
 
+  @Test
+  void aManifestHasTheEarlierOfItsTimeAndTheGivenOne() throws IOException {
+    String text =
+        "{\"fileFormat\":\"CSV\",\"fileSchema\":\"Key,Size\",\"files\":[],\"creationTimestamp\":\"%s\"}";
+    long statedMs = 1_740_823_200_000L;
+    Path file = Files.writeString(dir.resolve("manifest.json"), text.formatted(statedMs));
+    assertThat(Inventory.read(file, 0).asOfMs()).isEqualTo(statedMs);
+    assertThat(Inventory.read(file, statedMs + 1).asOfMs()).isEqualTo(statedMs);
+    assertThat(Inventory.read(file, statedMs - 1).asOfMs()).isEqualTo(statedMs - 1);
+
+    for (Object time : List.of(statedMs / 1000, statedMs * 1000, "2025-03-01T10:00:00Z")) {
+      assertThatThrownBy(() -> read("manifest.json", text.formatted(time).getBytes(UTF_8)))
+          .hasMessageContaining("not in milliseconds");
+    }
+  }
+
+  @Test
+  void anEncodingIsNotAppliedToAFileThatIsInUtf8() throws IOException {
+    String rows = "bucket,key,size\nlogs,über,1\n";
+    Path latin = Files.writeString(dir.resolve("latin.csv"), rows, ISO_8859_1);
+    Path utf8 = Files.writeString(dir.resolve("utf8.csv"), rows);
+    Path export = Files.writeString(dir.resolve("all.jsonl"), export("café"));
+    ImportOptions options = new ImportOptions(null, null, ISO_8859_1, null, false, false, 0);
+
+    assertThat(read(options, export, latin))
+        .containsExactly("logs|café|1||STANDARD|0", "logs|über|1|||0");
+    assertThatThrownBy(() -> read(options, latin, utf8))
+        .hasMessageContaining("utf8.csv is valid UTF-8");
+  }
+
+  @Test
+  void paddedColumnsGiveTheSameKeysOrARefusal() throws IOException {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int round = 0; round < 300; round++) {
+      List<Integer> order = new ArrayList<>(List.of(0, 1, 2));
+      Collections.shuffle(order, random);
+      String mark = List.of(",", ";", "|", "\t").get(random.nextInt(4));
+      String separator = " ".repeat(random.nextInt(2)) + mark + " ".repeat(random.nextInt(3));
+      String cell = random.nextBoolean() ? "%s" : "%-7s";
+      String end = random.nextBoolean() ? "\n" : mark + "\n";
+      String text =
+          Stream.of(List.of("bucket", "key", "size"), List.of("logs", "a.gz", "1"))
+              .map(
+                  row ->
+                      order.stream()
+                          .map(i -> cell.formatted(row.get(i)))
+                          .collect(joining(separator, "", end)))
+              .collect(joining());
+      try {
+        assertThat(read("k.csv", text.getBytes(UTF_8))).as(text).containsExactly("logs|a.gz|1|||0");
+      } catch (IllegalArgumentException e) {
+        assertThat(e).as(text).hasMessageContaining("padded");
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1, 299);
+  }
+
+  @Test
+  void quotesThatMayBelongToAKeyAreRefused() throws IOException {
+    String header = "bucket\tkey\tsize\n" + "logs\tplain\t1\r\n".repeat(2000);
+    for (String key : List.of("\"Heroes\"", "\"open\t1\nlogs\t12\"")) {
+      assertThatThrownBy(() -> read("k.tsv", (header + "logs\t" + key + "\t1\n").getBytes(UTF_8)))
+          .hasMessageContainingAll("k.tsv:2002:", "quotes around");
+    }
+    String needed = header + "logs\t\"a\"\"b\"\t1\nlogs\t\"c\td\"\t1\n\"logs\"\t\"e\"\t1\n";
+    assertThat(read("k.tsv", needed.getBytes(UTF_8)))
+        .contains("logs|a\"b|1|||0", "logs|c\td|1|||0", "logs|e|1|||0");
+  }
+
+  @Test
+  void wordsForNothingAndTotalsInOtherWordsAreBadRows() throws IOException {
+    String text =
+        """
+        bucket,key,size,etag,location
+        logs,NULL,1,e,
+        logs,a,1,\\N,
+        logs,b,1,e,None
+        logs,c,1,NULL,
+        logs,Total geral,4,,
+        logs,Итого,4,,
+        logs,合計,4,,
+        logs,Sum of size,4,,
+        logs,a/ Total,4,,
+        """;
+    assertThat(read("k.csv", text.getBytes(UTF_8))).containsExactly("logs|NULL|1|e||0");
+    assertThat(notices).hasSize(8);
+  }
+
+  @Test
+  void aFileThatIsNoTextIsRefusedWithItsCause() {
+    assertThatThrownBy(() -> read("k.csv", CSV.getBytes(UTF_16LE)))
+        .hasMessageContaining("--encoding UTF-16LE");
+    assertThatThrownBy(() -> read("k.csv", gzip(CSV))).hasMessageContaining("add .gz");
+  }
+
+  private static String export(String key) {
+    return """
+    {"format":"quarry-meta-export","version":1}
+    {"bucket":"logs","key":"%s","size":1}
+    {"end":"quarry-meta-export","rows":1}
+    """
+        .formatted(key);
+  }
+
   private List<String> read(String name, byte[] content) throws IOException {
+    return read(ImportOptions.DEFAULTS, Files.write(dir.resolve(name), content));
+  }
+
+  private List<String> read(ImportOptions options, Path... files) throws IOException {
     Observer observer =
         new Observer() {
           @Override
@@ -304,10 +420,9 @@ class ReadingTest {
             notices.add(message);
           }
         };
-    List<Input> inputs =
-        Input.resolve(Files.write(dir.resolve(name), content), ImportOptions.DEFAULTS);
+    List<Input> inputs = Source.inputsOf(Source.resolveAll(List.of(files), options, observer));
     try (SortedInput sorted = new SortedInput(dir)) {
-      InputReader.read(inputs, ImportOptions.DEFAULTS, observer, sorted);
+      InputReader.read(inputs, options, observer, sorted);
       Map<Place, String> winners = new TreeMap<>();
       sorted
           .keys()

@@ -1,0 +1,81 @@
+package quarry.meta.transfer;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.files.Presence;
+
+/**
+ * A file that a command names, with what is known of it alone.
+ *
+ * @param bucket the one that a manifest says it lists
+ * @param statedMs the time in a manifest, or else 0
+ * @param asOfMs the earlier of that and the user's time, or 0 if there is neither
+ * @param inputs the file itself, or a manifest's data files
+ */
+record Source(
+    Path file,
+    boolean isManifest,
+    @Nullable String bucket,
+    long statedMs,
+    long asOfMs,
+    List<Input> inputs) {
+  /** Returns them in the order in which they count. */
+  static List<Source> resolveAll(List<Path> files, ImportOptions options, Observer observer)
+      throws IOException {
+    List<Source> sources = new ArrayList<>();
+    for (Path file : files) {
+      Source source = resolve(file, options, files.size() == 1);
+      if (source.asOfMs < options.asOfMs()) {
+        observer.onNotice(file + ": using its own time, which is earlier than --as-of");
+      }
+      if (source.inputs.isEmpty()) {
+        observer.onNotice(file + ": the inventory lists no object");
+      }
+      sources.add(source);
+    }
+    // Of two classes that one object has at the same time, the later file's wins.
+    if (sources.stream().allMatch(source -> source.asOfMs != 0)) {
+      sources.sort(Comparator.comparingLong(source -> Math.max(source.asOfMs, source.statedMs)));
+    }
+    return sources;
+  }
+
+  static List<Input> inputsOf(List<Source> sources) {
+    return sources.stream().flatMap(source -> source.inputs.stream()).toList();
+  }
+
+  private static Source resolve(Path file, ImportOptions options, boolean isAlone)
+      throws IOException {
+    if (!Presence.isRegularFile(file)) {
+      throw new IllegalArgumentException(
+          file + (Presence.exists(file) ? " is not a file" : " does not exist"));
+    }
+    ImportOptions.Format format = options.format() != null ? options.format() : formatOf(file);
+    if (format == ImportOptions.Format.INVENTORY) {
+      return Inventory.read(file, options.asOfMs());
+    }
+    Charset encoding = Encodings.of(file, options.encoding(), isAlone);
+    Input input = new Input(file, format, encoding, List.of(), "", options.asOfMs());
+    return new Source(file, false, null, 0, options.asOfMs(), List.of(input));
+  }
+
+  private static ImportOptions.Format formatOf(Path file) {
+    String name =
+        String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+    if (name.matches(".*manifest.*\\.json")) {
+      return ImportOptions.Format.INVENTORY;
+    } else if (name.matches(".*\\.(jsonl|ndjson|json)")) {
+      return ImportOptions.Format.JSONL;
+    } else if (name.matches(".*\\.(csv|tsv|txt)")) {
+      return ImportOptions.Format.CSV;
+    }
+    throw new IllegalArgumentException(
+        file + " is not named *.csv, *.jsonl or manifest.json; say what it is with --format");
+  }
+}
