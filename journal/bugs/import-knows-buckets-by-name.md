@@ -1,7 +1,7 @@
 # `import` confuses two lives of a bucket
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of imports and the archive
 - **Cases:** transfer/repeated-import-revives-a-removed-bucket, archive/own-export-gives-a-new-bucket-the-old-owner
 
@@ -14,3 +14,23 @@
 
 - `DeleteTracker.onBucketDeleted` does not note the removal of a bucket from which no key was ever deleted.
 - `ChunkWriter.findDeletedBuckets` asks about a removal only if the name is missing now.
+
+## Fix
+
+- The leader notes every removal of a bucket.
+- The cluster's own export gives nothing to a name that was removed after its index, even if another bucket has the name now.
+- A bucket with another creation time than the file's is another bucket. It takes the rows of an own export only if it already has the same owner, quotas, settings and `countBlobs`. So a program that makes its bucket again does not force the operator to use `--revive`.
+- A file from elsewhere gives no properties to such a bucket unless the bucket's deletes are tracked, which they are not after a removal.
+- Quotas are set last, and only if the bucket is still the one that the import found or made.
+
+## Tests
+
+`ObjectModelCopiesTest.anExportGivesNothingToALaterBucketOfTheSameName`, and `UndoModelTest`. `DeleteTrackingTest` required that a removed empty bucket be new again, which was the bug, and now requires the opposite. One test each in `ImportOrderTest` and `MigrationTest` removed a bucket to get an unused name, and now takes another name.
+
+## Cost
+
+A bucket that is removed and made again needs a migration before an import, even if it never had a key. The filter of removed names fills sooner. An import reads each existing bucket's properties once more.
+
+## What remains
+
+A removal under a leader of 0.4.0 is not noted if no key was ever deleted from the bucket.

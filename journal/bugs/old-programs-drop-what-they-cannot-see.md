@@ -3,7 +3,7 @@
 - **Kind:** lost data
 - **State:** narrowed
 - **Found by:** independent model-run testing of upgrades and bills
-- **Cases:** upgrade/old-export-drops-attributes-silently, upgrade/old-import-drops-parts-of-a-new-export, upgrade/old-programs-write-back-erases-attributes, leads/bucket-made-again-lets-an-old-sweep-free-copies, ledger/old-mirror-skips-parts-and-bills-stay-wrong, ledger/old-mirror-leaves-exact-bill-without-owners
+- **Cases:** upgrade/old-export-drops-attributes-silently, upgrade/old-import-drops-parts-of-a-new-export, upgrade/old-programs-write-back-erases-attributes, ledger/old-mirror-skips-parts-and-bills-stay-wrong, ledger/old-mirror-leaves-exact-bill-without-owners
 
 ## How it showed
 

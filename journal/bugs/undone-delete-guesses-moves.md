@@ -1,7 +1,7 @@
 # Undoing a mass delete guessed which deletes were moves
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** [a model-labelled review](../review-of-the-release-candidate.md#three-late-fixes), on a real cluster
 
 ## How it showed
@@ -18,7 +18,7 @@ A collector that frees the blob of every delete in the change stream would alrea
 
 The log has no mark for a move other than a rename, and the archive does not show where a batch ends within an entry.
 
-## Fix
+## The first fix
 
 Two rules that guessed were each wrong in one direction. Pairing by location left out 47 of 500 real deletes. Pairing by size and etag too let a resized move come back. So the export no longer guesses.
 
@@ -35,17 +35,23 @@ The export was timed on a base of 1,000,000 objects, of which 99,999 were delete
 | `keep` | 2.0 s, 2.0 s | 4.3 s, 4.5 s |
 | The default | 3.3 s, 3.6 s | 7.5 s, 7.3 s |
 
+That left four holes: a new key that was overwritten, a new key that was deleted in another bucket, parts, and an unfinished base after a gap.
+
+## The last holder
+
+`BatchMoves` is gone. `LocationClashes` now sorts every holder since the base, live or ended, in every bucket, by its location and by those of its parts. Open uploads count too.
+A deleted object clashes with a holder that is live, was written later, or outlasted it without being one of the deletes. The holders of a blob have one order, so exports of different buckets agree on the one that comes back.
+A clash does not count if both buckets count blobs, or both share them without counting. Sharing alone is no excuse if the very last holder was overwritten or deleted on purpose, since the data layer then frees the blob. The first version of this rule missed that.
+
+The export refuses while the base after a gap is unfinished, unless it is given `keep`. With `skip` it names and counts the keys that it leaves out.
+
 ## What remains
 
-With `--across-gaps`, until the base after the gap is complete, the check uses the live objects from before the gap. It misses a location that was put after that. This was found by reading, and has no test.
-
-If two writes moved a location and its new key has since been overwritten, nothing clashes, and the old key comes back. No other record has that location then, but its data may have been freed by the overwrite.
-
-If two writes moved a location to another bucket, and the new key was deleted too, neither bucket's export sees a clash. After both imports, two records name one blob.
-[A review](../review-of-the-release-candidate.md#the-last-two-fixes) showed this on a real cluster, and it has no test. The check would have to include the deleted objects of other buckets.
+The archive cannot show a holder that began and ended within a gap, which `--across-gaps` now vouches for, or one that is put after the archive's end. Nor can it show a shared blob's last copy going after the export, which the model met at seed 29. Only the runbook's pause in freeing covers that, as it does for counted blobs. It also forgets the location of a part that was replaced within its upload.
 
 ## Tests
 
+`UndoModelTest` guards the rule, and replaces `BatchMovesTest`.
 `ObjectModelCopiesTest.theOperatorDecidesOnADeletedKeyWhoseLocationAnotherHas` replaces the test that was expected to fail, and the one that required a resized move to be exported. It has five kinds of move, each with the default, `skip` and `keep`.
 The test of moves by a batch now passes `skip` for the same assertions, and also checks the refusal and `keep`.
 `aMoveFromAMarkedBucketToAnUnmarkedOneIsNoticed` failed before that correction.

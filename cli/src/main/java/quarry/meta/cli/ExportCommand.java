@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,8 +60,8 @@ final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--across-gaps",
       description =
-          "With --deleted: confirm that none of those keys was written during a later gap of the"
-              + " archive.")
+          "With --deleted: confirm that none of those keys or their locations was written during a"
+              + " later gap of the archive.")
   private boolean acrossGaps;
 
   @Option(
@@ -73,6 +74,8 @@ final class ExportCommand implements Callable<Integer> {
 
   @Mixin private ClientOptions cluster;
   @Mixin private Output output;
+
+  private long leftOut;
 
   @Override
   public Integer call() throws IOException {
@@ -99,15 +102,21 @@ final class ExportCommand implements Callable<Integer> {
         () ->
             String.format(
                 Locale.ROOT,
-                "Exported %,d objects in %,d buckets at index %d",
+                "Exported %,d objects in %,d buckets at index %d%s",
                 result.objects(),
                 result.buckets(),
-                result.index()),
-        () ->
-            Output.object()
-                .put("index", result.index())
-                .put("buckets", result.buckets())
-                .put("objects", result.objects()));
+                result.index(),
+                leftOut == 0
+                    ? ""
+                    : String.format(Locale.ROOT, "; left out %,d with shared locations", leftOut)),
+        () -> {
+          ObjectNode json =
+              Output.object()
+                  .put("index", result.index())
+                  .put("buckets", result.buckets())
+                  .put("objects", result.objects());
+          return deleted ? json.put("leftOut", leftOut) : json;
+        });
     return ExitCode.OK;
   }
 
@@ -118,12 +127,12 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private Exporter.Result fromArchive(Archive archive, ProgressBar progress) throws IOException {
-    try (ArchivedNamespace namespace = replay(archive)) {
+    try (ArchivedNamespace namespace = replay(archive, progress)) {
       return Exporter.export(namespace, file, force, progress);
     }
   }
 
-  private ArchivedNamespace replay(Archive archive) throws IOException {
+  private ArchivedNamespace replay(Archive archive, ProgressBar progress) throws IOException {
     long index = past.indexIn(archive);
     Path beside = file.toAbsolutePath().resolveSibling(".").toRealPath();
     if (bucket == null) {
@@ -132,6 +141,12 @@ final class ExportCommand implements Callable<Integer> {
       return archive.bucketAt(index, bucket, beside);
     }
     long last = until == null ? archive.end().index() : archive.indexAtMoment(until.toEpochMilli());
-    return archive.deletedBetween(index, last, bucket, by, acrossGaps, shared, beside);
+    return archive.deletedBetween(
+        index, last, bucket, by, acrossGaps, shared, why -> leaveOut(why, progress), beside);
+  }
+
+  private void leaveOut(String why, ProgressBar progress) {
+    leftOut++;
+    progress.onNotice("Left out: " + why);
   }
 }

@@ -10,6 +10,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.ScanPosition;
@@ -59,7 +60,10 @@ public final class ChangeFilter {
   /** Returns the place of a row, or null if the stream leaves out its kind. */
   public static byte @Nullable [] placeOf(RowKey row) {
     if (!(row.kind().codec() instanceof RowCodec.Streamed)) {
-      return null;
+      ByteString absent = TombstoneRows.absentKeyIn(row);
+      return absent == null
+          ? null
+          : ScanPosition.toArray(Keys.bucketOf(row.bytes()).toStringUtf8(), absent);
     }
     byte[] key = row.bytes();
     if (row.kind() == RowKind.UPLOAD || row.kind() == RowKind.PART_REMOVAL) {
@@ -100,6 +104,14 @@ public final class ChangeFilter {
   boolean allows(RowKey row) {
     return row.kind().codec() instanceof RowCodec.Streamed codec
         && (objectModel || !codec.needsObjectModel())
+        && isPermitted(row);
+  }
+
+  /** Whether the row stands for the delete of an absent key, and this reader gets those. */
+  boolean passesAbsentDelete(RowKey row) {
+    return objectModel
+        && !namesBucket()
+        && TombstoneRows.absentKeyIn(row) != null
         && isPermitted(row);
   }
 

@@ -1,6 +1,7 @@
 package quarry.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
@@ -20,6 +21,7 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.Limits;
@@ -92,7 +94,7 @@ public final class Changes {
       throw new Refusal(NewData.REFUSAL);
     }
     boolean changes = hasChanges(payload);
-    if (changes || filter.passesEverything()) {
+    if (changes || filter.passesEverything() || hasAbsentDeletes(payload)) {
       int start =
           out.beginMessage(
               changes ? ChangePage.ENTRIES_FIELD_NUMBER : ChangePage.TIME_ENTRIES_FIELD_NUMBER);
@@ -179,6 +181,7 @@ public final class Changes {
     List<PayloadExtension.Share> shares = payload.extension().shares();
     byte[] by = {};
     int allowed = 0;
+    int written = 0;
     for (int i = 0, author = 0, move = 0, share = 0; i < effects.size(); i++) {
       Effect effect = effects.get(i);
       if (author < authors.size() && authors.get(author).firstEffect() == i) {
@@ -191,10 +194,14 @@ public final class Changes {
               ? shares.get(share++).frees()
               : List.of();
       int ordinal = filter.namesBucket() && filter.allows(effect.key()) ? allowed++ : 0;
+      if (filter.passesAbsentDelete(effect.key())) {
+        writeAbsentDelete(effect.key(), by, written);
+      }
       if (!(effect.key().kind().codec() instanceof RowCodec.Streamed codec)
           || !filter.passes(effect.key())) {
         continue;
       }
+      written++;
       int start = out.beginMessage(ChangeEntry.CHANGES_FIELD_NUMBER);
       codec.writeChange(effect, fullEntries, out);
       out.varintField(Change.ORDINAL_FIELD_NUMBER, ordinal);
@@ -212,6 +219,23 @@ public final class Changes {
       out.endMessage(start);
     }
     out.varintField(ChangeEntry.UNFILTERED_CHANGES_FIELD_NUMBER, allowed);
+  }
+
+  private void writeAbsentDelete(RowKey row, byte[] by, int changesBefore) {
+    int start = out.beginMessage(ChangeEntry.ABSENT_DELETES_FIELD_NUMBER);
+    out.raw(
+        Change.newBuilder()
+            .setBucketBytes(Keys.bucketOf(row.bytes()))
+            .setKey(requireNonNull(TombstoneRows.absentKeyIn(row)))
+            .setBy(new String(by, UTF_8))
+            .setOrdinal(changesBefore)
+            .build()
+            .toByteString());
+    out.endMessage(start);
+  }
+
+  private boolean hasAbsentDeletes(Payload payload) {
+    return payload.effects().stream().map(Effect::key).anyMatch(filter::passesAbsentDelete);
   }
 
   /** No credential has a longer name, but releases up to 0.2.0 logged any that a caller gave. */

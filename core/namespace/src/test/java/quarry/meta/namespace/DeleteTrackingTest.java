@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.utf8;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.RowKind;
@@ -17,6 +19,8 @@ import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.DeleteTracking.State;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.FinishMigration;
@@ -146,11 +150,42 @@ class DeleteTrackingTest {
   }
 
   @Test
-  void aBucketIsNewAgainOnlyIfNoKeyWasDeletedFromIt() {
+  void theLogShowsDeletesOfAbsentKeysToThoseWhoMaySeeTheBucket() throws IOException {
+    Write.Builder batch = Requests.write();
+    for (String key : List.of("stored", "absent")) {
+      batch.getBatchBuilder().addOpsBuilder().setDelete(Requests.delete(key).getDelete());
+    }
+    node.write(batch);
+    Change absent =
+        Change.newBuilder().setBucket(Requests.BUCKET).setKey(utf8("absent")).setOrdinal(1).build();
+    assertThat(absentDeletes()).containsExactly(absent);
+
+    node.write(Requests.delete("absent"));
+    assertThat(absentDeletes(Requests.BUCKET))
+        .containsExactly(absent.toBuilder().clearOrdinal().build());
+    assertThat(absentDeletes("other")).isEmpty();
+    assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
+  }
+
+  private List<Change> absentDeletes(String... callersBuckets) throws IOException {
+    Request.Builder read = Request.newBuilder().addAllCallerBuckets(List.of(callersBuckets));
+    read.getReadChangesBuilder().setObjectModel(true);
+    Changes changes = new Changes(0, ChangeFilter.of(read.build()), false);
+    changes.add(1, 0, node.log.getLast().bytes());
+    ChangePage page = ChangePage.parseFrom(changes.finish());
+    return Stream.concat(page.getEntriesList().stream(), page.getTimeEntriesList().stream())
+        .flatMap(entry -> entry.getAbsentDeletesList().stream())
+        .toList();
+  }
+
+  @Test
+  void aBucketThatWasRemovedIsNeverNewAgain() {
     TestNode empty = TestNode.with();
-    empty.write(Requests.deleteBucket());
-    empty.write(Requests.createBucket());
     assertThat(state(empty)).isEqualTo(State.NO_DELETES);
+    empty.write(Requests.deleteBucket());
+    assertThat(state(empty)).isEqualTo(State.UNTRACKED);
+    empty.write(Requests.createBucket());
+    assertThat(state(empty)).isEqualTo(State.UNTRACKED);
 
     node.write(Requests.delete("stored"));
     node.write(Requests.deleteBucket());

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.store.Row;
@@ -167,6 +168,34 @@ class SharedBlobsTest {
     Write.Builder delete = delete("b").setBucket(PLAIN).setReturnPrevious(true);
     assertThat(node.write(delete).getCause()).isEqualTo(Cause.NEEDS_OBJECT_MODEL);
     assertThat(node.write(delete.setObjectModel(true)).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(freed()).isEmpty();
+  }
+
+  @Test
+  void aBucketThatIsMadeAgainKeepsItsMarkEvenAfterARestore() {
+    node.write(Requests.deleteBucket());
+    node.write(Requests.deleteBucket().setBucket(PLAIN));
+    Map<String, ByteString> backedUp = node.namespace.settings().ofData();
+    node.restore(loader -> backedUp.forEach(loader::addSetting));
+    node.write(Requests.createBucket());
+    node.write(Requests.createBucket().setBucket(PLAIN));
+
+    node.write(put("a", "L").setBucket(PLAIN));
+    readAsOldCollector(PLAIN);
+    node.write(put("a", "M"));
+    assertThatThrownBy(() -> readAsOldCollector(BUCKET)).isInstanceOf(Changes.Refusal.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/tenant-announces-a-foreign-location.md",
+      withExceptions = AssertionError.class)
+  void aTenantCannotHaveTheLocationOfAnotherBucketAnnouncedAsFree() {
+    node.write(put("theirs", "L").setBucket(PLAIN));
+    for (Write.Builder write : List.of(put("a", "L"), delete("a"))) {
+      node.write(request(write).toBuilder().addCallerBuckets(BUCKET).build());
+    }
+
     assertThat(freed()).isEmpty();
   }
 

@@ -6,10 +6,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
@@ -19,6 +20,8 @@ import quarry.meta.backup.BackupInfo;
 import quarry.meta.backup.Overlay;
 import quarry.meta.client.Cursor;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.remote.Location;
 
 /**
@@ -219,6 +222,20 @@ public final class Archive {
     return new ChangeReader(store, later, afterIndex, throughIndex);
   }
 
+  /** Passes over any gap between the two. */
+  void forEachEntry(long afterIndex, long throughIndex, IOConsumer<ChangeEntry> entries)
+      throws IOException {
+    try (ChangeReader reader = changesBetween(afterIndex, throughIndex)) {
+      for (ChangePage page; (page = reader.next()) != null; ) {
+        for (ChangeEntry entry : page.getEntriesList()) {
+          if (entry.getIndex() <= throughIndex) {
+            entries.accept(entry);
+          }
+        }
+      }
+    }
+  }
+
   /** How far the entries go on from an index without a gap. */
   long reachFrom(long index) {
     long end = gapAfter(index).map(Gap::from).orElse(end()).index();
@@ -269,7 +286,9 @@ public final class Archive {
    * they were just before. Renames, and keys that have been written since, are left out.
    *
    * @param by only the deletes of the credential with this name, or null for all
-   * @param acrossGaps the caller vouches that none of those keys was written in a later gap
+   * @param acrossGaps the caller vouches that none of those keys or their locations was written in
+   *     a later gap
+   * @param onLeftOut is told of each key that {@link SharedLocations#SKIP} leaves out, and why
    */
   public ArchivedNamespace deletedBetween(
       long afterIndex,
@@ -278,6 +297,7 @@ public final class Archive {
       @Nullable String by,
       boolean acrossGaps,
       SharedLocations shared,
+      Consumer<String> onLeftOut,
       Path scratch)
       throws IOException {
     Point base = requireBase(afterIndex);
@@ -288,42 +308,11 @@ public final class Archive {
       throw notHeld("all of those deletes", whyEndsAt(reach));
     } else if (reach < end().index() && !acrossGaps) {
       throw new IllegalArgumentException(
-          "the archive cannot tell which of those keys were written again: %s. If none was written then, add --across-gaps"
+          "the archive cannot tell which of those keys were written again: %s. If none of them, and none of their locations, was written then, add --across-gaps"
               .formatted(whyEndsAt(reach)));
     }
-    Deletions deletions = new Deletions(afterIndex, throughIndex, by, shared);
-    long end = end().index();
-    ArchivedNamespace deleted = new ArchivedNamespace(this, base, end, bucket, deletions, scratch);
-    try (LocationClashes clashes = new LocationClashes(scratch)) {
-      if (shared != SharedLocations.KEEP) {
-        deleted.scan(0, clashes::addDeleted);
-      }
-      if (!clashes.isEmpty()) {
-        // Two records of one blob are safe only if both their buckets are marked.
-        boolean marked = deleted.bucketsThatShareBlobs().contains(bucket);
-        try (ArchivedNamespace live =
-            namespaceAt(baseFor(end).isPresent() ? end : reach, scratch)) {
-          Set<String> safe = marked ? live.bucketsThatShareBlobs() : Set.of();
-          live.scan(
-              0,
-              run -> {
-                if (!safe.contains(run.getBucket())) {
-                  clashes.addLive(run);
-                }
-              });
-        }
-        clashes.forEach(
-            !marked,
-            (key, other) -> {
-              shared.requireSkip(bucket + "/" + key.toStringUtf8(), other);
-              deleted.leaveOut(bucket, key);
-            });
-      }
-      return deleted;
-    } catch (IOException | RuntimeException e) {
-      deleted.close();
-      throw e;
-    }
+    Deletions deletions = new Deletions(afterIndex, throughIndex, by);
+    return new Undo(this, base, deletions, bucket, scratch).replay(shared, onLeftOut);
   }
 
   private Point requireBase(long index) {

@@ -5,17 +5,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.wire.BaseFile;
@@ -30,7 +25,6 @@ import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
-import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.SettingChange;
 import quarry.meta.protocol.wire.StoredRow;
 import quarry.meta.sort.RowSorter;
@@ -48,11 +42,11 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   private final SortedMap<String, BucketRecord> buckets = new TreeMap<>();
 
   private final Overlay overlay;
-  private final IOFunction<ChangeEntry, List<StoredRow>> otherRowsOf;
   private final RowSorter changed;
 
   private final RowSorter changedOthers;
   private int otherRowsLevel;
+  private @Nullable BucketRecord onlyBucketInBase;
 
   /** Known once the other rows have been scanned. */
   private OptionalLong otherRowsDigest = OptionalLong.empty();
@@ -73,15 +67,11 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
     this.index = index;
     this.onlyBucket = onlyBucket;
     this.overlay = overlay;
-    this.otherRowsOf =
-        overlay instanceof Deletions deletions
-            ? new DeletedObjectRows(deletions, Objects.requireNonNull(onlyBucket))::after
-            : ChangeEntry::getOtherRowsList;
     this.changed = new RowSorter(scratch, RowSorter.BUFFER_BYTES, overlay::combine);
     this.changedOthers = new RowSorter(scratch, RowSorter.BUFFER_BYTES / 4, (_, later) -> later);
     try {
       readBaseHeader();
-      replay();
+      archive.forEachEntry(base.index(), index, this::apply);
       if (onlyBucket != null && !buckets.containsKey(onlyBucket)) {
         throw new IllegalArgumentException(
             "there was no bucket '" + onlyBucket + "' at index " + index);
@@ -114,40 +104,11 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
             if (isReplayed(bucket.getName())) {
               buckets.put(bucket.getName(), bucket);
             }
-          }
-        });
-  }
-
-  private boolean baseHasOtherRow(ByteString key) throws IOException {
-    AtomicBoolean found = new AtomicBoolean();
-    BackupFile.readUpToObjects(
-        archive.store.locationOf(archive.stored(base)),
-        new BackupFile.Visitor() {
-          @Override
-          public void otherRow(StoredRow row) {
-            if (row.getKey().equals(key)) {
-              found.set(true);
+            if (bucket.getName().equals(onlyBucket)) {
+              onlyBucketInBase = bucket;
             }
           }
         });
-    return found.get();
-  }
-
-  private void replay() throws IOException {
-    IOFunction<ChangeEntry, ChangeEntry> withMoves =
-        overlay instanceof Deletions deletions
-            ? new BatchMoves(deletions, Objects.requireNonNull(onlyBucket), this::baseHasOtherRow)
-                ::asRenames
-            : IOFunction.identity();
-    try (ChangeReader reader = archive.changesBetween(base.index(), index)) {
-      for (ChangePage page; (page = reader.next()) != null; ) {
-        for (ChangeEntry entry : page.getEntriesList()) {
-          if (entry.getIndex() <= index) {
-            apply(withMoves.apply(entry));
-          }
-        }
-      }
-    }
   }
 
   private void apply(ChangeEntry entry) throws IOException {
@@ -157,10 +118,17 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
       settings.compute(setting.getName(), (_, _) -> setting.hasValue() ? setting.getValue() : null);
     }
     otherRowsLevel = Math.max(otherRowsLevel, entry.getOtherRowsLevel());
-    for (StoredRow row : otherRowsOf.apply(entry)) {
-      changedOthers.add(row.getKey().toByteArray(), row.getValue().toByteArray());
+    for (StoredRow row : entry.getOtherRowsList()) {
+      // Deleted objects need their parts. No id is reused, and the part set tells which were
+      // unused.
+      if (overlay.keepsUnchanged() || (OtherRows.isOfParts(row) && !row.getValue().isEmpty())) {
+        changedOthers.add(row.getKey().toByteArray(), row.getValue().toByteArray());
+      }
     }
-    for (Change change : entry.getChangesList()) {
+    for (Change change :
+        overlay instanceof Deletions deletions
+            ? deletions.changesIn(entry)
+            : entry.getChangesList()) {
       if (isReplayed(change.getBucket())) {
         apply(entry.getIndex(), change);
       }
@@ -191,17 +159,21 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
     }
   }
 
-  /** The buckets of the result that are marked as sharing blobs. */
-  Set<String> bucketsThatShareBlobs() throws IOException {
-    Set<String> marked = new HashSet<>();
-    scanOtherRows(
-        row -> {
-          BucketRecord part = OtherRows.asBucket(row);
-          if (part != null && part.getObjectModel()) {
-            marked.add(part.getName());
-          }
-        });
-    return marked;
+  @Nullable BucketRecord onlyBucketInBase() {
+    return onlyBucketInBase;
+  }
+
+  /** Gives a replay of {@link Deletions} its bucket, with all properties. Not during a scan. */
+  void replace(BucketRecord bucket) throws IOException {
+    buckets.put(
+        bucket.getName(),
+        BucketRecord.newBuilder()
+            .setName(bucket.getName())
+            .setCreatedMs(bucket.getCreatedMs())
+            .build());
+    for (StoredRow row : OtherRows.ofBucket(bucket)) {
+      changedOthers.add(row.getKey().toByteArray(), row.getValue().toByteArray());
+    }
   }
 
   /** Takes a key out of a replay of {@link Deletions}. Not during a scan. */
@@ -247,6 +219,12 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
               tally.add(row);
               rows.accept(row);
             });
+    readBaseOtherRows(merge);
+    merge.finish();
+    otherRowsDigest = OptionalLong.of(tally.digest());
+  }
+
+  void readBaseOtherRows(RowSink rows) throws IOException {
     try {
       BackupFile.readUpToObjects(
           archive.store.locationOf(archive.stored(base)),
@@ -254,14 +232,12 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
             @Override
             public void otherRow(StoredRow old) {
               // Unchecked, or a failure to write would be reported as damage to the base.
-              Uncheck.accept(merge::accept, old);
+              Uncheck.accept(rows::accept, old);
             }
           });
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    merge.finish();
-    otherRowsDigest = OptionalLong.of(tally.digest());
   }
 
   /** Throws at the end if the result differs from the count and digest that the log had then. */

@@ -1,9 +1,12 @@
 package quarry.meta.archive;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.backup.Overlay;
 import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
@@ -15,8 +18,7 @@ import quarry.meta.protocol.wire.ObjectRecord;
  * @param throughIndex and up to this one
  * @param by the name of the credential that made them, or null for any
  */
-record Deletions(long afterIndex, long throughIndex, @Nullable String by, SharedLocations shared)
-    implements Overlay {
+record Deletions(long afterIndex, long throughIndex, @Nullable String by) implements Overlay {
   // A value is one of these, and then the last record that was written, if the replay saw one.
   private static final byte OTHER = 0;
   private static final byte CHOSEN = 1;
@@ -26,13 +28,27 @@ record Deletions(long afterIndex, long throughIndex, @Nullable String by, Shared
     return new byte[] {OTHER};
   }
 
-  /** Whether this change of an object is one of the deletes. */
+  /** Whether this change of an object, or this removal of a bucket, is one of the deletes. */
   boolean include(long index, Change change) {
     return !change.hasAfter()
         && change.getMovedTo().isEmpty()
         && index > afterIndex
         && index <= throughIndex
         && (by == null || by.equals(change.getBy()));
+  }
+
+  /**
+   * Returns an entry's changes, and among them its deletes of absent keys. Unless such a delete is
+   * one of these, somebody has meant the key to be gone.
+   */
+  List<Change> changesIn(ChangeEntry entry) {
+    List<Change> changes = new ArrayList<>(entry.getChangesList());
+    for (Change absent : entry.getAbsentDeletesList().reversed()) {
+      if (!include(entry.getIndex(), absent)) {
+        changes.add(absent.getOrdinal(), absent);
+      }
+    }
+    return changes;
   }
 
   @Override

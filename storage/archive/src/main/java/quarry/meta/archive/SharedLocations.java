@@ -1,9 +1,11 @@
 package quarry.meta.archive;
 
+import quarry.meta.protocol.Texts;
+
 /**
- * What an export of deleted objects does with one whose location another key has too, in a bucket
- * that is not marked as sharing blobs. The archive cannot tell a program that moves data by a put
- * and a delete from one that keeps many objects at one location.
+ * What an export of deleted objects does with one that was not the last holder of its blobs, by
+ * {@link LocationClashes}. The archive cannot tell a program that moves data by a put and a delete
+ * from one that keeps many objects at one location.
  */
 public enum SharedLocations {
   REFUSE,
@@ -16,8 +18,14 @@ public enum SharedLocations {
   void requireSkip(String deleted, String other) {
     if (this != SKIP) {
       throw new IllegalArgumentException(
-          "the deleted '%s' has the same location as '%s'. If your programs move data by a put and a delete, add --shared-locations skip. If several objects may safely have one location, add --shared-locations keep"
-              .formatted(deleted, other));
+          describe(deleted, other)
+              + ". If your programs move data by a put and a delete, add --shared-locations skip."
+              + " If several objects may safely have one location, add --shared-locations keep");
     }
+  }
+
+  static String describe(String deleted, String other) {
+    return "the deleted '%s' has the same location as '%s'"
+        .formatted(Texts.escape(deleted), Texts.escape(other));
   }
 }

@@ -168,10 +168,13 @@ class ArchiverTest extends ArchiveFixture {
           .hasMessageContaining("a gap from index 10");
       assertThatThrownBy(
               () ->
-                  archive.deletedBetween(5, 35, "logs", null, false, SharedLocations.REFUSE, temp))
+                  archive.deletedBetween(
+                      5, 35, "logs", null, false, SharedLocations.REFUSE, _ -> {}, temp))
           .hasMessageContaining("a gap from index 10");
       assertThatThrownBy(
-              () -> archive.deletedBetween(5, 8, "logs", null, false, SharedLocations.REFUSE, temp))
+              () ->
+                  archive.deletedBetween(
+                      5, 8, "logs", null, false, SharedLocations.REFUSE, _ -> {}, temp))
           .as("the keys may have been written again in the gap")
           .hasMessageContaining("a gap from index 10");
     }

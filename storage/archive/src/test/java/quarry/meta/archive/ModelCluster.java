@@ -175,6 +175,14 @@ final class ModelCluster implements LogSource, InstantSource {
   }
 
   ModelCluster put(String bucket, String key, ByteString attributes) {
+    return put(bucket, key, attributes, "");
+  }
+
+  ModelCluster putAt(String bucket, String key, String location) {
+    return put(bucket, key, ByteString.EMPTY, location);
+  }
+
+  private ModelCluster put(String bucket, String key, ByteString attributes, String location) {
     ByteString body = ByteString.copyFromUtf8("body " + random.nextInt());
     ObjectRecord record =
         ObjectRecord.newBuilder()
@@ -184,6 +192,7 @@ final class ModelCluster implements LogSource, InstantSource {
             .setModifiedMs(logTimeMs)
             .setBody(body)
             .setAttributes(attributes)
+            .setLocation(ByteString.copyFromUtf8(location))
             .build();
     ByteString name = ByteString.copyFromUtf8(key);
     objects.put(position(bucket, key), single(bucket, record.toBuilder().setKey(name).build()));

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -169,7 +171,7 @@ class ReplayTest extends ArchiveFixture {
           .isEqualTo(at(whole, "changed", "late", "new", "old", "theirs"));
       try (ArchivedNamespace gone =
           archive.deletedBetween(
-              from, until, "logs-2", null, false, SharedLocations.REFUSE, temp)) {
+              from, until, "logs-2", null, false, SharedLocations.REFUSE, _ -> {}, temp)) {
         assertThat(gone.buckets()).extracting(BucketRecord::getName).containsExactly("logs-2");
         assertThat(State.of(gone).objects()).isEqualTo(at(whole, "other"));
       }
@@ -195,11 +197,48 @@ class ReplayTest extends ArchiveFixture {
     }
   }
 
+  @Test
+  void acrossAGapLocationsAreComparedOnlyOnceTheNextBaseIsComplete() throws IOException {
+    long from = cluster.putAt("logs", "old", "blob").commit();
+    Queue<Runnable> copies = new ArrayDeque<>();
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      cluster.delete("logs", "old", "").commit();
+      catchUp(archiver);
+    }
+    long until = cluster.index();
+    cluster.trimmedThrough = cluster.putAt("logs-2", "new", "blob").commit();
+    try (Archiver archiver = archiver(ArchiveOptions.UNCHANGED, copies::add)) {
+      Archive unfinished = catchUp(archiver);
+      assertThatThrownBy(() -> deletedAcrossGaps(unfinished, from, until))
+          .hasMessageContaining("not complete yet");
+
+      copies.forEach(Runnable::run);
+      Archive finished = catchUp(archiver);
+      assertThatThrownBy(() -> deletedAcrossGaps(finished, from, until))
+          .hasMessageContaining("'logs/old' has the same location as 'logs-2/new'");
+    }
+  }
+
+  @Test
+  void aBucketThatWasRemovedBeforeTheDeletesIsNotBroughtBack() throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      long from = cluster.toggleBucket("logs").commit();
+      long until = cluster.put("logs-2", "other").commit();
+      Archive archive = catchUp(archiver);
+
+      assertThatThrownBy(() -> deleted(archive, from, until, null))
+          .hasMessageContaining("none of those deletes was of it");
+    }
+  }
+
   private List<BucketObjects> deletedAcrossGaps(Archive archive, long after, long until)
       throws IOException {
     assertThat(archive.gaps()).hasSize(1);
     try (ArchivedNamespace gone =
-        archive.deletedBetween(after, until, "logs", null, true, SharedLocations.REFUSE, temp)) {
+        archive.deletedBetween(
+            after, until, "logs", null, true, SharedLocations.REFUSE, _ -> {}, temp)) {
       return State.of(gone).objects();
     }
   }
@@ -268,7 +307,8 @@ class ReplayTest extends ArchiveFixture {
   private List<BucketObjects> deleted(Archive archive, long after, long until, @Nullable String by)
       throws IOException {
     try (ArchivedNamespace deleted =
-        archive.deletedBetween(after, until, "logs", by, false, SharedLocations.REFUSE, temp)) {
+        archive.deletedBetween(
+            after, until, "logs", by, false, SharedLocations.REFUSE, _ -> {}, temp)) {
       return State.of(deleted).objects();
     }
   }

@@ -40,7 +40,7 @@ class ImportOrderTest {
 
   private final QuarryClient client;
   private final Cli cli;
-  private final String bucket;
+  private String bucket;
   @TempDir private Path dir;
 
   ImportOrderTest(SharedCluster cluster) {
@@ -222,7 +222,7 @@ class ImportOrderTest {
 
   @Test
   void theLaterExportGivesABucketItsTime() throws IOException {
-    client.deleteBucket(bucket);
+    bucket += "-new";
     Path monday = exportOf("another", 7, 100, "{'createdMs':" + JANUARY.toEpochMilli() + "}");
     Path tuesday = exportOf("another", 7, 200, "{'createdMs':" + MARCH.toEpochMilli() + "}");
 

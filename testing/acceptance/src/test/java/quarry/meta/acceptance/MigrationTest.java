@@ -382,12 +382,11 @@ class MigrationTest {
       load(csv("b,,,2020-03-01T10:00:30Z,,true"));
       assertRefused(load(file, "--as-of", early), "later inventory");
       assertThat(keys()).isEmpty();
-      client.deleteBucket("other");
       assertThat(load(listing("c"), "--as-of", Instant.now()).code()).isZero();
-      Path other = Files.writeString(dir.resolve("b.csv"), "bucket,key,size\nother,a,1");
+      Path other = Files.writeString(dir.resolve("b.csv"), "bucket,key,size\nunused,a,1");
       assertThat(load(other, "--as-of", Instant.now()).code()).isZero();
       assertThat(keys()).containsExactly("c");
-      assertThat(client.stat("other", "a").object()).isPresent();
+      assertThat(client.stat("unused", "a").object()).isPresent();
     }
   }
 

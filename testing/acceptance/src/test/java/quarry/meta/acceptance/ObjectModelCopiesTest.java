@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -128,12 +129,14 @@ class ObjectModelCopiesTest {
         "source",
         (client, cli) -> {
           fill(client);
+          AtomicLong remadeAfter = new AtomicLong();
           client.createBucket("remade", BucketUpdate.of().owner("earlier").setting("old", BLOB));
           whileArchiving(
               archive,
               client,
               () -> {
                 client.deleteBucket("remade");
+                remadeAfter.set(client.readIndex());
                 client.createBucket("remade", BucketUpdate.of().owner("acme").countBlobs(true));
                 Upload upload = client.uploads().begin("remade", PutOp.of("talk", 0, ""));
                 client.uploads().putPart(upload, PARTS.get(9).toBuilder().setNumber(2).build());
@@ -151,9 +154,9 @@ class ObjectModelCopiesTest {
                 cli.ok("rm", "-r", "parts");
               });
 
+          assertThat(exportDeleted(archive, "remade")).contains("removed and made again");
           for (String bucket : List.of("remade", "counted-1", "uncounted", "over-quota", "parts")) {
             Path file = dir.resolve(bucket + ".jsonl");
-            long base = Archive.open(archive).bases().getFirst().index();
             Cli.PLAIN.ok(
                 "export",
                 file,
@@ -162,7 +165,7 @@ class ObjectModelCopiesTest {
                 "--bucket",
                 bucket,
                 "--deleted",
-                "--index=" + base);
+                "--index=" + remadeAfter);
             if (List.of("remade", "counted-1", "parts").contains(bucket)) {
               assertThat(cli.run("import", file).err()).contains("add --blobs-kept");
             }
@@ -184,7 +187,7 @@ class ObjectModelCopiesTest {
           client.createBucket("turned-off", BucketUpdate.of().countBlobs(true));
           client.createBucket("counted", BucketUpdate.of().countBlobs(true));
           client.createBucket("shared");
-          client.put("shared", PutOp.of("a", 1, "e").location(BLOB));
+          client.put("shared", withBlob("a", "shared/a"));
           client.copy("shared", CopyOp.of("a", "copy"));
           whileArchiving(
               archive,
@@ -305,6 +308,21 @@ class ObjectModelCopiesTest {
           .doesNotContain("\"old\"");
     }
     assertThat(dir.resolve("both-gone.jsonl")).content().contains("\"renewed\"");
+    long base = Archive.open(archive).bases().getFirst().index();
+    Cli.Run skipping =
+        Cli.PLAIN.ok(
+            "export",
+            dir.resolve("across.jsonl"),
+            "--archive",
+            archive,
+            "--bucket=across",
+            "--deleted",
+            "--index",
+            base,
+            "--shared-locations=skip",
+            "--force");
+    assertThat(skipping.out()).contains("left out 1 ");
+    assertThat(skipping.err()).contains("'across/old' has the same location as 'other/new'");
   }
 
   @Test
@@ -362,12 +380,41 @@ class ObjectModelCopiesTest {
     assertThat(exportDeleted(archive, "copied")).contains("\"old\"");
   }
 
+  @Test
+  void anExportGivesNothingToALaterBucketOfTheSameName() throws Exception {
+    Path file = dir.resolve("all.jsonl");
+    Check keepsAway =
+        (client, cli) -> {
+          client.deleteBucket("data");
+          assertThat(cli.run("import", file).code()).isEqualTo(4);
+          assertThat(client.listBuckets("")).isEmpty();
+
+          client.async().createBucket("data", Instant.ofEpochMilli(1)).join();
+          assertThat(cli.run("import", file).code()).isEqualTo(4);
+          BucketRecord later = client.describeBucket("data").value().toRecord();
+          assertThat(later.hasConfig()).isFalse();
+        };
+    run(
+        "source",
+        (client, cli) -> {
+          client.createBucket("data", BucketUpdate.of().owner("acme").setting("policy", BLOB));
+          cli.ok("export", file);
+          keepsAway.on(client, cli);
+        });
+    run(
+        "other",
+        (client, cli) -> {
+          cli.ok("import", file);
+          keepsAway.on(client, cli);
+        });
+  }
+
   private static PutOp withBlob(String key, String location) {
     return PutOp.of(key, 1, "e").location(ByteString.copyFromUtf8(location));
   }
 
   private static void putAndDelete(QuarryClient client, String bucket, String key) {
-    client.put(bucket, PutOp.of(key, 1, "e").location(BLOB));
+    client.put(bucket, withBlob(key, bucket + "/" + key));
     client.delete(bucket, key);
   }
 

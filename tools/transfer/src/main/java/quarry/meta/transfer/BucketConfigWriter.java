@@ -79,8 +79,12 @@ final class BucketConfigWriter {
             });
   }
 
-  /** Call it after the bucket's objects are stored. Gives whether it then has the row's config. */
-  CompletableFuture<Boolean> finish(String name, UpdateBucket ofRow) {
+  /**
+   * Call it after the bucket's objects are stored. Gives whether it then has the row's config.
+   *
+   * @param createdMs of the bucket that the import found or made, or 0 if that is unknown
+   */
+  CompletableFuture<Boolean> finish(String name, long createdMs, UpdateBucket ofRow) {
     UpdateBucket config = BucketConfigs.withoutSharing(ofRow);
     return cluster
         .describeBucket(name)
@@ -95,7 +99,8 @@ final class BucketConfigWriter {
                   bucket.getConfig().getVersion() == 1
                       && (!BucketConfigs.isEmpty(stored) || bucket.getConfig().getCountBlobs())
                       && stored.equals(BucketConfigs.withoutQuotas(config));
-              if (bucket.hasConfig() && !isAsCreated) {
+              boolean isAnother = createdMs != 0 && bucket.getCreatedMs() != createdMs;
+              if (isAnother || (bucket.hasConfig() && !isAsCreated)) {
                 return CompletableFuture.completedFuture(false);
               }
               BucketUpdate update = BucketConfigs.toUpdate(config);

@@ -56,6 +56,10 @@ final class BucketConfigs {
     return config.toBuilder().clearCountBlobs().clearObjectModel().build();
   }
 
+  static UpdateBucket withoutMark(UpdateBucket config) {
+    return config.toBuilder().clearObjectModel().build();
+  }
+
   /** Whether the bucket's records may share blobs. */
   static boolean shares(UpdateBucket config) {
     return config.getCountBlobs() || config.getObjectModel();

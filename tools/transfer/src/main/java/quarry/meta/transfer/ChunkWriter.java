@@ -19,6 +19,7 @@ import quarry.meta.client.OutcomeUnknownException;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.UpdateBucket;
 
@@ -49,7 +50,10 @@ final class ChunkWriter {
   /** See {@link Importer#load}. */
   private final boolean blobsKept;
 
-  /** Why each of them is not made again. */
+  /** When the buckets that existed at the start were created, where that was read. */
+  private final Map<String, Long> foundCreatedMs = new HashMap<>();
+
+  /** Why each of them is not made again, or why another of its name takes none of its rows. */
   private final Map<String, String> deletedBuckets = new HashMap<>();
 
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -123,10 +127,13 @@ final class ChunkWriter {
           if (row != null
               && !BucketConfigs.isEmpty(BucketConfigs.withoutSharing(bucket.config))
               && !deletedBuckets.containsKey(name)) {
+            long createdMs = foundCreatedMs.getOrDefault(name, bucket.createdMs);
             start(
                 BUCKET_READ_COST,
                 () ->
-                    configs.finish(name, bucket.config).thenAccept(same -> countConfig(row, same)));
+                    configs
+                        .finish(name, createdMs, bucket.config)
+                        .thenAccept(same -> countConfig(row, same)));
           }
         });
     awaitAll();
@@ -142,21 +149,35 @@ final class ChunkWriter {
 
   /** As with keys, one that is deleted meanwhile is either found or known to be deleted. */
   private void findDeletedBuckets() {
-    for (String name : buckets.keySet()) {
-      start(
-          BUCKET_READ_COST,
-          () -> deletes.readBucket(name).thenApply(exists -> exists && knownBuckets.add(name)));
-    }
+    Map<String, BucketRecord> found = new ConcurrentHashMap<>();
+    buckets.forEach((name, bucket) -> start(BUCKET_READ_COST, () -> find(name, bucket, found)));
     awaitAll();
     deletes.catchUp();
     buckets.forEach(
         (name, bucket) -> {
           String objection =
-              knownBuckets.contains(name) ? null : deletes.vetoOfBucket(name, bucket);
+              knownBuckets.contains(name)
+                  ? deletes.vetoOfPresentBucket(name, bucket, found.get(name))
+                  : deletes.vetoOfBucket(name, bucket);
           if (objection != null) {
             deletedBuckets.put(name, objection);
           }
         });
+    found.forEach((name, bucket) -> foundCreatedMs.put(name, bucket.getCreatedMs()));
+  }
+
+  /** Reads a bucket's properties only if the files say when theirs was created. */
+  private CompletableFuture<?> find(
+      String name, InputBucket bucket, Map<String, BucketRecord> found) {
+    return deletes
+        .readBucket(name)
+        .thenCompose(
+            exists ->
+                exists && knownBuckets.add(name) && bucket.createdMs != 0 && deletes.areTracked
+                    ? cluster
+                        .describeBucket(name)
+                        .thenAccept(now -> found.put(name, now.value().toRecord()))
+                    : CompletableFuture.completedFuture(null));
   }
 
   /** Returns once every row is durable, left out or, before the last chunk, held back. */

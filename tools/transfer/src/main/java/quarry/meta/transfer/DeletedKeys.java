@@ -8,8 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.Tombstones;
+import quarry.meta.protocol.wire.UpdateBucket;
 
 /**
  * Finds out what an import needs to know of deleted keys, from tombstones and from the change
@@ -20,6 +22,11 @@ final class DeletedKeys {
       "below format level 3, the import could bring back a key that a client deletes while it runs;"
           + " run 'quarry-meta upgrade' first, or stop all other writers of these buckets and add"
           + " --writers-stopped";
+
+  private static final String ANOTHER_BUCKET =
+      " may have been removed and made again, and its owner, quotas, settings or"
+          + " countBlobs differ from the file's; if it is meant to take these rows, give it the"
+          + " same with 'update-bucket'";
 
   final OwnExports exports;
   final ForeignRows foreign;
@@ -35,6 +42,7 @@ final class DeletedKeys {
   final @Nullable String vetoOfFreeKeys;
 
   private final QuarryClient client;
+  private final boolean revives;
   private final List<LoggedDeletes> streams;
 
   /** Each bucket's, as it was last read. A put that rests on it fails if it has changed. */
@@ -51,6 +59,7 @@ final class DeletedKeys {
       long firstIndex) {
     OwnExports own = new OwnExports(client, buckets, options.revives());
     this.client = client;
+    this.revives = options.revives();
     this.exports = own;
     this.areTracked =
         buckets.isEmpty()
@@ -100,6 +109,32 @@ final class DeletedKeys {
             : foreign.vetoOfBucket(name, trackingOf(name));
     // A bucket that this import made and left empty could not be filled by the next one.
     return objection == null ? vetoOfFreeKeys : objection;
+  }
+
+  /**
+   * Returns why a bucket that exists may take none of the rows, or null. If it may be a later
+   * bucket of the name, it must already have the properties that the rows' bucket had.
+   *
+   * @param present null if the rows do not say when their bucket was created
+   */
+  @Nullable String vetoOfPresentBucket(
+      String name, InputBucket bucket, @Nullable BucketRecord present) {
+    if (revives || (present != null && present.getCreatedMs() == bucket.createdMs)) {
+      return null;
+    }
+    boolean isOwn = exports.aloneName(bucket);
+    String removal = isOwn ? exports.removalOfBucket(name, bucket) : null;
+    if (removal != null || present == null) {
+      return removal;
+    }
+    UpdateBucket has = BucketConfigs.withoutMark(BucketConfigs.of(present));
+    UpdateBucket had = BucketConfigs.withoutMark(bucket.config);
+    // Rows from elsewhere are meant for another bucket than theirs, and replace no property.
+    boolean mayMislead =
+        isOwn
+            || (!present.hasConfig()
+                && trackingOf(name).getState() == DeleteTracking.State.UNTRACKED);
+    return mayMislead && !has.equals(had) ? "the bucket " + name + ANOTHER_BUCKET : null;
   }
 
   /** Whether the row takes a free key only under the {@link #watch}. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.ChangePages;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryClient;
@@ -88,8 +89,9 @@ final class LoggedDeletes {
     long end = whyUnknown == null ? client.readIndex() : 0;
     try {
       while (whyUnknown == null && changes.cursor().index() < end) {
-        for (ChangeEntry entry : changes.next(WAIT)) {
+        for (ChangeEntry entry : ChangePages.allEntries(changes.nextPage(WAIT))) {
           entry.getChangesList().forEach(change -> note(entry.getIndex(), change));
+          entry.getAbsentDeletesList().forEach(change -> note(entry.getIndex(), change));
         }
         if (bytes > MAX_BYTES) {
           giveUp("too many have been to keep track of");

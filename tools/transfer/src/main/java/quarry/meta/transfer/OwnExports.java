@@ -66,6 +66,11 @@ final class OwnExports {
     return deletes == null ? null : ifDeleted("bucket", deletes.ofBucket(name), last);
   }
 
+  /** As {@link #vetoOfBucket}, for a name that exists. Only a removal that was seen counts. */
+  @Nullable String removalOfBucket(String name, InputBucket bucket) {
+    return deletes == null || deletes.whyUnknown() != null ? null : vetoOfBucket(name, bucket);
+  }
+
   /** See {@link Settlement.Veto}. */
   @Nullable String veto(String bucket, Row row, boolean keyIsStored) {
     ExportFormat.Origin export = row.export();

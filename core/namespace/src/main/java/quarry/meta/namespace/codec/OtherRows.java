@@ -50,9 +50,15 @@ public final class OtherRows {
     return bucket.setNameBytes(Keys.bucketOf(key)).build();
   }
 
-  /** The key of the row that marks a bucket as sharing blobs. */
-  public static ByteString keyOfMark(String bucket) {
-    return ByteString.copyFrom(RowKind.OBJECT_MODEL_MARK.key(ByteString.copyFromUtf8(bucket)));
+  /** Returns the rows that {@link #asBucket} reads, as deletes where the bucket has none. */
+  public static List<StoredRow> ofBucket(BucketRecord bucket) {
+    ByteString name = bucket.getNameBytes();
+    return List.of(
+        toWire(BucketConfigs.key(name).bytes(), bucket.getConfig().toByteArray()),
+        toWire(
+            BucketConfigs.settingsKey(name).bytes(),
+            BucketConfigs.encodeSettings(bucket.getSettingsMap())),
+        toWire(BlobRows.markKey(name).bytes(), bucket.getObjectModel() ? BlobRows.mark() : null));
   }
 
   /** Returns an open upload with its bucket and key. Null for a row of any other kind. */

@@ -16,7 +16,28 @@ import quarry.meta.protocol.wire.Tombstone;
  * number says how far their removal has come, and no step has to pass over rows already removed.
  */
 public final class TombstoneRows {
+  /** No tombstone's key goes on like this, since no object's key has the byte 0xFF. */
+  private static final ByteString ABSENT_DELETE = ByteString.fromHex("ffffffffff");
+
   private TombstoneRows() {}
+
+  /**
+   * Returns a row that never exists. Deleting it changes no store, but records in the log that a
+   * key with no record was deleted.
+   */
+  public static RowKey absentDeleteKey(ByteString bucket, ByteString key) {
+    return new RowKey(RowKind.TOMBSTONE.key(bucket, ABSENT_DELETE.concat(key)));
+  }
+
+  /** Returns the object's key in an {@link #absentDeleteKey}, or null for any other row. */
+  public static @Nullable ByteString absentKeyIn(RowKey row) {
+    if (row.kind() != RowKind.TOMBSTONE) {
+      return null;
+    }
+    byte[] key = row.bytes();
+    ByteString name = ByteString.copyFrom(key).substring(Keys.nameOffset(key, key.length));
+    return name.startsWith(ABSENT_DELETE) ? name.substring(ABSENT_DELETE.size()) : null;
+  }
 
   public static RowKey trackingKey(ByteString bucket) {
     return new RowKey(RowKind.DELETE_TRACKING.key(bucket));

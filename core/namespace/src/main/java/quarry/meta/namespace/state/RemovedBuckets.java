@@ -8,12 +8,12 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.protocol.wire.DeleteTracking;
 
 /**
- * The names of removed buckets from which keys may have been deleted, so that an import does not
- * take a later bucket of that name for new.
+ * The names of removed buckets, so that an import does not take a later bucket of that name for
+ * new, and the names of those that shared blobs, so that a later bucket is marked too.
  *
- * <p>It is a Bloom filter of at most 64 KiB, kept in settings so that backups and archives carry
- * it. A false match only makes an import refuse rows. Each name lies in one block, and a removal
- * logs only that block.
+ * <p>Each is a Bloom filter of at most 64 KiB, kept in settings so that backups and archives carry
+ * it. A false match only makes an import refuse rows, or marks a bucket needlessly. Each name lies
+ * in one block, and a removal logs only that block.
  */
 public final class RemovedBuckets {
   static final String PREFIX = "removed-buckets/";
@@ -24,6 +24,7 @@ public final class RemovedBuckets {
   private static final int BITS_PER_NAME = 5;
 
   private static final String SINCE = PREFIX + "since";
+  private static final String SHARED = PREFIX + "shared/";
 
   private RemovedBuckets() {}
 
@@ -58,28 +59,44 @@ public final class RemovedBuckets {
   }
 
   public static boolean mayInclude(Settings settings, ByteString bucket) {
-    long hash = hashOf(bucket);
-    return bitsOf(hash).allMatch(block(settings, hash)::get);
+    return mayInclude(PREFIX, settings, bucket);
   }
 
   public static Settings with(Settings settings, ByteString bucket) {
+    return with(PREFIX, settings, bucket);
+  }
+
+  public static boolean mayHaveShared(Settings settings, ByteString bucket) {
+    return mayInclude(SHARED, settings, bucket);
+  }
+
+  public static Settings withShared(Settings settings, ByteString bucket) {
+    return with(SHARED, settings, bucket);
+  }
+
+  private static boolean mayInclude(String filter, Settings settings, ByteString bucket) {
     long hash = hashOf(bucket);
-    BitSet block = block(settings, hash);
+    return bitsOf(hash).allMatch(block(filter, settings, hash)::get);
+  }
+
+  private static Settings with(String filter, Settings settings, ByteString bucket) {
+    long hash = hashOf(bucket);
+    BitSet block = block(filter, settings, hash);
     bitsOf(hash).forEach(block::set);
-    return settings.with(blockName(hash), ByteString.copyFrom(block.toByteArray()));
+    return settings.with(blockName(filter, hash), ByteString.copyFrom(block.toByteArray()));
   }
 
   private static long hashOf(ByteString bucket) {
     return RowKey.hash(bucket.toByteArray(), bucket.size());
   }
 
-  private static BitSet block(Settings settings, long hash) {
-    ByteString stored = settings.get(blockName(hash));
+  private static BitSet block(String filter, Settings settings, long hash) {
+    ByteString stored = settings.get(blockName(filter, hash));
     return stored == null ? new BitSet() : BitSet.valueOf(stored.toByteArray());
   }
 
-  private static String blockName(long hash) {
-    return PREFIX + (hash >>> (Long.SIZE - BLOCK_NUMBER_BITS));
+  private static String blockName(String filter, long hash) {
+    return filter + (hash >>> (Long.SIZE - BLOCK_NUMBER_BITS));
   }
 
   private static IntStream bitsOf(long hash) {

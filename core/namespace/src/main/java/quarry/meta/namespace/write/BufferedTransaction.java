@@ -17,6 +17,7 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowScope;
+import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Request;
@@ -101,6 +102,9 @@ final class BufferedTransaction implements Transaction {
     for (Effect change : changes) {
       byte[] before = change.before();
       byte[] after = change.after();
+      if (TombstoneRows.absentKeyIn(change.key()) != null) {
+        continue;
+      }
       if (before == null
           || after == null
           || change.key().bytes()[0] != Keys.OBJECT

@@ -62,6 +62,7 @@ final class BucketAttachments {
     if (Feature.BUCKET_USAGE.isOnAt(txn.formatLevel())) {
       long id = txn.newVersion();
       txn.put(usage, BucketUsage.ofNewBucket(id).encode());
+      sharing.onBucketCreated(txn);
       write(txn, id, initial);
     } else if (!initial.equals(UpdateBucket.getDefaultInstance())) {
       throw new WriteRefusal(ErrorCode.UNAVAILABLE, "the leader has yet to apply format level 3");
@@ -96,6 +97,7 @@ final class BucketAttachments {
    * They were read, so none is deleted that is absent: below format level 3 that may not be logged.
    */
   void delete(Transaction txn) {
+    sharing.onBucketDeleted(txn);
     all().forEach(txn::delete);
   }
 

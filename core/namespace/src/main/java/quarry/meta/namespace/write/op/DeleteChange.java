@@ -43,6 +43,9 @@ final class DeleteChange implements ObjectChange {
             delete.hasIfVersion() ? delete.getIfVersion() : null);
     if (error == ErrorCode.OK) {
       txn.delete(key);
+      if (old == null) {
+        deletes.onAbsentKeyDeleted(txn, delete.getKey());
+      }
       if (delete.hasMarkerMs()) {
         deletes.onMarker(txn, delete.getKey(), version, delete.getMarkerMs(), old == null);
       } else {

@@ -49,7 +49,6 @@ final class DeleteTracker {
 
   void onBucketDeleted(Transaction txn) {
     if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel())
-        && state(txn) != State.NO_DELETES
         && !RemovedBuckets.mayInclude(txn.settings(), bucket)) {
       txn.setSettings(RemovedBuckets.with(txn.settings(), bucket));
     }
@@ -62,6 +61,13 @@ final class DeleteTracker {
       putTombstone(txn, key, Tombstone.newBuilder().setVersion(version).setTimeMs(txn.timeMs()));
     } else {
       txn.delete(row);
+    }
+  }
+
+  /** Leaves a trace in the log, so that the cluster's own exports do not bring the key back. */
+  void onAbsentKeyDeleted(Transaction txn, ByteString key) {
+    if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel())) {
+      txn.delete(TombstoneRows.absentDeleteKey(bucket, key));
     }
   }
 
