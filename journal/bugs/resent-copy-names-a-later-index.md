@@ -1,7 +1,7 @@
 # An S3 copy that was sent again names a later index
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of recorded histories
 - **Cases:** testing/cases/records/resent-copy-names-a-later-index
 
@@ -12,3 +12,8 @@ A leader's reply to a forwarded CopyObject was lost. The copy had taken effect a
 ## Cause
 
 A repeated answer has no etag, so `ObjectCopy.onCopied` stats the target. `Exchange` then sends the index of that stat.
+
+## Fix and test
+
+The answer keeps the write's index. A refusal under an old leader likewise keeps the index of the stat that it rests on.
+`S3ConditionsTest.aCopyWhoseResultLacksTheEtagNamesTheIndexOfItsWrite`.

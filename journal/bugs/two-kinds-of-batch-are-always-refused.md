@@ -1,7 +1,7 @@
 # Two kinds of valid batch are always refused
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the write path
 - **Cases:** testing/cases/core/batch-of-copies-is-refused-for-ever, testing/cases/core/high-part-number-counts-as-many-parts
 
@@ -14,3 +14,11 @@
 
 - `Decider.chargeCopies` refuses a write while `OldRecordBytes` is full, even if the write's own reads have filled it.
 - `BlobMoves.loadParts` takes an object's highest part number, plus one, for its number of parts if its upload had an unused part.
+
+## Fix
+
+A write's own reads no longer count against its copies, as they already did not against its further reads. The other batch has [a file of its own](batch-that-drops-one-part-is-refused.md).
+
+## Test
+
+`RangeMemoryTest.aBatchIsNotRefusedForTheRoomThatItsOwnReadsTake`.

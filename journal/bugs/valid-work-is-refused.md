@@ -22,3 +22,12 @@
 - `Plan.settleStored` holds back every write that drops a blob, so all puts come first.
 - `Footprint.add` counts a `PART_REMOVAL` row as growth.
 - `Schema.addDoubts` creates tables without the old ones' grants.
+
+## Fixes to the commands and to a short disk
+
+- If the unfiltered read needs the object model, a filtered `watch` finishes the entry from its own stream. Only a filtered watch can have printed such a cursor, and its index is then just before the entry.
+- `cp -r --if-absent` passes over a target with its source's size and etag. Passing over every target would have turned a conflict into a silent success.
+- The folder's marker is left out, and the command says so.
+- A removal's row counts as no growth.
+
+`CopyInterfacesTest` and `UploadsTest.aShortDiskLetsARenameReplaceAMultipartObject` test them.

@@ -2,13 +2,12 @@ package quarry.meta.hadoop;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
-import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.Lookup;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 
@@ -47,9 +46,13 @@ final class PinnedView implements View, AutoCloseable {
 
   /** A snapshot has no stat, but a key sorts before every other key that begins with it. */
   @Override
-  public CompletableFuture<Optional<ObjectInfo>> stat(String key) {
+  public CompletableFuture<Lookup> stat(String key) {
     return first(statuses.query(key))
-        .thenApply(page -> page.objects().stream().filter(o -> o.key().equals(key)).findFirst());
+        .thenApply(
+            page ->
+                new Lookup(
+                    page.index(),
+                    page.objects().stream().filter(o -> o.key().equals(key)).findFirst()));
   }
 
   @Override

@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
@@ -63,6 +65,29 @@ class RangeMemoryTest {
         .allMatch(CompletableFuture::isDone)
         .filteredOn(reply -> reply.join().getError() == ErrorCode.OK)
         .hasSize(Limits.UPLOADS_PER_KEY);
+  }
+
+  @Test
+  void aBatchIsNotRefusedForTheRoomThatItsOwnReadsTake() {
+    node = nodeWithin(256 << 20);
+    ObjectRecord.Builder record =
+        ObjectRecord.newBuilder().setEtag("e").setSize(4096).setBody(utf8("b".repeat(4096)));
+    record.addUserMetadataBuilder().setName("note").setValue("n".repeat(200));
+    Write.Builder copies = Requests.write();
+    for (int i = 0; i < Limits.BATCH_KEYS; i++) {
+      node.write(Requests.write().setPut(Put.newBuilder().setRecord(record.setKey(utf8("k" + i)))));
+      copies
+          .getBatchBuilder()
+          .addOpsBuilder()
+          .getCopyBuilder()
+          .setKey(utf8("from"))
+          .setTo(utf8("k" + i));
+    }
+    record.setKey(utf8("from")).setAttributes(utf8("a".repeat(1000)));
+    node.write(Requests.write().setPut(Put.newBuilder().setRecord(record)));
+    node.flushAndRestart();
+
+    assertThat(node.write(copies).getError()).isEqualTo(ErrorCode.OK);
   }
 
   @Test

@@ -229,7 +229,7 @@ final class Decider {
    */
   private void chargeCopies(PendingWrite attempt, long bytes) throws WriteRefusal {
     if (bytes > 0) {
-      if (old.isFull()) {
+      if (old.isFullWithout(attempt.oldBytes)) {
         throw new WriteRefusal(WriteReplies.OVERLOADED);
       }
       old.add(bytes);

@@ -22,6 +22,11 @@ final class OldRecordBytes {
   }
 
   boolean isFull() {
-    return bytes.get() >= limit;
+    return isFullWithout(0);
+  }
+
+  /** Whether others have filled it. A write that waited for its own bytes would wait for ever. */
+  boolean isFullWithout(long own) {
+    return bytes.get() - own >= limit;
   }
 }
