@@ -41,5 +41,8 @@ The rule assumes that a disk writes a sector whole or not at all, and that a fil
 ## What remains
 
 A last block that reads back as *zeros* is byte for byte a write that never happened. So is damage of several bits to a last record whose own data has a sector of zeros, or ends in them, and the loss of the only set bit that a record has in a sector. The start mark notices
-these after a process crash, and the watermark after a power cut if an entry over 5 s old is missing. Otherwise it is one more harmed disk, which loses writes only on a sole voter, or on a majority.
-Noticing it always would take a second sync, in another block, before each acknowledgement. That was not built.
+these after a process crash, and the watermark after a power cut if an entry over 5 s old is missing. Otherwise it is one more harmed disk, which loses writes only on a majority.
+
+A sole voter is its own majority, so it keeps its watermark before each acknowledgement (`WatermarkKeeper.coverBeforeCommit`), and then stops instead of serving without those writes. That brings no data back.
+It costs a sole voter two more syncs for each batch of writes, on the disk of its configuration. If that disk hangs, writes wait 5 s once, and then go on without the watermark.
+`OldFoldersTest.aSoleVoterNoticesTheLossOfItsLastAcknowledgedWrite` shows it. The loss is still silent where no watermark can be kept, and in the moment before a start is verified.

@@ -245,6 +245,30 @@ class OldFoldersTest {
     assertThat(story.term()).isEqualTo(term);
   }
 
+  /** To the voter, a last block that reads as zeros is the log from just before that write. */
+  @OnManySeeds
+  void aSoleVoterNoticesTheLossOfItsLastAcknowledgedWrite(long seed) {
+    Story story = new Story(seed, 1, 0);
+    Machine voter = story.leader();
+    DiskImage before = voter.disk().copy();
+    story.write();
+
+    voter.cutPower();
+    voter.disk().restore(before);
+    voter.start(seed % 2 == 0);
+
+    assertRefused(story);
+  }
+
+  @Test
+  void aWatermarkThatHangsDelaysASoleVotersWritesOnlyOnce() {
+    Story story = new Story(1, 1, 0);
+    node(story.leader()).stallWatermark(3600 * SECONDS);
+
+    assertThat(story.write()).isBetween(4 * SECONDS, 6 * SECONDS);
+    assertThat(story.write()).isLessThan(SECONDS);
+  }
+
   @Test
   void aWatermarkThatHangsOnlyDelaysAVerification() {
     Story story = new Story(1, 3, 0);

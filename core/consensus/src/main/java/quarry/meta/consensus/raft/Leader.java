@@ -82,7 +82,7 @@ final class Leader implements Role {
     if (!id.equals(voter.id())) {
       return reconfiguration.remove(id);
     }
-    if (isVoter() && Memberships.voters(voter.log().membership()).size() == 1) {
+    if (isSoleVoter()) {
       return AdminResult.refused(id + " is the last voter");
     }
     return AdminResult.busy(id + " leads, and must hand over first: " + handOver(null).message());
@@ -121,7 +121,11 @@ final class Leader implements Role {
     long quorumIndex = followers.quorumIndex();
     // Counting copies commits only entries of the leader's own term (Raft paper, 5.4.2).
     if (quorumIndex >= barrierIndex && voter.record().isSaved()) {
-      voter.log().commit(Math.min(quorumIndex, commitLimit()));
+      long index = Math.min(quorumIndex, commitLimit());
+      if (index > voter.log().commitIndex() && hasCommittedInTerm() && isSoleVoter()) {
+        index = voter.record().coverBeforeCommit(index, voter.now());
+      }
+      voter.log().commit(index);
     }
     if (successor == null) {
       reconfiguration.poll();
@@ -169,6 +173,10 @@ final class Leader implements Role {
             || commit > since
             || (commit == since && followers.isQuorum(link -> link.reportedCommit() >= since));
     return kept ? Long.MAX_VALUE : since;
+  }
+
+  private boolean isSoleVoter() {
+    return isVoter() && Memberships.voters(voter.log().membership()).size() == 1;
   }
 
   private void timeOwnDisk() {

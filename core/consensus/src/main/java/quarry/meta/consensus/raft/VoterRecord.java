@@ -206,6 +206,11 @@ final class VoterRecord {
         .positionAt(Math.clamp(index, log.entries().base().getIndex(), log.lastIndex()));
   }
 
+  /** See {@link WatermarkKeeper#coverBeforeCommit}. Only a verified voter keeps a watermark. */
+  long coverBeforeCommit(long durableIndex, long now) {
+    return state.getVerified() ? watermarks.coverBeforeCommit(durableIndex, now) : durableIndex;
+  }
+
   List<CommitProof> unmetProofs() {
     return state.getUnmetProofsList();
   }

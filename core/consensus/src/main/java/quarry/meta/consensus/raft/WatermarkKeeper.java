@@ -27,6 +27,8 @@ final class WatermarkKeeper {
   private final RaftLog log;
   private boolean foundBehind;
   private long index;
+  private long keptIndex;
+  private long commitDueAt = Long.MAX_VALUE;
   private long dueAt = Long.MIN_VALUE;
   private int saving;
   private ByteString askedStartId = ByteString.EMPTY;
@@ -159,16 +161,38 @@ final class WatermarkKeeper {
     }
   }
 
+  /**
+   * How far a sole voter may commit, of the entries that it has on its disk in its own term. A last
+   * block that later reads as zeros looks like a write that never happened, and no other voter has
+   * it. Only a watermark that is kept before the acknowledgement can tell the two apart.
+   */
+  long coverBeforeCommit(long durableIndex, long now) {
+    if (saving == 0 && durableIndex > keptIndex) {
+      save(durableIndex, () -> {});
+    }
+    if (saving > 0) {
+      commitDueAt = Math.min(commitDueAt, now + PATIENCE_NANOS);
+    }
+    return now >= commitDueAt ? durableIndex : Math.min(durableIndex, keptIndex);
+  }
+
   private boolean save(Runnable done) {
-    if (log.settledIndex() < log.entries().base().getIndex()) {
+    return save(log.settledIndex(), done);
+  }
+
+  private boolean save(long upTo, Runnable done) {
+    if (upTo < log.entries().base().getIndex()) {
       return false;
     }
     saving++;
-    index = log.settledIndex();
+    index = Math.max(index, upTo);
+    long saved = index;
     store.keep(
         Watermark.at(log.entries().positionAt(index), log.settledMembership()),
         () -> {
           saving--;
+          keptIndex = Math.max(keptIndex, saved);
+          commitDueAt = Long.MAX_VALUE;
           done.run();
         });
     return true;
