@@ -1,7 +1,7 @@
 # Ledgerview misjudges damage to its database
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of disk faults and the operator's tools
 - **Cases:** disks/flipped-bit-passes-the-bills-checksum, leads/edited-view-goes-on-as-following, disks/one-failed-read-empties-a-view, testing/cases/operator/rebuild-after-a-zeroed-page-empties-the-view, testing/cases/operator/bad-sector-under-postgresql-stops-billing
 
@@ -20,3 +20,25 @@
 - SQLite reports EIO as `SQLITE_CORRUPT`, and the audit believes the first failure.
 - The index still points at the lost tuples, whose places the new generation reuses. So deleting the retired generation deletes the new rows.
 - `PostgresDialect` does not count an I/O error (58030) as corruption.
+
+## Fix
+
+- The checksum is now the exact sum modulo a prime, in version 5 of the database. A stored value shows which kind it is, so old ones are renewed one by one, each after its rows have passed. One transaction for all would have stopped billing for as long as every period and inventory takes to read.
+  A second column would have kept 0.4.0's mirrors running, but with two sums for ever.
+- Totals are audited every 10 s, or in a hundredth of the time if they are large.
+- On SQLite, only a second failure in a row counts as corruption.
+- Retired rows are deleted by their own generation, and not by the index's word. On PostgreSQL a build first checks the rows that it replaces. Truncating at every wrong checksum was rejected, since it waits for all readers.
+- A block that PostgreSQL fails to read three times over 5 s counts as corrupt.
+
+## Cost
+
+Release 0.4.0 refuses the migrated database. The first start reads every closed period once, in the background. On PostgreSQL a rebuild reads the old rows once.
+
+## Tests
+
+`ChecksumTest`, `DatabaseFaultsTest.oneFailedReadWithdrawsNoView`, `CorruptPagesTest.theRowsThatReplaceAZeroedPageAreNotDeletedWithTheOldOnes` and `FailedReadsTest`. Only its case shows the audit's timer.
+
+## What remains
+
+A bit from 62 up that flipped in a period before the migration passes, unless it made the amount negative: nothing recorded it. `verify --archive` shows it. A view with such a large amount is rebuilt instead.
+SQL readers see an edited row until the next audit, which for a table with a row per object is up to a day.

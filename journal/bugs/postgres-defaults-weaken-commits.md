@@ -30,4 +30,4 @@ On such a database each commit now waits for the disk, and for any synchronous s
 
 ## What remains
 
-A server with `fsync = off` promises nothing, and no client can change that.
+No client can make a server with `fsync = off` keep a commit, so a mirror that measures billing periods now refuses one. See `DatabaseFaultsTest.noPeriodIsClosedInADatabaseThatDoesNotSync`.

@@ -15,3 +15,7 @@
 
 - A loaded log begins after index 1, and `MeterMirror.onCompacted` does not rewind a meter with no open period.
 - `ClockHistory.unwatched` widens the doubt on purpose, since the clocks may have been corrected during the restart. An operator cannot vouch for that span.
+
+## Fix
+
+Only the first is fixed. A new meter now goes back to the log's earliest entry, as any other does. `GapsTest.aNewDatabaseMeasuresALogThatBeginsLaterFromItsStart` shows it.

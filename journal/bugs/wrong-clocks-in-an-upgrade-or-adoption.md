@@ -1,7 +1,7 @@
 # Wrong clocks are misjudged during an upgrade, or at an adoption
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to clocks and adoptions
 - **Cases:** jump-back-beside-old-followers-leaves-bill-exact, adopt-keeps-bills-of-clocks-that-were-ahead, adopt-on-the-slow-machine-voids-every-past-bill
 
@@ -17,3 +17,23 @@
 - Since [the fix of jumps](jump-at-an-election-leaves-a-bill-exact.md), `VoterClocks.mayBeLate` does not ask the leader's own clock, and old pongs have none.
 - Since [the fix of adoptions](adopted-log-bills-time-it-did-not-serve.md), `DoubtTable.markAfter` keeps all the new log's doubts from the former periods, and not only inherited ones.
 - `Database.reachedMs` gives 0 if the database's clock is behind the meter, and SQLite's clock is that of `adopt` itself.
+
+## Fix
+
+- While any voter's pongs have no clock, the leader's own clock shows a step back, as in 0.4.0. Timing an old voter's acks by its pongs was rejected, since a pause between stamping and sending would pass for a jump.
+- Only a doubt that began before the former log's last period ended spares that log's periods.
+- `adopt` also goes by the database's clock at the last commit, unless the old cluster doubted its own time. If the old cluster and SQLite shared a clock that was ahead, the database looks just the same, so the operator must say so with `--old-clocks-were-ahead`.
+- `Exactness` states the rule for a period once. `bill`, `verify` and `repair` call it, and the mirror and `adopt` mark periods by its condition.
+
+## Cost
+
+During an upgrade, a long pause under a leader with a slow clock can again be recorded as a jump. A restored cluster whose own clock was ahead puts the former log's last 31 days in doubt, as in 0.4.0.
+
+## Tests
+
+`VoterClocksTest.besideAVoterWhosePongsHaveNoClockTheLeadersOwnShowsAStepBack`, `WrongClocksTest.aStepBackAfterAnAdoptionPutsTheFormerLogsPeriodsInDoubtToo`,
+`GapsTest.norIsOneWhoseClockTheDatabaseNowSharesUnlessTheOldOneIsSaidToHaveBeenAhead` and `ExactnessTest`.
+
+## What remains
+
+The write just after a long pause has not been reproduced or changed.

@@ -26,6 +26,12 @@ final class LedgerviewAdoptCommand extends LedgerviewSubcommand {
 
   @Mixin private ServedSince servedSince;
 
+  @Option(
+      names = "--old-clocks-were-ahead",
+      description =
+          "Adopt a cluster that is behind the billed time. Periods are marked as closed early.")
+  private boolean wasAhead;
+
   record Adopted(String clusterId, boolean changed) {}
 
   @Override
@@ -33,7 +39,7 @@ final class LedgerviewAdoptCommand extends LedgerviewSubcommand {
     try (ClientSource source = connect();
         Database database = new Database(database())) {
       boolean changed =
-          Adoption.adopt(database, from, new SourceReader(source), servedSince.millis());
+          Adoption.adopt(database, from, new SourceReader(source), servedSince.millis(), wasAhead);
       print(
           new Adopted(source.clusterId(), changed),
           changed

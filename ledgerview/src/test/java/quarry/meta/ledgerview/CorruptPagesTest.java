@@ -45,6 +45,7 @@ class CorruptPagesTest {
   private final FakeCluster cluster = new FakeCluster("cluster", new Random(1));
   private final List<String> databases = new ArrayList<>();
   private int spoiltPage;
+  private String spoiltBytes = "repeat('a5', 100)";
   private String url = "";
   private long nowMs;
 
@@ -329,6 +330,17 @@ class CorruptPagesTest {
   }
 
   @Test
+  void theRowsThatReplaceAZeroedPageAreNotDeletedWithTheOldOnes() throws Exception {
+    spoiltBytes = "repeat('00', 8192)";
+    corruptOnPostgres(ROWS);
+    try (MirrorProcess mirror = start()) {
+      run(mirror, 200);
+    }
+
+    assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("30");
+  }
+
+  @Test
   void onSqliteTheViewIsWithdrawnAndTheFileIsCalledCorrupt(@TempDir Path folder) throws Exception {
     Path file = folder.resolve("views.db");
     url = "jdbc:sqlite:" + file;
@@ -382,8 +394,7 @@ class CorruptPagesTest {
         "SELECT lo_from_bytea(0, overlay(pg_read_binary_file('"
             + path
             + "')"
-            + " PLACING decode(repeat('a5', 100), 'hex') FROM %d))"
-                .formatted(spoiltPage * 8192 + 1);
+            + " PLACING decode(%s, 'hex') FROM %d))".formatted(spoiltBytes, spoiltPage * 8192 + 1);
     String spoilt = query(url, spoil).getFirst();
     query(url, "SELECT lo_export(%s, '%s')".formatted(spoilt, path));
   }

@@ -7,17 +7,21 @@ import example.UsageByExtension;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.follow.Source;
 import quarry.meta.ledgerview.host.ViewStatus;
 import quarry.meta.ledgerview.view.Column;
 import quarry.meta.ledgerview.view.PrefixUsage;
 import quarry.meta.ledgerview.view.StoredObject;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 /** Which of two mirrors that disagree keeps a view, and what is shown of one that fails. */
 class DefinitionTest extends OnEachEngine {
@@ -46,6 +50,23 @@ class DefinitionTest extends OnEachEngine {
     rig.requestRebuild(new PrefixUsage(2));
     rig.settle(standby, changed);
     assertThat(rig.query(DEFINITION)).containsExactly("depth=2");
+  }
+
+  @Test
+  void aRequestedDefinitionIsSwappedInThoughTheOldMirrorIsAlwaysAhead() throws Exception {
+    MirrorProcess old = rig.startBuilt();
+    List<Runnable> replies = new ArrayList<>();
+    MirrorProcess far = rig.start(holding(replies), List.of(new PrefixUsage(3)));
+    rig.requestRebuild(new PrefixUsage(3));
+    for (int step = 0; step < 200 && rig.query(DEFINITION).contains("depth=2"); step++) {
+      // The other mirror has always read an entry less when it commits.
+      cluster.writeRandom(1);
+      rig.pollUnchecked(4, old);
+      replies.forEach(Runnable::run);
+      replies.clear();
+      rig.pollUnchecked(1, far);
+    }
+    assertThat(rig.query(DEFINITION)).containsExactly("depth=3");
   }
 
   @Test
@@ -189,5 +210,23 @@ class DefinitionTest extends OnEachEngine {
         misbehave.accept(rows);
       }
     }
+  }
+
+  /** The cluster answers at once, but each reply waits in the list until the test runs it. */
+  private Source holding(List<Runnable> replies) {
+    return new Source() {
+      @Override
+      public String clusterId() {
+        return cluster.clusterId();
+      }
+
+      @Override
+      public CompletableFuture<Reply> send(Request request) {
+        Reply reply = cluster.send(request).join();
+        CompletableFuture<Reply> held = new CompletableFuture<>();
+        replies.add(() -> held.complete(reply));
+        return held;
+      }
+    };
   }
 }

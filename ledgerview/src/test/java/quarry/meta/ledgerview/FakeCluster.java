@@ -1,7 +1,9 @@
 package quarry.meta.ledgerview;
 
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +25,7 @@ import quarry.meta.protocol.UsageWriter;
 import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketPage;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
@@ -129,6 +132,9 @@ final class FakeCluster implements Source {
 
   /** Whether readers are told as little of buckets' updates as those of release 0.3.0. */
   boolean hidesUpdates;
+
+  /** Readers miss this bucket's changes, as those of 0.3.0 miss parts, and check no totals. */
+  String hiddenBucket = "";
 
   /** Whether replies wait for {@link #deliver}. */
   boolean delayed;
@@ -245,17 +251,32 @@ final class FakeCluster implements Source {
     return owners;
   }
 
-  /** Two a page, and only those that have had an owner. */
+  /** Two a page, and only those that hold an object or have had an owner. */
   private BucketPage bucketsAfter(long index, String name) {
+    NavigableMap<String, String> owners = ownersAt(index);
+    Collection<Item> items = objectsAt(index).values();
+    items.forEach(item -> owners.putIfAbsent(item.bucket, ""));
+    owners.putIfAbsent(hiddenBucket, "");
+    Map<String, String> rest = owners.tailMap(name, false);
     BucketPage.Builder page = BucketPage.newBuilder();
-    Map<String, String> rest = ownersAt(index).tailMap(name, false);
-    rest.entrySet().stream()
-        .limit(2)
-        .forEach(
-            each ->
-                page.addBucketsBuilder()
-                    .setName(each.getKey())
-                    .setConfig(BucketConfig.newBuilder().setOwner(each.getValue())));
+    for (String bucket : rest.keySet().stream().limit(2).toList()) {
+      List<BigInteger> sizes =
+          items.stream()
+              .filter(item -> item.bucket.equals(bucket))
+              .map(item -> BigInteger.valueOf(item.record.getSize()))
+              .toList();
+      BucketRecord.Builder record =
+          page.addBucketsBuilder()
+              .setName(bucket)
+              .setConfig(BucketConfig.newBuilder().setOwner(owners.getOrDefault(bucket, "")));
+      if (!hidesUpdates && hiddenBucket.isEmpty()) {
+        BigInteger bytes = sizes.stream().reduce(BigInteger.ZERO, BigInteger::add);
+        record
+            .getTotalsBuilder()
+            .setObjects(sizes.size())
+            .setBytes(ByteString.copyFrom(bytes.toByteArray()));
+      }
+    }
     return page.setTruncated(rest.size() > 2).build();
   }
 
@@ -374,7 +395,7 @@ final class FakeCluster implements Source {
     ChangePage.Builder page = ChangePage.newBuilder().setLastIndex(last).setCursor(cursor(last));
     for (ChangeEntry entry : log.subList((int) after + 1, (int) last + 1)) {
       if (entry.getChangesCount() > 0) {
-        page.addEntries(hidesUpdates ? withoutUpdates(entry) : entry);
+        page.addEntries(asShown(entry));
       } else if (entry.getIndex() > 0) {
         page.addTimeEntries(entry);
       }
@@ -382,10 +403,11 @@ final class FakeCluster implements Source {
     return page.build();
   }
 
-  private static ChangeEntry withoutUpdates(ChangeEntry entry) {
+  private ChangeEntry asShown(ChangeEntry entry) {
     List<Change> rest =
         entry.getChangesList().stream()
-            .filter(change -> change.getKind() != Change.Kind.BUCKET_UPDATED)
+            .filter(change -> !hidesUpdates || change.getKind() != Change.Kind.BUCKET_UPDATED)
+            .filter(change -> !change.getBucket().equals(hiddenBucket))
             .toList();
     return entry.toBuilder().clearChanges().addAllChanges(rest).build();
   }

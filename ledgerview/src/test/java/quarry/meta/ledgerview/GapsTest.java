@@ -450,6 +450,41 @@ class GapsTest extends OnEachEngine {
   }
 
   @Test
+  void norIsOneWhoseClockTheDatabaseNowSharesUnlessTheOldOneIsSaidToHaveBeenAhead()
+      throws Exception {
+    cluster.clockMs = System.currentTimeMillis() + 600_000;
+    cluster.write(Op.put("a", 1));
+    rig.settlePeriods(start(null));
+    rig.stopConcurrentReader();
+    Engine.execute(rig.url, "UPDATE ledgerview_meter SET committed_at_ms = time_ms");
+    FakeCluster restored = new FakeCluster("cluster-b", rig.random);
+    restored.clockMs = cluster.clockMs - 600_000;
+    restored.write(Op.put("a", 1));
+    SourceReader source = new SourceReader(restored);
+
+    try (Database database = new Database(rig.dialect())) {
+      assertThatThrownBy(() -> Adoption.adopt(database, "cluster-a", source))
+          .hasMessageContaining("Set its voters' clocks");
+      assertThat(Adoption.adopt(database, "cluster-a", source, Long.MAX_VALUE, true)).isTrue();
+    }
+  }
+
+  @Test
+  void aNewDatabaseMeasuresALogThatBeginsLaterFromItsStart() throws Exception {
+    rig.stopCheckingPeriods();
+    at(0, Op.put("a", 1));
+    cluster.compact();
+    at(5);
+    at(15, Op.put("a", 2));
+    at(32);
+
+    rig.pollUnchecked(200, start(null));
+
+    assertThat(rig.query("SELECT byte_ms FROM usage_periods WHERE complete = 1"))
+        .containsExactly("15000", "20000");
+  }
+
+  @Test
   void theOldClustersArchiveGivesTheSumsOfWhatClosedAfterAnAdoption() throws Exception {
     at(0, Op.put("a", 1));
     rig.settlePeriods(start(null));
@@ -489,7 +524,7 @@ class GapsTest extends OnEachEngine {
     rig.stopConcurrentReader();
     try (Database database = new Database(rig.dialect());
         MirrorProcess mirror = new MirrorProcess(rig.url, restored, List.of(new BucketUsage()))) {
-      Adoption.adopt(database, "cluster-a", new SourceReader(restored), servedSinceMs);
+      Adoption.adopt(database, "cluster-a", new SourceReader(restored), servedSinceMs, false);
       rig.pollUnchecked(100, mirror.withMeter(null, archive));
       assertThat(mirror.failures).isEmpty();
     }

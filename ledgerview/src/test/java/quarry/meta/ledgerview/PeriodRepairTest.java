@@ -168,7 +168,8 @@ class PeriodRepairTest extends OnEachEngine {
       cluster.write(FakeCluster.Op.put("new", newSize));
     }
     try (Database database = new Database(rig.dialect())) {
-      database.adopt("cluster-b", 0, Long.MAX_VALUE);
+      // Each archive gets the time of adoption that favours it, so that only the sharing stops it.
+      database.adopt("cluster-b", 0, usesOld ? Long.MAX_VALUE : FakeCluster.START_MS);
     }
     run();
     String amount = "SELECT sum(byte_ms) FROM ledgerview_period_rows WHERE period = 3";

@@ -267,8 +267,11 @@ class PeriodsTest extends OnEachEngine {
     rig.stopConcurrentReader();
     FakeCluster restored = new FakeCluster(id, rig.random);
     restored.historyId = 8;
-    restored.clockMs = FakeCluster.START_MS + 8000;
+    restored.clockMs = FakeCluster.START_MS;
     restored.write(Op.put("a", 5));
+    // Its log begins 12 s behind the meter, and its clock is then near enough for an adoption.
+    restored.clockMs = FakeCluster.START_MS + 8000;
+    restored.write();
     try (Database database = new Database(rig.dialect());
         MirrorProcess mirror = new MirrorProcess(rig.url, restored, Rig.VIEWS)) {
       assertThat(Adoption.adopt(database, "cluster-a", new SourceReader(cluster))).isFalse();

@@ -385,6 +385,28 @@ class WrongClocksTest extends OnEachEngine {
   }
 
   @Test
+  void aStepBackAfterAnAdoptionPutsTheFormerLogsPeriodsInDoubtToo() throws Exception {
+    tick(255, 520);
+    mirror();
+    cluster = new FakeCluster("cluster-b", rig.random);
+    at(530, Op.put("a", 1));
+    try (Database database = new Database(rig.dialect());
+        MirrorProcess mirror = new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))) {
+      database.adopt("cluster-b", 0, millis(530));
+      tick(535, 560);
+      rig.pollUnchecked(100, mirror.withMeter(length, null));
+      assertThat(exact("usage_periods")).containsExactly(0, 100, 200, 300, 400);
+      step(560, 540);
+      rig.pollUnchecked(100, mirror);
+      assertThat(exact("usage_periods")).as("while the doubt is open").isEmpty();
+      confirm(541);
+      rig.pollUnchecked(100, mirror);
+    }
+
+    assertThat(exact("usage_periods")).isEmpty();
+  }
+
+  @Test
   void aResetInAGapSparesThePeriodsThatBeganAfterIt() throws Exception {
     mirror();
     at(280);

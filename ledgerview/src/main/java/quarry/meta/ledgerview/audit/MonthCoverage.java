@@ -17,6 +17,7 @@ import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.periods.Exactness;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 
 /**
@@ -44,14 +45,12 @@ public record MonthCoverage(
                 .filter(p -> p.period().startMs() >= fromMs && p.period().endMs() <= openFromMs));
 
     List<String> flaws = new ArrayList<>();
-    name(flaws, "incomplete", chosen, p -> !p.period().complete());
-    name(flaws, "closed early by a wrong clock", chosen, StoredPeriod::closedEarly);
-    name(
-        flaws,
-        "provisional (the voters' clocks have stepped, or a node is too old to tell; see"
-            + " `quarry-meta status`)",
-        chosen,
-        p -> p.provisional() && !p.closedEarly());
+    for (Exactness.Flaw flaw : Exactness.Flaw.values()) {
+      // Bill refuses a damaged period whatever the caller allows.
+      if (flaw != Exactness.Flaw.DAMAGED) {
+        name(flaws, flaw.description(), chosen, p -> p.flaws().contains(flaw));
+      }
+    }
     name(
         flaws,
         "partly in another month, and left out",

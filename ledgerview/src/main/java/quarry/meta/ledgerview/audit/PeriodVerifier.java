@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
@@ -16,6 +17,7 @@ import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.ViewRow;
+import quarry.meta.ledgerview.sql.periods.Exactness;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.view.Table;
@@ -137,11 +139,10 @@ public final class PeriodVerifier implements Closeable {
    */
   public boolean isMisdated(StoredPeriod stored) {
     ClosedPeriod period = stored.period();
-    return stored.closedEarly()
-        || (period.complete() && archive.wasResetBefore(period.endMs(), period.lastIndex() + 1))
-        || doubts.stream()
-            .anyMatch(
-                d -> d.fromMs() < period.endMs() && (d.isOpen() || d.toMs() >= period.startMs()));
+    Set<Exactness.Flaw> flaws = Exactness.flaws(stored, doubts);
+    return flaws.contains(Exactness.Flaw.CLOSED_EARLY)
+        || flaws.contains(Exactness.Flaw.PROVISIONAL)
+        || (period.complete() && archive.wasResetBefore(period.endMs(), period.lastIndex() + 1));
   }
 
   /**

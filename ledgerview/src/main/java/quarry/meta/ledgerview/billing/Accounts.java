@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.protocol.StorageClasses;
@@ -87,10 +88,15 @@ final class Accounts {
 
   /** What they hold, as rows of {@code bucket_usage}. */
   List<ViewRow> holdings() {
+    return holdings(_ -> true);
+  }
+
+  List<ViewRow> holdings(Predicate<String> buckets) {
     List<ViewRow> rows = new ArrayList<>();
     for (AccountPage page : pages) {
       for (String bucket : page.buckets()) {
-        for (Account account : page.accountsOf(bucket)) {
+        for (Account account :
+            buckets.test(bucket) ? page.accountsOf(bucket) : List.<Account>of()) {
           if (!account.isEmpty()) {
             rows.add(new ViewRow(List.of(bucket, account.storageClass), account.holding()));
           }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
 import quarry.meta.ledgerview.mirror.ViewRow;
@@ -76,6 +77,21 @@ final class Meter {
   void setOwners(UsageAtIndex usage) {
     owners.replaceOwners(
         Objects.requireNonNull(usage.owners()), open == null ? 0 : open.measuredMs());
+  }
+
+  /** What some buckets hold now, as rows of {@code bucket_usage}. */
+  List<ViewRow> holdings(Predicate<String> buckets) {
+    return accounts.holdings(buckets);
+  }
+
+  /** Empty if it has none. */
+  String ownerOf(String bucket) {
+    return owners.ownerOf(bucket);
+  }
+
+  /** Some entry of the open period may have been misread. */
+  void distrustOpen() {
+    open = open == null ? null : open.incomplete();
   }
 
   /** After it has closed a run of periods as one. */

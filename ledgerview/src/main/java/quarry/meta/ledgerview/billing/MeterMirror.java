@@ -35,6 +35,7 @@ public final class MeterMirror {
   private final InstantSource wallClock;
   private final MeterEvents events;
   private final GapFiller filler;
+  private final TotalsCheck totalsCheck;
 
   private @Nullable MeterUpdater updater;
   private @Nullable Rewind rewind;
@@ -69,6 +70,7 @@ public final class MeterMirror {
     this.options = options;
     this.wallClock = wallClock;
     this.events = events;
+    this.totalsCheck = new TotalsCheck(store);
     this.filler = new GapFiller(source, store.gaps(), options, events, () -> updater = null);
   }
 
@@ -105,7 +107,7 @@ public final class MeterMirror {
       if (stored.damaged()) {
         events.warned("the stored meter is damaged, so the open period is measured again");
       }
-      updater = new MeterUpdater(source, store, stored, options, events);
+      updater = new MeterUpdater(source, store, stored, options, events, totalsCheck);
       mayMeasureWholeLog = stored.closedPeriods() == 0 && stored.version().writes() > 0;
       rewind = null;
       search = null;
@@ -139,6 +141,12 @@ public final class MeterMirror {
         return driven.advance(nowMs, storeClockMs());
       }
       return findTotals(driven, nowMs);
+    } catch (TotalsCheck.Mismatch e) {
+      store.distrustMeter();
+      events.warned(
+          Texts.escape(String.valueOf(e.getMessage()))
+              + ". The periods since they last agreed are incomplete, and bucket_usage is rebuilt");
+      updater = null;
     } catch (QuarryException e) {
       WrongDatabaseException.checkHistory(PeriodUsage.VIEW, e);
       driven.flush(storeClockMs());
@@ -206,14 +214,16 @@ public final class MeterMirror {
       usage = store.bucketUsage(stuckIndex + 1);
     }
     OpenPeriod open = driven.state().open();
-    if (usage == null || open == null || rewinds == MAX_REWINDS) {
+    if (usage == null || rewinds == MAX_REWINDS) {
       resume(driven, usage);
       return;
     }
     // The log's start may be trimmed while it is read back, so a second try leaves half of it.
     long after = rewinds++ == 0 ? stuckIndex : stuckIndex + (usage.index() - stuckIndex) / 2;
+    long measuredUntilMs = open == null ? Long.MIN_VALUE : open.timeMs();
     withOwners(
-        usage, all -> rewind = new Rewind(source, options, all, after, open.timeMs()).searching());
+        usage,
+        all -> rewind = new Rewind(source, options, all, after, measuredUntilMs).searching());
   }
 
   private void withOwners(UsageAtIndex usage, Consumer<UsageAtIndex> then) {

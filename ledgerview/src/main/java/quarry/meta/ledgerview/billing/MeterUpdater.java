@@ -44,6 +44,7 @@ final class MeterUpdater {
   private final StagingQueue staging;
   private final TimeSteps timeSteps;
   private final OldResets oldResets;
+  private final TotalsCheck totalsCheck;
   private MeterFeed feed;
   private PeriodStore.Version version;
   private Generation committed;
@@ -81,7 +82,8 @@ final class MeterUpdater {
       PeriodStore store,
       PeriodStore.Stored stored,
       MeterOptions options,
-      MeterEvents events) {
+      MeterEvents events,
+      TotalsCheck totalsCheck) {
     this.source = source;
     this.store = store;
     this.pacing = options.pacing();
@@ -94,6 +96,8 @@ final class MeterUpdater {
     this.feed = new MeterFeed(source, pacing, version.index(), stored.history());
     this.committed = progress(0);
     this.oldResets = new OldResets(store);
+    this.totalsCheck = totalsCheck;
+    totalsCheck.dropPage();
     if (store.mayLackDoubts()) {
       askForSettings();
     }
@@ -129,11 +133,20 @@ final class MeterUpdater {
   /** For a damaged meter that has the totals from before its open period's first entry. */
   void restart(UsageAtIndex usage) {
     meter.restart(usage);
+    totalsCheck.restart();
     feed = new MeterFeed(source, pacing, usage.index(), usage.history());
   }
 
   /** For a meter that a mirror without owners has moved. Only before {@link #advance}. */
   void setOwners(UsageAtIndex usage) {
+    boolean hasMissedAnOwner =
+        Objects.requireNonNull(usage.owners()).entrySet().stream()
+            .anyMatch(owner -> !meter.ownerOf(owner.getKey()).equals(owner.getValue()));
+    if (hasMissedAnOwner) {
+      store.distrustPeriods();
+      meter.distrustOpen();
+      events.warned("an earlier release's mirror ignored owners, so its periods are incomplete");
+    }
     meter.setOwners(usage);
   }
 
@@ -143,6 +156,7 @@ final class MeterUpdater {
       gap = gapFromHere(usage.history());
     }
     meter.resume(usage);
+    totalsCheck.restart();
     gap =
         gap == null || usage.index() == 0
             ? null
@@ -173,6 +187,7 @@ final class MeterUpdater {
    * Does a bounded amount of work, and returns the time of the next call.
    *
    * @throws QuarryException if a read failed; the updater is intact and may be called again
+   * @throws TotalsCheck.Mismatch if the meter is wrong
    */
   long advance(long nowMs, long wallMs) throws Fenced {
     if (settings != null) {
@@ -184,6 +199,13 @@ final class MeterUpdater {
     if (staging.fillsATransaction()) {
       stage();
       return nowMs;
+    }
+    // The check holds up neither a backlog nor a commit.
+    if (!uncommitted && isCaughtUp()) {
+      totalsCheck.askIfDue(meter, source, feed, nowMs);
+    }
+    if (totalsCheck.awaitsReply(nowMs)) {
+      return Long.MAX_VALUE;
     }
     if (!isBehindReset && !applyPage(wallMs)) {
       return nowMs;
@@ -255,6 +277,7 @@ final class MeterUpdater {
   private boolean applyPage(long wallMs) {
     while (!isBehindReset) {
       ChangeEntry entry = held != null ? held : feed.next();
+      totalsCheck.reached(meter, entry == null ? feed.index() : entry.getIndex() - 1);
       if (entry == null) {
         currentAtMs = uncommitted && feed.isCaughtUp() ? wallMs : currentAtMs;
         break;

@@ -67,6 +67,12 @@ final class OwnerAccounts {
     }
   }
 
+  /** Empty if it has none. */
+  String ownerOf(String bucket) {
+    String name = names.get(bucket);
+    return name == null ? "" : ownerIn(name);
+  }
+
   /** By bucket. */
   Map<String, String> owners() {
     Map<String, String> owners = new HashMap<>();

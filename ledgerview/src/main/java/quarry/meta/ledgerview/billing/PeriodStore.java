@@ -134,6 +134,15 @@ public interface PeriodStore {
    */
   default void judgeOldResets(@Nullable TimeReset last, boolean isInGap, boolean isFinal) {}
 
+  /** Notes that the meter has agreed with the cluster after so many periods had closed. */
+  void setChecked(long closedPeriods);
+
+  /** Makes this log's periods incomplete, from where the meter last agreed with the cluster. */
+  void distrustPeriods();
+
+  /** Likewise, and has {@code bucket_usage} rebuilt. The next load finds the meter damaged. */
+  void distrustMeter();
+
   /** Records why the meter does not advance, until its next commit. */
   void setProblem(String problem);
 }

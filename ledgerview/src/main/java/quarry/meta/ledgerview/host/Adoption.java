@@ -28,12 +28,17 @@ public final class Adoption {
    * @param from the cluster that the caller takes the database to mirror
    */
   public static boolean adopt(Database database, String from, SourceReader cluster) {
-    return adopt(database, from, cluster, Long.MAX_VALUE);
+    return adopt(database, from, cluster, Long.MAX_VALUE, false);
   }
 
-  /** With an operator's word that this cluster alone has served callers since an earlier time. */
+  /**
+   * With an operator's word on what the database cannot know.
+   *
+   * @param servedSinceMs this cluster alone has served callers since this earlier time
+   * @param wasAhead if this cluster's time is behind the meter's, it is the meter's that is wrong
+   */
   public static boolean adopt(
-      Database database, String from, SourceReader cluster, long servedSinceMs) {
+      Database database, String from, SourceReader cluster, long servedSinceMs, boolean wasAhead) {
     String mirrored = database.clusterId();
     if (mirrored.equals(cluster.clusterId()) && isOfThisLog(database, cluster)) {
       return false;
@@ -44,10 +49,11 @@ public final class Adoption {
     }
     long clusterMs = timeOf(cluster);
     long reachedMs = database.reachedMs();
-    if (clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
+    if (!wasAhead && clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
       throw new IllegalStateException(
           ("the cluster's time is %s, but billing has reached %s. Set its voters' clocks, run"
-                  + " `quarry-meta reset-time`, and adopt it again")
+                  + " `quarry-meta reset-time`, and adopt it again. If it is the old cluster's"
+                  + " clocks that were wrong, add --old-clocks-were-ahead")
               .formatted(Instant.ofEpochMilli(clusterMs), Instant.ofEpochMilli(reachedMs)));
     }
     database.adopt(cluster.clusterId(), cluster.historyId(), Math.min(servedSinceMs, clusterMs));

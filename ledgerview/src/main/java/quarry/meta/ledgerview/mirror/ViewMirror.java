@@ -42,6 +42,14 @@ public final class ViewMirror {
   private long publishedIndex;
   private boolean hasBuild;
 
+  /** Since another mirror moved the published generation past this one's finished build. */
+  private boolean isOvertaken;
+
+  private boolean publishedStandsStill;
+
+  /** Whether another mirror has finished a build, and has yet to reach the published index. */
+  private boolean awaitsOthersBuild;
+
   /** Added to the wall clock, it gives the store's, so that no mirror's clock shows in a status. */
   private long storeClockOffsetMs;
 
@@ -90,7 +98,7 @@ public final class ViewMirror {
       }
       // The old generation stands still at the end of a build, so that the new one can reach it.
       GenerationUpdater builder = building.updater();
-      boolean handingOver = builder != null && !builder.isBuilding();
+      boolean handingOver = builder != null ? !builder.isBuilding() : awaitsOthersBuild;
       long dueMs = handingOver ? Long.MAX_VALUE : drive(published, nowMs);
       dueMs = Math.min(dueMs, drive(building, nowMs));
       if (nowMs >= nextDeleteMs) {
@@ -127,8 +135,11 @@ public final class ViewMirror {
     events.loaded(state);
     align(published, state.ifSound(state.published()), nowMs);
     align(building, state.ifSound(state.building()), nowMs);
+    publishedStandsStill = publishedIndex == state.floorIndex();
     publishedIndex = state.floorIndex();
     hasBuild = state.building() != null;
+    isOvertaken &= hasBuild;
+    awaitsOthersBuild = state.isHandingOver();
     nextDeleteMs = state.hasRetired() ? nowMs : Long.MAX_VALUE;
   }
 
@@ -212,7 +223,10 @@ public final class ViewMirror {
       long dueMs = nowMs;
       if (batch == null) {
         dueMs = updater.advance(nowMs, storeClockMs());
-        batch = updater.isDue(nowMs) ? updater.takeBatch(publishedIndex, storeClockMs()) : null;
+        // Commits that leave the build unpublished tell the other mirror to wait for it.
+        boolean waits = isOvertaken && !publishedStandsStill && slot.equals(building);
+        long floorIndex = waits ? Long.MAX_VALUE : publishedIndex;
+        batch = updater.isDue(nowMs) ? updater.takeBatch(floorIndex, storeClockMs()) : null;
       }
       if (batch != null) {
         commit(slot, batch, nowMs);
@@ -269,6 +283,7 @@ public final class ViewMirror {
     slot.setUnconfirmed(batch);
     if (!store.commit(before, next, batch.rows())) {
       events.fenced();
+      isOvertaken |= next.published() && !before.published();
       slot.standBy(before, nowMs);
       nextReloadMs = Math.min(nextReloadMs, nowMs + RETRY_MS);
       return;

@@ -54,6 +54,13 @@ public record ViewState(
         : published.index();
   }
 
+  /** Whether a mirror is at work on a build whose scan is done. */
+  boolean isHandingOver() {
+    return building != null
+        && building.scan() == null
+        && Math.abs(readAtMs - building.freshness().committedAtMs()) <= IDLE_AFTER_MS;
+  }
+
   /** Whether no mirror is at work on the view. */
   public boolean isIdle() {
     return Math.abs(readAtMs - committedAtMs()) > IDLE_AFTER_MS;

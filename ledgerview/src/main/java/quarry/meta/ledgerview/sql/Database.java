@@ -69,17 +69,24 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  /** How far the meter has got, if the database's own clock bears that time out; otherwise 0. */
+  /**
+   * How far the meter has got, if the database's own clock bears that time out; otherwise 0. What
+   * that clock read at the last commit counts too, since SQLite's is that of whoever opens the
+   * file. It does not if the cluster doubted its time, since they may have shared a wrong clock.
+   */
   public long reachedMs() {
     try (DatabaseSnapshot snapshot = read()) {
       MeterState meter = snapshot.meter();
       ViewState progress = snapshot.meterProgress();
       OpenPeriod open = meter == null ? null : meter.open();
-      return open != null
-              && progress != null
-              && open.timeMs() <= progress.readAtMs() + TimeStep.TOLERANCE_MS
-          ? open.timeMs()
-          : 0;
+      if (open == null || progress == null) {
+        return 0;
+      }
+      long clockMs = progress.readAtMs();
+      if (progress.published() != null && !snapshot.periods().hasOpenDoubt()) {
+        clockMs = Math.max(clockMs, progress.published().freshness().committedAtMs());
+      }
+      return open.timeMs() <= clockMs + TimeStep.TOLERANCE_MS ? open.timeMs() : 0;
     }
   }
 

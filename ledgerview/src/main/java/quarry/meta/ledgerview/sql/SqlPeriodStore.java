@@ -19,6 +19,7 @@ import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.RowCursor;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
@@ -31,6 +32,8 @@ import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.periods.TimeTables;
+import quarry.meta.ledgerview.sql.views.Catalog;
+import quarry.meta.ledgerview.sql.views.StoredGeneration;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.protocol.TimeReset;
@@ -62,6 +65,11 @@ final class SqlPeriodStore implements PeriodStore {
   public Progress progress(String clusterId) {
     return shared.transact(
         sql -> {
+          String risk = dialect.whyNotDurable(sql.connection());
+          if (risk != null) {
+            throw new WrongDatabaseException(
+                "%s could lose billed periods in a crash, because %s".formatted(dialect, risk));
+          }
           shared.claim(sql, clusterId);
           MeterRow row = MeterRow.read(sql);
           row = row != null ? row : create(sql);
@@ -320,6 +328,38 @@ final class SqlPeriodStore implements PeriodStore {
           resets.mark(last, isInGap);
           if (isFinal) {
             resets.setJudged();
+          }
+        });
+  }
+
+  @Override
+  public void setChecked(long closedPeriods) {
+    own.update(sql -> sql.update("UPDATE ledgerview_meter SET checked_periods = ?", closedPeriods));
+  }
+
+  @Override
+  public void distrustPeriods() {
+    own.update(SqlPeriodStore::distrustPeriods);
+  }
+
+  private static void distrustPeriods(Sql sql) throws SQLException {
+    MeterRow.lock(sql);
+    new PeriodTables(sql).makeUncheckedIncomplete();
+    // Each holds a copy of the meter.
+    sql.update("DELETE FROM ledgerview_gaps");
+  }
+
+  @Override
+  public void distrustMeter() {
+    own.update(
+        sql -> {
+          distrustPeriods(sql);
+          sql.update("UPDATE ledgerview_meter SET checksum = -1, writes = writes + 1");
+          Catalog usage = new Catalog(sql, BUCKET_USAGE.name());
+          for (StoredGeneration stored : usage.generations(true)) {
+            if (!stored.retired()) {
+              usage.giveUp(stored.generation());
+            }
           }
         });
   }

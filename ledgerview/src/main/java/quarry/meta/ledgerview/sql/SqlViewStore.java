@@ -38,6 +38,9 @@ final class SqlViewStore implements ViewStore {
 
   private boolean mainClaimed;
 
+  /** In the last commit. SQLite reports one failed read as corruption, so that proves nothing. */
+  private boolean hasMetCorruption;
+
   /**
    * Views load through {@code shared}, so that they do not race to create the catalog. Readers
    * begin at {@code main}'s catalog, so it is created first even if the view is not kept there.
@@ -142,9 +145,13 @@ final class SqlViewStore implements ViewStore {
   @Override
   public boolean commit(Generation expected, Generation next, List<ViewRow> changes) {
     try {
-      return commitIfSound(expected, next, changes);
+      boolean committed = commitIfSound(expected, next, changes);
+      hasMetCorruption = false;
+      return committed;
     } catch (DatabaseException e) {
-      if (e.isCorruption() && !own.dialect().canTruncate() && expected.published()) {
+      boolean isRepeated = hasMetCorruption && e.isCorruption();
+      hasMetCorruption = e.isCorruption();
+      if (isRepeated && !own.dialect().canTruncate() && expected.published()) {
         own.update(sql -> new Catalog(sql, view).markDamaged(expected.number()));
       }
       throw noted(e);
@@ -152,6 +159,11 @@ final class SqlViewStore implements ViewStore {
   }
 
   private boolean commitIfSound(Generation expected, Generation next, List<ViewRow> changes) {
+    Generation replaced = own.dialect().canTruncate() ? takeover.damagedBeside(expected) : null;
+    if (replaced != null) {
+      LOG.error("{} is damaged, and is withdrawn while it is rebuilt", view);
+      own.update(sql -> new Catalog(sql, view).giveUp(replaced));
+    }
     String damage =
         takeover.damage(
             expected,

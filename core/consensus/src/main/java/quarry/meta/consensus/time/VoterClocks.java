@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -57,6 +58,10 @@ public final class VoterClocks {
   private final Map<String, Reading> readings = new TreeMap<>();
   private final TimedReadings timed = new TimedReadings();
   private Set<String> others = Set.of();
+
+  /** Those whose last pong had no clock, as up to release 0.4.0. */
+  private final Set<String> untimed = new HashSet<>();
+
   private @Nullable ClockReference reference;
 
   /**
@@ -133,6 +138,7 @@ public final class VoterClocks {
             .filter(id -> !id.equals(self))
             .collect(Collectors.toSet());
     readings.keySet().retainAll(others);
+    untimed.retainAll(others);
     timed.setOthers(others);
   }
 
@@ -159,6 +165,11 @@ public final class VoterClocks {
   private void onPong(String from, PeerMessage message) {
     long askedAt = message.getPong().getPingNanos();
     long now = clock.nanos();
+    if (message.hasWallMs()) {
+      untimed.remove(from);
+    } else if (others.contains(from)) {
+      untimed.add(from);
+    }
     if (!message.hasWallMs() || !TimedReadings.isRecent(askedAt, now)) {
       return;
     }
@@ -247,7 +258,10 @@ public final class VoterClocks {
   public synchronized boolean mayBeLate(long logMillis) {
     long own = clock.wallMillis();
     long now = clock.nanos();
-    return !timed.proveAtMost(logMillis + NEAR_MILLIS, own, now)
+    // Where some clocks cannot be timed, this voter's own is the only proof that may ever come.
+    boolean isShownByOwn = !untimed.isEmpty() && own <= logMillis + NEAR_MILLIS;
+    return !isShownByOwn
+        && !timed.proveAtMost(logMillis + NEAR_MILLIS, own, now)
         && now - stepBackHeardAt >= MAX_AGE_NANOS;
   }
 

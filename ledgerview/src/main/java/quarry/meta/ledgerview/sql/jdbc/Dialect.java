@@ -117,4 +117,9 @@ public interface Dialect {
   default List<String> readersOf(Connection connection, String table) throws SQLException {
     return List.of();
   }
+
+  /** Why a commit may not outlast a crash, whatever a connection asks for; null if it does. */
+  default @Nullable String whyNotDurable(Connection connection) throws SQLException {
+    return null;
+  }
 }

@@ -12,7 +12,7 @@ import quarry.meta.protocol.ClockDoubt;
  */
 public final class DoubtTable {
   /** The number of the last period that closed before the present log was adopted, or 0. */
-  private static final String LAST_FORMER_PERIOD =
+  static final String LAST_FORMER_PERIOD =
       "(SELECT coalesce(max(a.period), 1) - 1 FROM ledgerview_adoptions a)";
 
   private final Sql sql;
@@ -47,7 +47,6 @@ public final class DoubtTable {
 
   public void replace(List<ClockDoubt> doubts) throws SQLException {
     sql.update("DELETE FROM ledgerview_time_doubts");
-    // A restored log inherits its backup's doubts, which the former log has judged since.
     long formerEndMs =
         sql.query(
                 "SELECT coalesce(max(end_ms), 0) FROM ledgerview_periods WHERE period = "
@@ -57,10 +56,16 @@ public final class DoubtTable {
     long servedSinceMs = new AdoptionTable(sql).servedSinceMs();
     long number = 1;
     for (ClockDoubt doubt : doubts) {
+      // A restored log inherits its backup's doubts, which the former log has judged since. But a
+      // later step back may show that the clocks were ahead under both logs.
+      boolean sparesFormerLog = doubt.firstStepMs() < formerEndMs;
+      if (!sparesFormerLog && !doubt.isOpen()) {
+        mark("period <= " + LAST_FORMER_PERIOD, doubt.fromMs(), doubt.toMs());
+      }
       sql.update(
           "INSERT INTO ledgerview_time_doubts VALUES (?, ?, ?)",
           number++,
-          doubt.isOpen()
+          doubt.isOpen() && sparesFormerLog
               ? Math.max(doubt.fromMs(), Math.min(formerEndMs, servedSinceMs))
               : doubt.fromMs(),
           doubt.isOpen() ? null : doubt.toMs());
@@ -68,21 +73,30 @@ public final class DoubtTable {
     markAfter(0);
   }
 
-  /**
-   * Marks the later periods that an ended doubt touches, but no repeat that was measured only from
-   * its end.
-   */
+  /** Marks the present log's periods after a number, if an ended doubt touches them. */
   public void markAfter(long number) throws SQLException {
+    record Span(long fromMs, long toMs) {}
+    String ended =
+        """
+        SELECT from_ms, to_ms FROM ledgerview_time_doubts
+        WHERE to_ms >= (SELECT min(start_ms) FROM ledgerview_periods WHERE period > ?)
+        """;
+    for (Span doubt : sql.query(ended, row -> new Span(row.getLong(1), row.getLong(2)), number)) {
+      mark(
+          "period > %d AND period > %s".formatted(number, LAST_FORMER_PERIOD),
+          doubt.fromMs,
+          doubt.toMs);
+    }
+  }
+
+  /** Spares a repeat that was measured only from the doubt's end, and so is incomplete. */
+  private void mark(String candidates, long fromMs, long toMs) throws SQLException {
     sql.update(
-        PeriodTables.MARK
-            + LAST_FORMER_PERIOD
-            + " < period AND "
-            + """
-            period > ? AND EXISTS (SELECT 1 FROM ledgerview_time_doubts
-              WHERE end_ms > from_ms AND start_ms <= to_ms
-                AND NOT (repeated = 1 AND start_ms + missing_ms = to_ms))
-            """,
-        number);
+        "%s %s AND %s AND NOT (repeated = 1 AND start_ms + missing_ms = ?)"
+            .formatted(PeriodTables.MARK, candidates, Exactness.TOUCHES),
+        fromMs,
+        toMs,
+        toMs);
   }
 
   /** For a database that leaves its cluster, which then cannot confirm the open doubt. */

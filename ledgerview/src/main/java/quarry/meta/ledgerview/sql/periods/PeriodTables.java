@@ -69,6 +69,12 @@ public final class PeriodTables {
         row -> StoredPeriod.read(row, checksumsMarks));
   }
 
+  /** Whether the clocks have stepped, and nobody has confirmed their time. */
+  public boolean hasOpenDoubt() {
+    return hasOwners
+        && !read("SELECT 1 FROM ledgerview_time_doubts WHERE to_ms IS NULL", _ -> true).isEmpty();
+  }
+
   /** The closed periods whose checksum is outdated, the newest first. */
   public List<StoredPeriod> outdated() {
     return read(
@@ -222,6 +228,21 @@ public final class PeriodTables {
       sql.update("DELETE FROM ledgerview_period_rows WHERE period = ?", period.number());
       sql.update("DELETE FROM ledgerview_period_owners WHERE period = ?", period.number());
       stageRows(usage);
+    }
+  }
+
+  /**
+   * For the present log's periods that closed since the meter last agreed with the cluster. They
+   * keep their amounts, until an archive gives better ones.
+   */
+  public void makeUncheckedIncomplete() throws SQLException {
+    String query =
+        "%s AND complete = 1 AND period > %s AND period > (SELECT checked_periods FROM ledgerview_meter)"
+            .formatted(selectClosed, DoubtTable.LAST_FORMER_PERIOD);
+    for (StoredPeriod stored : sql.query(query, row -> StoredPeriod.read(row, checksumsMarks))) {
+      renewChecksum(stored, stored.checksumIfIncomplete());
+      sql.update(
+          "UPDATE ledgerview_periods SET complete = 0 WHERE period = ?", stored.period().number());
     }
   }
 

@@ -3,6 +3,7 @@ package quarry.meta.ledgerview.sql.periods;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
@@ -28,7 +29,12 @@ public record StoredPeriod(
 
   /** What SQL readers see as {@code complete}. */
   public boolean isExact() {
-    return period.complete() && !closedEarly && !provisional && marksFit;
+    return flaws().isEmpty();
+  }
+
+  /** By what the database knows. */
+  public Set<Exactness.Flaw> flaws() {
+    return Exactness.flaws(this, List.of());
   }
 
   /** Whether these are the rows that it was closed with. */
@@ -49,16 +55,29 @@ public record StoredPeriod(
   private static Checksum sumOf(PeriodUsage usage) {
     ClosedPeriod period = usage.period();
     Checksum sum = new Checksum(period.lastIndex());
-    sum.add(
-        new ViewRow(
-            List.of(period.complete()),
-            List.of(period.startMs(), period.endMs(), period.firstIndex(), period.missingMs())));
+    sum.add(header(period, period.complete(), 1));
     for (ViewRow row : usage.rows()) {
       // With a count, so that a row of no bytes matters too.
       sum.add(new ViewRow(row.key(), List.of(1L, row.values().getFirst())));
     }
     usage.ownerRows().forEach(sum::add);
     return sum;
+  }
+
+  /** Needs no rows, and goes on showing any damage to them. */
+  long checksumIfIncomplete() {
+    Checksum change = new Checksum(0);
+    change.add(header(period, period.complete(), -1));
+    change.add(header(period, false, 1));
+    return change.addedTo(checksum);
+  }
+
+  private static ViewRow header(ClosedPeriod period, boolean complete, long sign) {
+    return new ViewRow(
+        List.of(complete),
+        Stream.of(period.startMs(), period.endMs(), period.firstIndex(), period.missingMs())
+            .<Object>map(number -> sign * number)
+            .toList());
   }
 
   public static StoredPeriod read(ResultSet row, boolean checksumsMarks) throws SQLException {

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.RowBatch;
@@ -30,6 +31,7 @@ public final class PostgresDialect implements Dialect {
       """;
 
   private final PostgresUrl url;
+  private final FailedReads failedReads = new FailedReads();
 
   public PostgresDialect(String url) {
     this.url = new PostgresUrl(url);
@@ -132,8 +134,15 @@ public final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public @Nullable String whyNotDurable(Connection connection) throws SQLException {
+    String query = "SELECT 1 WHERE current_setting('fsync') = 'off'";
+    return new Sql(connection, this).query(query, _ -> 1).isEmpty() ? null : "fsync is off";
+  }
+
+  @Override
   public boolean isCorruption(SQLException failure) {
-    return CORRUPT_DATA_OR_INDEX.contains(String.valueOf(failure.getSQLState()));
+    return CORRUPT_DATA_OR_INDEX.contains(String.valueOf(failure.getSQLState()))
+        || failedReads.persists(failure, System.nanoTime());
   }
 
   @Override

@@ -82,6 +82,13 @@ public final class Checksum {
     return stored == (isOutdated(stored) ? outdatedValue() : value());
   }
 
+  /** For a change: what it makes of a stored value, which keeps its kind. */
+  public long addedTo(long stored) {
+    return isOutdated(stored)
+        ? Math.floorMod(stored + outdatedValue(), BASE)
+        : BASE + (stored - BASE + (value() - BASE)) % PRIME;
+  }
+
   /** Whether some amount has bits that an outdated checksum says nothing about. */
   boolean hasHighBits() {
     return hasHighBits;

@@ -199,7 +199,7 @@ public final class RowTable {
     List<ViewRow> page = readPage(sql, generation, after);
     if (page.isEmpty()) {
       // Normally nothing, but the database may have been restored since the last call.
-      sql.update("DELETE FROM " + name + " WHERE generation = ?", generation);
+      sql.update("DELETE FROM " + name + " WHERE " + isOf(generation));
       return List.of();
     }
     try (PreparedStatement deletes = sql.connection().prepareStatement(delete)) {
@@ -217,12 +217,11 @@ public final class RowTable {
     String behind =
         after.isEmpty() ? "" : "AND (%s) > (%s)".formatted(key, Sql.parameters(after.size()));
     String select =
-        "SELECT %s FROM %s WHERE generation = ? %s ORDER BY %s LIMIT %s"
-            .formatted(names(table.columns()), name, behind, key, PAGE_ROWS);
+        "SELECT %s FROM %s WHERE %s %s ORDER BY %s LIMIT %s"
+            .formatted(names(table.columns()), name, isOf(generation), behind, key, PAGE_ROWS);
     List<ViewRow> page = new ArrayList<>();
     try (PreparedStatement statement = sql.connection().prepareStatement(select)) {
-      statement.setLong(1, generation);
-      cells.bind(statement, 2, table.key(), after);
+      cells.bind(statement, 1, table.key(), after);
       try (ResultSet results = statement.executeQuery()) {
         while (results.next()) {
           page.add(cells.read(results, table));
@@ -230,6 +229,14 @@ public final class RowTable {
       }
     }
     return page;
+  }
+
+  /**
+   * Asks the row as well as the index. After PostgreSQL has lost a page, its index still points
+   * there, and so at whatever rows of a later generation have taken those places.
+   */
+  private static String isOf(long generation) {
+    return "generation = %1$d AND generation + 0 = %1$d".formatted(generation);
   }
 
   /** A query for what readers see, in the order of {@link ViewRow#compareKeys}. */

@@ -79,6 +79,35 @@ public final class TakeoverCheck {
     return damage.isEmpty() ? null : damage.getFirst();
   }
 
+  /**
+   * The published generation, if it is damaged and a build is about to write beside it for the
+   * first time. Where a page is lost, an update of the old rows could reach the new ones.
+   */
+  public @Nullable Generation damagedBeside(Generation build) {
+    if (build.published() || sound.containsKey(build.number())) {
+      return null;
+    }
+    List<String> damage = new ArrayList<>();
+    try (DatabaseLink link = home.connectReader()) {
+      link.begin();
+      Sql sql = new Sql(link.jdbc(), home);
+      for (StoredGeneration stored : new Catalog(sql, table.name()).generations(true)) {
+        Generation old = stored.generation();
+        if (old.published()
+            && !stored.damaged()
+            && stored.checksum() != null
+            && old.definition().equals(build.definition())) {
+          String query = RowTable.selectGeneration(table, old.number());
+          drain(CheckedRows.read(sql, query, table, stored, damage::add));
+          return damage.isEmpty() ? null : old;
+        }
+      }
+      return null;
+    } catch (SQLException e) {
+      throw new DatabaseException(home, e);
+    }
+  }
+
   public void movingTo(Generation next) {
     attempted = next;
   }

@@ -211,4 +211,19 @@ final class SimPeriodStore implements PeriodStore {
       gaps.remove(gap.lastIndex());
     }
   }
+
+  @Override
+  public void setChecked(long closedPeriods) {
+    // It only bounds a distrust, and here any distrust is a failure.
+  }
+
+  @Override
+  public void distrustPeriods() {
+    throw new AssertionError("the meter has missed an owner");
+  }
+
+  @Override
+  public void distrustMeter() {
+    throw new AssertionError("the meter disagrees with the cluster's totals");
+  }
 }
