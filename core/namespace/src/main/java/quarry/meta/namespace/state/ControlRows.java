@@ -30,7 +30,7 @@ final class ControlRows {
   }
 
   EpochStart epochStart() {
-    return new EpochStart(totals, journal.table().copy(), settings);
+    return new EpochStart(totals, journal.toTable(), settings);
   }
 
   /** Adds to the batch the rows that the payloads change, and returns the position after them. */

@@ -1,12 +1,15 @@
 package quarry.meta.namespace.state;
 
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteReader;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.MalformedException;
+import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.SessionEvent;
 import quarry.meta.namespace.store.Row;
@@ -24,7 +27,7 @@ final class SessionJournal {
 
   private static final int MAX_BYTES = 2 << 20;
 
-  private final SessionTable table = new SessionTable();
+  private final Map<Long, PackedSession> sessions = new LinkedHashMap<>();
   private final Set<Long> changed = new LinkedHashSet<>();
   private ByteWriter unsaved = new ByteWriter(0);
   private int rows;
@@ -35,9 +38,10 @@ final class SessionJournal {
       while (cursor.next()) {
         ByteReader key = new ByteReader(cursor.keyBuffer(), cursor.keyLength());
         key.skip(1);
-        table.put(
+        sessions.put(
             key.fixed64(),
-            StoredSession.decode(new ByteReader(cursor.valueBuffer(), cursor.valueLength())));
+            PackedSession.of(
+                StoredSession.decode(new ByteReader(cursor.valueBuffer(), cursor.valueLength()))));
       }
     }
     while (rows < journalRows) {
@@ -45,7 +49,9 @@ final class SessionJournal {
     }
   }
 
-  SessionTable table() {
+  SessionTable toTable() {
+    SessionTable table = new SessionTable();
+    sessions.forEach((id, session) -> table.put(id, session.unpack()));
     return table;
   }
 
@@ -76,8 +82,9 @@ final class SessionJournal {
 
   private void fold(List<Row> batch) {
     for (long id : changed) {
-      StoredSession session = table.get(id);
-      batch.add(new Row(RowKind.SESSION.key(id), session == null ? null : session.encode()));
+      PackedSession session = sessions.get(id);
+      batch.add(
+          new Row(RowKind.SESSION.key(id), session == null ? null : session.unpack().encode()));
     }
     changed.clear();
     rows = 0;
@@ -98,11 +105,29 @@ final class SessionJournal {
   private void apply(long index, List<SessionEvent> events) {
     long previous = 0;
     for (SessionEvent event : events) {
-      table.apply(event, index);
+      apply(index, event);
       if (event.session() != previous) {
         previous = event.session();
         changed.add(previous);
       }
     }
+  }
+
+  private void apply(long index, SessionEvent event) {
+    switch (event) {
+      case SessionEvent.Opened(long id) -> sessions.put(id, new PackedSession());
+      case SessionEvent.Expired(long id) -> sessions.remove(id, require(id));
+      case SessionEvent.Claimed(long id, String owner) -> require(id).claim(owner);
+      case SessionEvent.Answered(long id, long sequence, long settledBelow, Outcome outcome) ->
+          require(id).add(new LoggedOutcome(sequence, outcome, index), settledBelow);
+    }
+  }
+
+  private PackedSession require(long id) {
+    PackedSession session = sessions.get(id);
+    if (session == null) {
+      throw new IllegalStateException("the log names session " + id + ", which is not open");
+    }
+    return session;
   }
 }

@@ -5,13 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.Outcome;
-import quarry.meta.namespace.codec.SessionEvent;
 
-/**
- * Every open session. Each replica keeps one in memory, so a new leader only has to copy it. Not
- * thread-safe.
- */
+/** Every open session, as a leader keeps it. Not thread-safe. */
 public final class SessionTable {
   private final Map<Long, StoredSession> sessions = new LinkedHashMap<>();
   private long answers;
@@ -59,26 +54,10 @@ public final class SessionTable {
     answers += session.size();
   }
 
-  void apply(SessionEvent event, long index) {
-    switch (event) {
-      case SessionEvent.Opened(long id) -> open(id);
-      case SessionEvent.Expired(long id) -> expire(id);
-      case SessionEvent.Claimed(long id, String owner) -> claim(id, owner);
-      case SessionEvent.Answered(long id, long sequence, long settledBelow, Outcome outcome) ->
-          add(id, new LoggedOutcome(sequence, outcome, index), settledBelow);
-    }
-  }
-
   void put(long id, StoredSession session) {
     sessions.put(id, session);
     last = null;
     answers += session.size();
-  }
-
-  SessionTable copy() {
-    SessionTable copy = new SessionTable();
-    sessions.forEach((id, session) -> copy.put(id, session.copy()));
-    return copy;
   }
 
   private StoredSession require(long id) {

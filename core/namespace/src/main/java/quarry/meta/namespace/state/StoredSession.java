@@ -65,12 +65,13 @@ public final class StoredSession {
     owner = credential;
   }
 
-  StoredSession copy() {
-    StoredSession copy = new StoredSession();
-    copy.answers.addAll(live());
-    copy.settledBelow = settledBelow;
-    copy.owner = owner;
-    return copy;
+  /** Takes unsettled answers, ascending by sequence. */
+  static StoredSession of(String owner, long settledBelow, List<LoggedOutcome> answers) {
+    StoredSession session = new StoredSession();
+    session.answers.addAll(answers);
+    session.settledBelow = settledBelow;
+    session.owner = owner;
+    return session;
   }
 
   byte[] encode() {
@@ -99,7 +100,7 @@ public final class StoredSession {
     return session;
   }
 
-  private List<LoggedOutcome> live() {
+  List<LoggedOutcome> live() {
     return answers.subList(head, answers.size());
   }
 
