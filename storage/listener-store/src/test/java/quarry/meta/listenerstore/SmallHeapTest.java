@@ -4,15 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.listenerstore.io.MemoryFolder;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 
 /** What a store with the buffers of a small heap holds in it. */
@@ -51,6 +56,45 @@ class SmallHeapTest {
     assertThat(store.getFlushed(key(0))).isNull();
     store.makeRoomFor(3 << 20);
     assertThat(store.getFlushed(key(0))).isNotNull();
+  }
+
+  @Test
+  void longFolderNamesTakeLittleOfTheHeapAndAreAllFound() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+    for (int i = 0; i < 3000; i++) {
+      String name = "o" + new String(random.ints(1000, 'A', 'z').toArray(), 0, 1000);
+      for (int file = 0; file < 4; file++) {
+        model.put((name + "/" + file).getBytes(UTF_8), new byte[900]);
+      }
+    }
+    store.write(
+        model.keySet().stream().map(key -> new Row(key, new byte[900], Row.Prior.ABSENT)).toList());
+    store.close();
+    long runs = folder.list().stream().filter(name -> name.endsWith(RunSummary.SUFFIX)).count();
+    PagePool pool = new PagePool(300 << 10);
+    TestLoop loop = new TestLoop(pool, random);
+
+    try (RunStore reopened = RunStore.open(folder, pool, LIMITS, random::nextLong);
+        StoreView view = reopened.view()) {
+      List<byte[]> inHeap = reopened.splits(100_000);
+      assertThat(inHeap.stream().mapToLong(key -> key.length).sum())
+          .isPositive()
+          .isLessThan(runs * 4096 + reopened.usage().liveBytes() / 1000);
+      assertThat(inHeap).isSortedAccordingTo(Arrays::compareUnsigned);
+      for (byte[] key : model.keySet()) {
+        assertThat(view.get(key)).hasSize(900);
+        byte[] from = Arrays.copyOf(key, key.length + random.nextInt(-2, 2));
+        byte[] found = loop.<byte @Nullable []>read(view, rows -> keyFrom(rows, from));
+        assertThat(found).isEqualTo(model.ceilingKey(from));
+      }
+    }
+  }
+
+  private static byte @Nullable [] keyFrom(StoreView rows, byte[] from) {
+    try (StoreCursor cursor = rows.cursor(from, new byte[] {'p'})) {
+      return cursor.next() ? cursor.copyKey() : null;
+    }
   }
 
   private static RunStore open(MemoryFolder folder) {

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.page.Group;
 import quarry.meta.listenerstore.page.Page;
@@ -17,8 +19,8 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.protocol.rows.Words;
 
 /**
- * An open run. Only its root is in the heap, and every other page comes through the pool, so memory
- * does not limit a store's size. Any thread may read it while it holds a reference.
+ * An open run. Only its {@link Root} is in the heap, and every other page comes through the pool,
+ * so memory does not limit a store's size. Any thread may read it while it holds a reference.
  */
 public final class Run {
   /** What {@link #locate} returns for a key outside the run, or if the read is incomplete. */
@@ -31,6 +33,7 @@ public final class Run {
   private final Folder.Reader file;
   private final PagePool.Table table;
   private final SortedKeys root;
+  private final int stride;
   private final int rowPages;
   private final int hashAt;
   private final int hashPages;
@@ -45,10 +48,9 @@ public final class Run {
     this.hashAt = summary.hashAt();
     this.hashPages = summary.rootAt() - summary.hashAt();
     this.placeMask = HashIndex.placeMask(summary.indexAt());
-    this.root = readRoot();
-    if (root.size() != summary.filterAt() - summary.indexAt() + 1) {
-      throw StoreFailures.damaged(summary.name() + " has a root that does not fit its index");
-    }
+    Root top = readRoot();
+    this.root = top.keys();
+    this.stride = top.stride();
   }
 
   /** Reads only the root. */
@@ -89,9 +91,10 @@ public final class Run {
     return root.get(root.size() - 1);
   }
 
-  /** Returns keys that cut it into parts of about a hundred pages, from its first to its end. */
-  public List<byte[]> rootKeys() {
-    return root.asList();
+  /** Returns, for each index page, the nearest key of the root that is not above it. */
+  Stream<byte[]> indexPageKeys() {
+    return IntStream.range(0, summary.filterAt() - summary.indexAt())
+        .mapToObj(page -> root.get(page / stride));
   }
 
   public void retain() {
@@ -173,7 +176,9 @@ public final class Run {
     return locate(indexPageOf(key, length), key, length, pages);
   }
 
-  long locate(int indexPage, byte[] key, int length, RunPages pages) {
+  /** The same, given the result of {@link #indexPageOf}. */
+  long locate(int firstIndexPage, byte[] key, int length, RunPages pages) {
+    int indexPage = narrow(firstIndexPage, key, length, pages);
     Page index = pages.spare().scratch;
     ByteWriter value = pages.spare().indexEntry;
     while (indexPage >= 0 && pages.open(this, indexPage, index)) {
@@ -222,7 +227,7 @@ public final class Run {
   }
 
   List<byte[]> pageLandmarks(byte[] from, byte[] to, RunPages pages) {
-    int indexPage = indexPageOf(from, from.length);
+    int indexPage = narrow(indexPageOf(from, from.length), from, from.length, pages);
     Page index = pages.spare().scratch;
     return indexPage >= 0 && pages.read(this, indexPage, 1, index)
         ? new SortedKeys(keysOf(index)).between(from, to)
@@ -259,10 +264,32 @@ public final class Run {
     return true;
   }
 
-  /** For a key below {@link #end}. Returns -1 if it is below the run. */
+  /** Returns the first index page that may cover a key below {@link #end}, or -1 if none does. */
   int indexPageOf(byte[] key, int length) {
     int count = root.countUpTo(key, 0, length);
-    return count == 0 ? -1 : summary.indexAt() + count - 1;
+    return count == 0 ? -1 : summary.indexAt() + (count - 1) * stride;
+  }
+
+  /** Searches the index pages whose keys the root left out. Returns -1 if left incomplete. */
+  private int narrow(int first, byte[] key, int length, RunPages pages) {
+    int low = first;
+    int high = first < 0 ? first : Math.min(first + stride, summary.filterAt()) - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      Page index = pages.spare().scratch;
+      if (!pages.read(this, middle, 1, index)) {
+        return -1;
+      }
+      index.openRows();
+      index.group.open(0);
+      index.group.readKey(0);
+      if (Arrays.compareUnsigned(index.group.key, 0, index.group.keyLength, key, 0, length) <= 0) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
   }
 
   /** Returns the line of its file at which a search of the hash index starts, if it has one. */
@@ -387,15 +414,18 @@ public final class Run {
     return readValue(number, page, row, pages, out) ? Found.VALUE : Found.NOTHING;
   }
 
-  private SortedKeys readRoot() throws IOException {
-    List<byte[]> keys = new ArrayList<>();
+  private Root readRoot() throws IOException {
+    Root.Builder keys = new Root.Builder(summary);
     Page page = new Page();
     for (int number = summary.rootAt(); number < summary.pages(); number++) {
       file.read((long) number * PageFormat.SIZE, page.bytes, PageFormat.SIZE);
       check(number, page.bytes, 0);
-      keys.addAll(keysOf(page));
+      keysOf(page).forEach(keys::add);
     }
-    return new SortedKeys(keys);
+    if (!keys.fitsIndex()) {
+      throw StoreFailures.damaged(summary.name() + " has a root that does not fit its index");
+    }
+    return keys.build();
   }
 
   private static List<byte[]> keysOf(Page page) {

@@ -1,5 +1,6 @@
 package quarry.meta.listenerstore.run;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -46,13 +47,14 @@ public final class RunSet {
   public List<byte[]> splits(int ranges) {
     List<byte[]> keys =
         Collections.max(levels, Comparator.comparingLong(Level::bytes)).runs().stream()
-            .flatMap(run -> run.rootKeys().subList(0, run.rootKeys().size() - 1).stream())
+            .flatMap(Run::indexPageKeys)
             .toList();
     return IntStream.range(1, ranges)
         .map(part -> (int) ((long) part * keys.size() / ranges))
         .filter(position -> position > 0)
-        .distinct()
         .mapToObj(keys::get)
+        .filter(key -> !Arrays.equals(key, keys.getFirst()))
+        .distinct() // Equal keys are the same array.
         .toList();
   }
 
