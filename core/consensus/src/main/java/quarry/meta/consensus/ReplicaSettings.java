@@ -10,6 +10,7 @@ import java.util.List;
  * @param logRetentionBytes how much applied log to keep for others that fall behind
  * @param maxLag the staleness past which every read is refused
  * @param maxChildren how many listeners this node feeds
+ * @param heavyFeeds to how many of them its memory lets it send an entry of megabytes at once
  * @param snapshotBytesPerSecond the most that it sends to all receivers of checkpoints together
  * @param batchBytes the size of a checkpoint chunk, and the most in a feed or an apply of more than
  *     one entry; windows are multiples of it
@@ -25,6 +26,7 @@ public record ReplicaSettings(
     long logRetentionBytes,
     Duration maxLag,
     int maxChildren,
+    int heavyFeeds,
     long snapshotBytesPerSecond,
     int batchBytes,
     Duration pace,
@@ -56,6 +58,7 @@ public record ReplicaSettings(
     if (logRetentionBytes < 0
         || !maxLag.isPositive()
         || maxChildren < 1
+        || heavyFeeds < 1
         || snapshotBytesPerSecond < 1
         || batchBytes < 1
         || probesPerSecond < 1) {

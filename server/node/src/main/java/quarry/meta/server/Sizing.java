@@ -120,6 +120,7 @@ final class Sizing {
         tuning.logRetentionBytes(),
         Duration.ofMillis(tuning.maxLagMs()),
         tuning.maxChildren(),
+        Math.clamp((heapBytes - APPLYING_BYTES) / Limits.ENTRY_WEIGHT, 1, Integer.MAX_VALUE),
         tuning.snapshotBytesPerSecond(),
         ReplicaSettings.DEFAULT_BATCH_BYTES,
         isOneCoreListener() ? ONE_CORE_PACE : Duration.ZERO,

@@ -37,6 +37,7 @@ final class ChildFeed {
   private final long subscription;
   private final LongConsumer onSent;
   private final FeedPacer pacer;
+  private final HeavyFeeds<ChildFeed> heavyFeeds;
 
   /** Where the child subscribed, or the newest committed entry sent since. */
   private Position anchor;
@@ -48,6 +49,12 @@ final class ChildFeed {
   private long receivedBytes;
   private boolean fetching;
 
+  /** Whether its last attempt to send ended in the line of {@link HeavyFeeds}. */
+  private boolean awaitsTurn;
+
+  /** What had been sent once the last heavy entry had. */
+  private long heavyEndBytes;
+
   /**
    * A child may always have as many bytes as the log grows by, so it never falls further behind.
    * Working off a backlog takes what the link has to spare.
@@ -57,7 +64,14 @@ final class ChildFeed {
   private long creditedIndex;
   private boolean heldBack;
 
-  ChildFeed(TreeNode node, Peer child, long subscription, Follow first, LongConsumer onSent) {
+  ChildFeed(
+      TreeNode node,
+      Peer child,
+      long subscription,
+      Follow first,
+      HeavyFeeds<ChildFeed> heavyFeeds,
+      LongConsumer onSent) {
+    this.heavyFeeds = heavyFeeds;
     this.node = node;
     this.child = child;
     this.subscription = subscription;
@@ -125,6 +139,7 @@ final class ChildFeed {
     }
     int batchBytes = node.settings().batchBytes();
     heldBack = false;
+    awaitsTurn = false;
     while (!fetching
         && sent.getIndex() < limit
         && hasRoom(LIVE_WINDOW_BATCHES)
@@ -135,13 +150,13 @@ final class ChildFeed {
         break;
       }
       List<Entry> entries = log.recent(sent.getIndex() + 1, limit, batchBytes);
-      if (entries != null) {
+      if ((entries == null && !hasRoom(BACKLOG_WINDOW_BATCHES)) || !takeTurn(entries, now)) {
+        break;
+      } else if (entries != null) {
         send(entries);
-      } else if (hasRoom(BACKLOG_WINDOW_BATCHES)) {
+      } else {
         fetching = true;
         log.fetch(sent.getIndex() + 1, limit, batchBytes, this::onFetched);
-      } else {
-        break;
       }
     }
     // While more entries are on their way, news of a commit rides with them.
@@ -149,6 +164,26 @@ final class ChildFeed {
       send(List.of());
     }
     return null;
+  }
+
+  /** Whether a heavy entry may be on its way to the child. */
+  boolean mayCarryHeavy() {
+    return fetching || receivedBytes < heavyEndBytes;
+  }
+
+  boolean awaitsTurn() {
+    return awaitsTurn;
+  }
+
+  /** Returns whether the next entries may go, given them if they are in memory. */
+  private boolean takeTurn(@Nullable List<Entry> recent, long now) {
+    long bytes =
+        recent == null
+            ? node.log().bytesUpTo(sent.getIndex() + 1) - node.log().bytesUpTo(sent.getIndex())
+            : recent.getFirst().getSerializedSize();
+    awaitsTurn =
+        bytes > RelayAppender.HEAVY_BYTES && !heavyFeeds.tryTake(this, recent == null, now);
+    return !awaitsTurn;
   }
 
   /** Whether the child holds so many uncommitted bytes that it must first hear of a commit. */
@@ -215,6 +250,7 @@ final class ChildFeed {
       feed.setCommit(anchor);
     }
     sentBytes += bytes;
+    heavyEndBytes = bytes > RelayAppender.HEAVY_BYTES ? sentBytes : heavyEndBytes;
     onSent.accept(bytes);
     node.send(child, subscription, RelayMessage.newBuilder().setFeed(feed));
   }

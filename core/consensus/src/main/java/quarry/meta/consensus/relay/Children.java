@@ -42,6 +42,7 @@ final class Children {
   private final Supplier<StateMetadata> applied;
   private final BooleanSupplier leaderBusy;
   private final RestartPoint restartPoint;
+  private final HeavyFeeds<ChildFeed> heavyFeeds;
   private final Map<String, Child> children = new LinkedHashMap<>();
 
   /** From a voter down to this node, or empty while this node is cut off. */
@@ -62,6 +63,7 @@ final class Children {
     this.node = node;
     this.self = self;
     this.restartPoint = new RestartPoint(node);
+    this.heavyFeeds = new HeavyFeeds<>(node.settings().heavyFeeds());
   }
 
   List<Peer> peers() {
@@ -113,7 +115,8 @@ final class Children {
         refuse(from, subscription, obstacle);
         return false;
       }
-      ChildFeed feed = new ChildFeed(node, from, subscription, follow, n -> relayedBytes += n);
+      ChildFeed feed =
+          new ChildFeed(node, from, subscription, follow, heavyFeeds, n -> relayedBytes += n);
       child = child == null ? admit(from, fromVoter, feed, follow) : child;
       child.feed = feed;
     }
@@ -160,7 +163,13 @@ final class Children {
    * Feeds every child, and tells them at once when the way to the voters or the role changes.
    * Returns when entries that are being held back are due.
    */
-  long poll(long now, List<String> currentPath, long currentRank, long currentDelayNanos) {
+  long poll(
+      long now,
+      List<String> currentPath,
+      long currentRank,
+      long currentDelayNanos,
+      boolean isDigesting) {
+    heavyFeeds.poll(now, isDigesting, this::awaitsTurn, ChildFeed::mayCarryHeavy);
     long deadline = Long.MAX_VALUE;
     boolean changed = !currentPath.equals(path) || handingOver != node.isSparedLeader();
     restartPoint.poll(now);
@@ -186,7 +195,13 @@ final class Children {
         deadline = Math.min(deadline, child.feed.deadline());
       }
     }
-    return deadline;
+    return Math.min(deadline, heavyFeeds.deadline());
+  }
+
+  private boolean awaitsTurn(ChildFeed feed) {
+    return feed.awaitsTurn()
+        && children.values().stream()
+            .anyMatch(child -> child.feed.equals(feed) && child.isAccepted());
   }
 
   /** Returns why the child cannot be kept, or null. */

@@ -217,7 +217,7 @@ public final class RelayTree {
   public long poll(long now) {
     long rank = node.progress().isVoter() ? Rank.OF_VOTER : uplink.raiseRank(children.neededRank());
     long uplinkAt = needsParent() ? uplink.poll(now) : Long.MAX_VALUE;
-    long childrenAt = children.poll(now, path(), rank, delayNanos());
+    long childrenAt = children.poll(now, path(), rank, delayNanos(), uplink.isDigesting());
     return Math.min(Math.min(uplinkAt, childrenAt), directory.poll(now, parent()));
   }
 

@@ -208,6 +208,11 @@ final class Uplink {
         : Math.min(pingAt, search.poll(now, this::demand, link, unfed));
   }
 
+  /** See {@link RelayAppender#isDigesting}. */
+  boolean isDigesting() {
+    return appender.isDigesting();
+  }
+
   /** Only a voter can have logged an entry that was never committed. */
   private boolean showsAnotherHistory(FeedRefusal refusal) {
     return refusal.getReason() == FeedRefusal.Reason.DIVERGED

@@ -139,6 +139,7 @@ public record Setup(
         retentionBytes,
         Duration.ofNanos(maxLagNanos),
         voter ? maxChildren : widthOf(self),
+        1,
         snapshotBytesPerSecond,
         batchBytes,
         voter ? Duration.ZERO : paceOf(self),

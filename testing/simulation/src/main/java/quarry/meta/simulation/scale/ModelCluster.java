@@ -217,6 +217,7 @@ final class ModelCluster {
             Model.RETENTION_BYTES,
             Duration.ofSeconds(2),
             maxChildren,
+            1,
             model.checkpointBytesPerSecond(),
             ReplicaSettings.DEFAULT_BATCH_BYTES,
             Duration.ofMillis(paceMillis),
