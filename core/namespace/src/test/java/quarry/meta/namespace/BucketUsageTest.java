@@ -26,6 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.read.Pins;
+import quarry.meta.namespace.read.Reads;
+import quarry.meta.namespace.read.Tokens;
 import quarry.meta.namespace.state.UsageJournal;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.namespace.write.WriteLimits;
@@ -107,6 +110,26 @@ class BucketUsageTest {
     try (StoreView rows = node.store.view()) {
       assertThat(UsageJournal.replay(rows, 0, new HashMap<>()))
           .isLessThan(100 + 2L * unloggedChanges);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 20})
+  void totalsAreTheSameWhenTheHeapHoldsTheNotesOfFewBuckets(int held) {
+    Pins pins = new Pins(() -> 0, () -> 1, 1);
+    Reads small = new Reads(node.namespace.state(), pins, new Tokens("cluster"), 200L * held);
+    Random random = new Random(held);
+    for (int bucket = 0; bucket < 30; bucket++) {
+      node.write(createBucket().setBucket("many-" + bucket));
+    }
+    for (int turn = 0; turn < 200; turn++) {
+      String bucket = "many-" + random.nextInt(30);
+      node.write(sized("k" + turn, turn).setBucket(bucket));
+      Request.Builder read = Request.newBuilder();
+      read.getStatBucketBuilder().setBucket(bucket).setDetails(true);
+      assertThat(small.read(read.build())).isEqualTo(node.read(read.build()));
+      read.getListBucketsBuilder().setStartAfter(bucket).setMaxBuckets(3).setDetails(true);
+      assertThat(small.read(read.build())).isEqualTo(node.read(read.build()));
     }
   }
 

@@ -47,6 +47,12 @@ public final class Operations {
   private static final int MAX_SHORT_KEYS = 200;
 
   private static final int PART_BYTES = Limits.LOCATION_BYTES + Limits.ETAG_BYTES + 48;
+  private static final int POSITION_BYTES = Limits.BUCKET_BYTES + Limits.KEY_BYTES + 8;
+
+  /** The storage classes, and 128 KiB for the filter of removed buckets and the time's resets. */
+  private static final int PIN_SETTINGS_BYTES =
+      Limits.STORAGE_CLASSES * (Limits.STORAGE_CLASS_BYTES + 32) + (128 << 10);
+
   private static final int TOMBSTONE_BYTES = 32;
   private static final int STATS_PER_LIST = 8;
   private static final int LISTED_KEYS_PER_STAT = 8;
@@ -187,7 +193,8 @@ public final class Operations {
           row(Kind.WRITE, Request::getWrite)
               .bucket(Write::getBucket)
               .scope(Operations::scopeOf)
-              .rules(WriteRules::write);
+              .rules(WriteRules::write)
+              .replyBytes(Operations::previousBytes);
       case ADMIN -> row(Kind.ADMIN, Request::getAdmin).rules(AdminRules::check);
       case BOOTSTRAP -> row(Kind.NODE_ADMIN, Request::getBootstrap);
       // Open to all, so that a newer caller is told what is wrong, and not that it lacks a right.
@@ -220,7 +227,20 @@ public final class Operations {
     return read(Request::getOpenPin, queue)
         .bucket(OpenPin::getBucket)
         .scope(Scope.CALLERS_BUCKETS)
-        .rules(pin -> PrefixRules.prefix(pin.hasBucket(), pin.getBucket(), pin.getPrefix()));
+        .rules(pin -> PrefixRules.prefix(pin.hasBucket(), pin.getBucket(), pin.getPrefix()))
+        .replyBytes(Operations::pinBytes);
+  }
+
+  private static long pinBytes(OpenPin pin) {
+    int most = pin.hasBucket() ? Limits.PREFIX_RANGES : Limits.SCAN_RANGES;
+    long splits = Math.min(Integer.toUnsignedLong(pin.getRanges()), most);
+    return PIN_SETTINGS_BYTES + (2 + splits) * POSITION_BYTES;
+  }
+
+  private static long previousBytes(Write write) {
+    return write.getReturnPrevious()
+        ? (long) Math.max(1, write.getBatch().getOpsCount()) * Limits.FULL_RECORD_BYTES
+        : 0;
   }
 
   private static Scope scopeOf(Write write) {

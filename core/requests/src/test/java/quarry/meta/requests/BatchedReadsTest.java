@@ -77,6 +77,7 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
   private ReadScheduler node = listener;
   private Runnable whileReading = () -> {};
   private boolean defers;
+  private boolean isDiskStalled;
   private @Nullable Reply revoked;
 
   @BeforeEach
@@ -178,6 +179,25 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
 
     assertThat(settle()).extracting(Reply::getError).hasSize(60).containsOnly(OK, UNAVAILABLE);
     other.requests.give(16 * MIB);
+  }
+
+  @Test
+  void listsThatWaitForTheDiskAreChargedToTheirCaller() {
+    isDiskStalled = true;
+    LoopReader reader = new LoopReader(this, this);
+    ConnectionBudget caller = budget.open("lister", new HandSocket());
+    Request.Builder list = Request.newBuilder();
+    list.getListObjectsBuilder().setBucket("complete").setMaxKeys(1);
+    List<Reply> refusals = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      reader.add(new HandCall(list.build(), caller, refusals::add).deferred(), null);
+    }
+    socket.runTasks();
+
+    assertThat(refusals)
+        .hasSizeBetween(600, 700)
+        .allMatch(reply -> reply.getError() == UNAVAILABLE);
+    reader.abandon();
   }
 
   @Test
@@ -383,13 +403,13 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
 
   @Override
   public Fetch start(StoreView view) {
-    return new WholeFetch(view);
+    return new WholeFetch(view, isDiskStalled);
   }
 
   @Override
   public void submit() {}
 
-  private record WholeFetch(StoreView view) implements Fetch {
+  private record WholeFetch(StoreView view, boolean isStalled) implements Fetch {
     @Override
     public byte @Nullable [] get(byte[] key) {
       return view.get(key);
@@ -397,17 +417,19 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
 
     @Override
     public StoreCursor cursor(byte[] from, byte[] to) {
-      return view.cursor(from, to);
+      return view.cursor(from, isStalled ? from : to);
     }
 
     @Override
     public boolean isIncomplete() {
-      return false;
+      return isStalled;
     }
 
     @Override
     public void load(Consumer<@Nullable StoreException> done) {
-      done.accept(null);
+      if (!isStalled) {
+        done.accept(null);
+      }
     }
   }
 }

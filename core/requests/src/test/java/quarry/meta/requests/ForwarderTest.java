@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.Admin;
+import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
@@ -76,6 +80,30 @@ class ForwarderTest {
         .extracting(Request::getDecideBy)
         .containsOnly(LeaderTime.newBuilder().setClock(7).build());
     assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aWriteIsForwardedOnlyWithRoomForItsPreviousRecords() {
+    Budget budget = new Budget(BudgetLimits.of(64 << 20, 64));
+    HandSocket socket = new HandSocket();
+    for (int deletes : List.of(300, 300, 1, 1000)) {
+      Request.Builder write = Request.newBuilder();
+      write
+          .getWriteBuilder()
+          .setReturnPrevious(true)
+          .getBatchBuilder()
+          .addAllOps(Collections.nCopies(deletes, BatchOp.getDefaultInstance()));
+      forwarder.handle(new HandCall(write.build(), budget.open("caller", socket), replies::add));
+    }
+    assertThat(forwarded).as("the first, and the single one").hasSize(2);
+    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.INVALID_ARGUMENT);
+
+    for (int i = 0; i < 3; i++) {
+      forwarded.get(i).accept(Replies.ok(1));
+      socket.runTasks();
+    }
+    assertThat(replies).hasSize(4);
+    assertThat(budget.usedBytes()).isZero();
   }
 
   @Test

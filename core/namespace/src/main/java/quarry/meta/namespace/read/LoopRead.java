@@ -121,9 +121,9 @@ final class LoopRead implements ReadContext {
     return refusal;
   }
 
-  /** The read may have outlasted the lag limit, or its credential. */
+  /** The read may have outlasted the lag limit, its credential or its caller. */
   private void resume(Supplier<@Nullable Reply> next) {
-    Reply refusal = call.objection();
+    Reply refusal = call.reasonToStop();
     run(refusal == null ? next : () -> refusal);
   }
 

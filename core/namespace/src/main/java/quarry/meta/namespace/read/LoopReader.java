@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.Fetcher;
 import quarry.meta.namespace.store.StoreException;
+import quarry.meta.protocol.Operation;
 import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.budget.Costs;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -115,10 +117,15 @@ public final class LoopReader {
     }
   }
 
-  /** Returns the refusal if too many are waiting already. */
+  /** Returns the refusal if too many are waiting already, or the caller's memory is used up. */
   @Nullable Reply keep(LoopRead read) {
     if (waiting.size() >= MAX_WAITING) {
       return OVERLOADED;
+    }
+    boolean isStat = read.call.operation().queue() == Operation.Queue.STATS;
+    Reply refusal = read.call.hold(isStat ? Costs.WAITING_STAT_BYTES : Costs.WAITING_LIST_BYTES);
+    if (refusal != null) {
+      return refusal;
     }
     read.place = waiting.size();
     waiting.add(read);

@@ -30,6 +30,9 @@ final class PlainAnswers {
   /** No budget pays for replies while they are built, so a batch stops once they are this long. */
   private static final int ENOUGH_BYTES = 128 << 10;
 
+  /** What the store has found is used up to this length. A page can grow 400-fold in its reply. */
+  private static final int MOST_BYTES = 4 * ENOUGH_BYTES;
+
   private static final byte[] NO_SUCH_KEY = ReadReplies.noSuchKey(0).toByteArray();
   private static final byte[] NO_SUCH_BUCKET = ReadReplies.noSuchBucket(0).toByteArray();
   private static final byte[] NOT_COMPLETE = CompleteBucketRead.refusal(0).toByteArray();
@@ -41,7 +44,7 @@ final class PlainAnswers {
   private final BatchAnswers found;
   private final boolean[] hasBadToken;
   private final PageForms pages = new PageForms();
-  private final ByteWriter replies = new ByteWriter(0);
+  private ByteWriter replies = new ByteWriter(0);
 
   /** The field with which every reply starts. */
   private final ByteWriter index = new ByteWriter(Words.SLACK);
@@ -95,7 +98,9 @@ final class PlainAnswers {
     int lookup = firstLookup;
     int next = 0;
     // What the store has found already is used, so that it need not be found again.
-    for (; next < batch.count() && (lookup < foundBelow || replies.size() < ENOUGH_BYTES); next++) {
+    for (;
+        next < batch.count() && replies.size() < (lookup < foundBelow ? MOST_BYTES : ENOUGH_BYTES);
+        next++) {
       PlainRead read = batch.get(next);
       if (read.isDetached) {
         continue;
@@ -111,6 +116,9 @@ final class PlainAnswers {
       lookup++;
     }
     batch.setReplies(replies.array());
+    if (replies.size() > MOST_BYTES) {
+      replies = new ByteWriter(0);
+    }
     return next;
   }
 

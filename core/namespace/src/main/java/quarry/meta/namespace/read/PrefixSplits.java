@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
@@ -65,18 +66,37 @@ final class PrefixSplits {
 
   private NavigableSet<byte[]> find(int parts) {
     NavigableSet<byte[]> splits = new TreeSet<>(Arrays::compareUnsigned);
-    List<byte[]> first = keysFrom(prefix.from(), COUNTED_KEYS + 1);
-    if (first.isEmpty()) {
+    byte[] first = keyFrom(prefix.from());
+    if (first == null) {
       return splits;
     }
-    long share = first.size() <= COUNTED_KEYS ? 0 : weightBelow(prefix.to()) / parts;
-    for (int part = 1; part < parts; part++) {
-      splits.add(
-          share == 0
-              ? first.get(part * first.size() / parts)
-              : keyNear(part * share, share / TOLERANCE_DIVISOR, first.getFirst()));
+    int count = countKeys();
+    long share = count <= COUNTED_KEYS ? 0 : weightBelow(prefix.to()) / parts;
+    if (share == 0) {
+      try (StoreCursor cursor = headsFrom(prefix.from())) {
+        for (int place = 0, part = 1; part < parts && cursor.next(); place++) {
+          for (; part < parts && part * count / parts == place; part++) {
+            splits.add(cursor.copyKey());
+          }
+        }
+      }
+    } else {
+      for (int part = 1; part < parts; part++) {
+        splits.add(keyNear(part * share, share / TOLERANCE_DIVISOR, first));
+      }
     }
-    return splits.tailSet(first.getFirst(), false);
+    return splits.tailSet(first, false);
+  }
+
+  /** Stops at one more than {@link #COUNTED_KEYS}. It keeps none, since they can take megabytes. */
+  private int countKeys() {
+    int count = 0;
+    try (StoreCursor cursor = headsFrom(prefix.from())) {
+      while (count <= COUNTED_KEYS && cursor.next()) {
+        count++;
+      }
+    }
+    return count;
   }
 
   /**
@@ -94,11 +114,11 @@ final class PrefixSplits {
               key.length,
               n -> weightBelow(Keys.afterPrefix(inHand, n)) > weight);
       int next = highest(0, 0xFE, value -> weightBelow(branch(inHand, shared, value)) <= weight);
-      List<byte[]> found = keysFrom(branch(key, shared, next), 1);
-      if (found.isEmpty() || !Keys.isBelow(key, found.getFirst())) {
+      byte[] found = keyFrom(branch(key, shared, next));
+      if (found == null || !Keys.isBelow(key, found)) {
         break;
       }
-      key = found.getFirst();
+      key = found;
       known = shared + 1;
     }
     return key;
@@ -127,17 +147,18 @@ final class PrefixSplits {
     return Keys.isBelow(prefix.from(), key) ? rows.weigh(prefix.from(), key) : 0;
   }
 
-  private List<byte[]> keysFrom(byte[] from, int most) {
-    List<byte[]> keys = new ArrayList<>();
+  private byte @Nullable [] keyFrom(byte[] from) {
     if (!Keys.isBelow(from, prefix.to())) {
-      return keys;
+      return null;
     }
-    try (StoreCursor cursor = rows.cursor(from, prefix.to())) {
-      cursor.wantOnlyHeads();
-      while (keys.size() < most && cursor.next()) {
-        keys.add(cursor.copyKey());
-      }
+    try (StoreCursor cursor = headsFrom(from)) {
+      return cursor.next() ? cursor.copyKey() : null;
     }
-    return keys;
+  }
+
+  private StoreCursor headsFrom(byte[] from) {
+    StoreCursor cursor = rows.cursor(from, prefix.to());
+    cursor.wantOnlyHeads();
+    return cursor;
   }
 }

@@ -1,7 +1,11 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Amount;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.NewData;
@@ -32,10 +36,11 @@ public final class Reads {
   private final long maxReplyBytes;
 
   /** For the newest views. Its readers take turns, so that it only ever moves forward. */
-  private final UnloggedTotals unlogged = new UnloggedTotals();
+  private final UnloggedTotals unlogged;
 
   public Reads(AppliedState state, Pins pins, Tokens tokens, long maxReplyBytes) {
     this.maxReplyBytes = maxReplyBytes;
+    this.unlogged = new UnloggedTotals(maxReplyBytes);
     this.state = state;
     this.pins = pins;
     this.tokens = tokens;
@@ -122,14 +127,15 @@ public final class Reads {
   /** Its rows are not held beside it, so it may be twice as long as other replies. */
   private Reply listBuckets(NamespaceView view, Request request) {
     ListBuckets list = request.getListBuckets();
-    UnloggedTotals totals = list.getPinId() == 0 ? unlogged : new UnloggedTotals();
+    Supplier<Set<ByteString>> names =
+        () -> Scans.bucketNames(view.rows(), list, request.getCallerBucketsList());
+    Map<ByteString, Amount> totals = null;
+    if (list.getDetails()) {
+      totals =
+          list.getPinId() == 0 ? unlogged.at(view, names) : UnloggedTotals.of(view, names.get());
+    }
     ByteString page =
-        Scans.buckets(
-            view.rows(),
-            list,
-            list.getDetails() ? totals.at(view) : null,
-            request.getCallerBucketsList(),
-            2 * maxReplyBytes);
+        Scans.buckets(view.rows(), list, totals, request.getCallerBucketsList(), 2 * maxReplyBytes);
     return page == null ? Replies.tooLarge() : ReadReplies.ok(view.index(), page);
   }
 

@@ -2,8 +2,10 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Amount;
 import quarry.meta.namespace.codec.ByteWriter;
@@ -48,12 +50,9 @@ final class Scans {
       List<String> patterns,
       long maxBytes) {
     int left = Limits.pageBuckets(request);
-    byte[] prefix = Keys.bucket(request.getPrefixBytes());
-    byte[] from = Keys.max(prefix, Keys.after(Keys.bucket(request.getStartAfterBytes())));
     ByteString encoded = ByteString.EMPTY;
     BucketPage.Builder page = BucketPage.newBuilder();
-    byte[] to = Keys.afterPrefix(prefix, prefix.length);
-    try (StoreCursor cursor = LimitedCursor.of(rows.cursor(from, to), Keys.BUCKET, patterns)) {
+    try (StoreCursor cursor = bucketCursor(rows, request, patterns)) {
       while (cursor.next()) {
         if (left-- == 0) {
           page.setTruncated(true);
@@ -74,6 +73,25 @@ final class Scans {
       }
     }
     return encoded.concat(page.build().toByteString());
+  }
+
+  /** Returns the names that {@link #buckets} would put on the page. */
+  static Set<ByteString> bucketNames(StoreView rows, ListBuckets request, List<String> patterns) {
+    Set<ByteString> names = new HashSet<>();
+    try (StoreCursor cursor = bucketCursor(rows, request, patterns)) {
+      while (names.size() < Limits.pageBuckets(request) && cursor.next()) {
+        names.add(ByteString.copyFrom(cursor.keyBuffer(), 1, cursor.keyLength() - 1));
+      }
+    }
+    return names;
+  }
+
+  private static StoreCursor bucketCursor(
+      StoreView rows, ListBuckets request, List<String> patterns) {
+    byte[] prefix = Keys.bucket(request.getPrefixBytes());
+    byte[] from = Keys.max(prefix, Keys.after(Keys.bucket(request.getStartAfterBytes())));
+    byte[] to = Keys.afterPrefix(prefix, prefix.length);
+    return LimitedCursor.of(rows.cursor(from, to), Keys.BUCKET, patterns);
   }
 
   /** Returns an encoded {@link ScanPage}. It holds at least one object, if any is left. */

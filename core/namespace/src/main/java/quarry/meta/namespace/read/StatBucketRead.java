@@ -2,6 +2,7 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Amount;
 import quarry.meta.namespace.codec.BlobRows;
@@ -44,7 +45,9 @@ final class StatBucketRead implements Read {
     }
     BucketRecord.Builder bucket =
         describe(
-            Records.decodeBucket(name, row, row.length), details ? unlogged.at(view) : null, rows);
+            Records.decodeBucket(name, row, row.length),
+            details ? unlogged.at(view, () -> Set.of(name)) : null,
+            rows);
     if (details) {
       bucket.putAllSettings(
           BucketConfigs.decodeSettings(rows.get(BucketConfigs.settingsKey(name).bytes())));

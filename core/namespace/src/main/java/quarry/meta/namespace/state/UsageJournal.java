@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import quarry.meta.namespace.codec.Amount;
 import quarry.meta.namespace.codec.ByteReader;
 import quarry.meta.namespace.codec.ByteWriter;
@@ -85,6 +86,15 @@ public final class UsageJournal {
    * @return how many notes it read
    */
   public static long replay(StoreView view, long afterPayload, Map<ByteString, Amount> unlogged) {
+    return replay(view, afterPayload, _ -> true, unlogged);
+  }
+
+  /** The same, but only a bucket that is wanted gets a place in the map. */
+  public static long replay(
+      StoreView view,
+      long afterPayload,
+      Predicate<ByteString> isWanted,
+      Map<ByteString, Amount> unlogged) {
     long count = 0;
     try (StoreCursor row = rowsAfter(afterPayload, view)) {
       while (row.next()) {
@@ -97,9 +107,12 @@ public final class UsageJournal {
           if (head == 0) {
             unlogged.remove(bucket);
           } else {
-            unlogged
-                .computeIfAbsent(bucket, _ -> new Amount())
-                .add(decodeZigZag64(head - 1), decodeZigZag64(in.varint()));
+            long bytes = decodeZigZag64(in.varint());
+            Amount amount =
+                unlogged.computeIfAbsent(bucket, name -> isWanted.test(name) ? new Amount() : null);
+            if (amount != null) {
+              amount.add(decodeZigZag64(head - 1), bytes);
+            }
           }
         }
       }

@@ -19,6 +19,12 @@ public final class Costs {
    */
   public static final int PART_BYTES = 96;
 
+  /** A stat that waits for the disk: its fetch, its keys and its callbacks. */
+  public static final int WAITING_STAT_BYTES = 1 << 10;
+
+  /** A listing also keeps a cursor, and some entries. One fits in a connection's allowance. */
+  public static final int WAITING_LIST_BYTES = 12 << 10;
+
   // What such a request usually has. Its few optional fields add under 1 KiB.
   private static final int STAT_PARTS = 3;
   private static final int PLAIN_READ_PARTS = 6;

@@ -49,6 +49,7 @@ public abstract class Call {
   private @Nullable Runnable whenFresh;
   private FairShare.@Nullable Window window;
   private long reservedBytes;
+  private long heldBytes;
   private boolean isDeferred;
   private boolean holdsInput;
 
@@ -239,9 +240,35 @@ public abstract class Call {
     }
   }
 
+  /**
+   * Charges its connection for what the call holds besides its request, until it finishes. Only the
+   * largest amount named is charged.
+   *
+   * @return the refusal if there is no room, or else null
+   */
+  public final @Nullable Reply hold(long bytes) {
+    if (budget != null && bytes > heldBytes) {
+      if (!budget.requests.take(bytes - heldBytes)) {
+        return budget.refusal();
+      }
+      heldBytes = bytes;
+    }
+    return null;
+  }
+
+  /** The longest reply that its connection could be sent, were the node idle. */
+  public final long mostReplyBytes() {
+    return budget == null ? Long.MAX_VALUE : budget.replies.mostBytes();
+  }
+
+  /** Returns the reply with which to end a call that has waited, or null if it should go on. */
+  public final @Nullable Reply reasonToStop() {
+    return isAbandoned() ? ABANDONED : objection();
+  }
+
   /** Goes on after a wait, unless the answer could no longer be sent. */
   public final void resume(Consumer<Call> next) {
-    Reply refusal = isAbandoned() ? ABANDONED : objection();
+    Reply refusal = reasonToStop();
     if (refusal == null) {
       next.accept(this);
     } else {
@@ -300,6 +327,10 @@ public abstract class Call {
     whenFresh = null;
     window = null;
     reservedBytes = 0;
+    if (budget != null && heldBytes > 0) {
+      budget.requests.give(heldBytes);
+      heldBytes = 0;
+    }
   }
 
   /** Makes the call for {@link #detach}. A call that has a batch overrides this and the next. */

@@ -73,10 +73,11 @@ final class BucketListing {
     }
   }
 
-  private static String append(Xml xml, BucketRecord bucket) {
+  private String append(Xml xml, BucketRecord bucket) {
     xml.markup("<Bucket>").element("Name", bucket.getName());
     xml.markup("<CreationDate>").time(bucket.getCreatedMs()).markup("</CreationDate>");
     xml.markup("<BucketRegion>" + BucketReads.REGION + "</BucketRegion></Bucket>");
+    xml.endEntry(call.maxResponseBytes());
     return bucket.getName();
   }
 }

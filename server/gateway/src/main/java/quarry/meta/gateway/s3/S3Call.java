@@ -86,6 +86,11 @@ final class S3Call {
     ask(Request.newBuilder().setStat(stat), body -> then.accept(ObjectRecord.parseFrom(body)));
   }
 
+  /** See {@link Exchange#maxResponseBytes}. */
+  int maxResponseBytes() {
+    return exchange.maxResponseBytes();
+  }
+
   void respond(Response response) {
     if (request.has(RequestField.VERSION_ID)) {
       response.add("x-amz-version-id", S3Request.NULL_VERSION);

@@ -78,7 +78,8 @@ final class UploadListing {
         folder ->
             xml.markup("<CommonPrefixes>")
                 .element("Prefix", shown(folder))
-                .markup("</CommonPrefixes>"));
+                .markup("</CommonPrefixes>")
+                .endEntry(call.maxResponseBytes()));
     call.respond(xml.finish(HttpResponseStatus.OK));
   }
 
@@ -87,6 +88,7 @@ final class UploadListing {
     xml.element("UploadId", UploadIds.format(upload.getUploadId()));
     xml.markup(Xml.INITIATOR + Xml.OWNER).element("StorageClass", StorageClasses.of(upload));
     xml.markup("<Initiated>").time(upload.getModifiedMs()).markup("</Initiated></Upload>");
+    xml.endEntry(call.maxResponseBytes());
   }
 
   /** Returns the common prefix that stands for a key, if one does. */

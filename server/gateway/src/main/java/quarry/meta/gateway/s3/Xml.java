@@ -4,14 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.ByteBuilder;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.protocol.Replies;
 
 /** Writes an S3 document. A thread writes one at a time, since its documents share an array. */
 final class Xml {
@@ -29,8 +35,15 @@ final class Xml {
 
   private static final Pattern CONTROLS = Pattern.compile("[\\x00-\\x1f\\ufffe\\uffff]");
 
+  private static final int PIECE_BYTES = 128 << 10;
+
   private final String root;
   private final ByteBuilder out = DRAFTS.get().clear();
+
+  /** What comes before {@link #out} in a long document. */
+  private final List<byte[]> pieces = new ArrayList<>(0);
+
+  private long piecesBytes;
 
   private Xml(String root, String attributes) {
     this.root = root;
@@ -81,10 +94,30 @@ final class Xml {
     return this;
   }
 
+  /**
+   * Ends one of many entries, so that a long document is held only once.
+   *
+   * @throws Refusal once the document is longer than {@code maxBytes}
+   */
+  void endEntry(int maxBytes) {
+    if (piecesBytes + out.length() > maxBytes) {
+      throw ReplyErrors.toRefusal(Replies.tooLarge());
+    } else if (out.length() >= PIECE_BYTES) {
+      closePiece();
+    }
+  }
+
+  private void closePiece() {
+    pieces.add(Arrays.copyOf(out.array(), out.length()));
+    piecesBytes += out.length();
+    out.clear();
+  }
+
   /** Returns a response that needs no release, and so may be dropped. */
   Response finish(HttpResponseStatus status) {
     markup("</" + root + '>');
-    byte[] body = Arrays.copyOf(out.array(), out.length());
+    closePiece();
+    ByteBuf body = Unpooled.wrappedBuffer(pieces.toArray(byte[][]::new));
     return Response.of(status, HttpHeaderValues.APPLICATION_XML, body);
   }
 
