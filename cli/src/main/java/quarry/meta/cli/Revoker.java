@@ -36,6 +36,7 @@ record Revoker(Authority authority, QuarryClient client) {
       list = new KeyAdoption(authority).revokeAdoptedKeys();
     }
     client.admin().revoke(list.text());
+    authority.tellNodes(list);
     if (isNode) {
       authority.tellClients(list);
     }

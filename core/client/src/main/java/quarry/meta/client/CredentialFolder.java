@@ -24,6 +24,8 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 
 /**
  * A folder made by {@code quarry-meta credentials add}: a key, its certificate, and the cluster's
@@ -53,6 +55,20 @@ public record CredentialFolder(Path path) {
 
   public X509Certificate certificate() throws IOException {
     return chain().get(0);
+  }
+
+  /** The cluster that the certificate was issued for. */
+  String clusterId() throws IOException {
+    try {
+      return new LdapName(certificate().getSubjectX500Principal().getName())
+          .getRdns().stream()
+              .filter(part -> part.getType().equals("O"))
+              .map(part -> part.getValue().toString())
+              .findAny()
+              .orElse("");
+    } catch (InvalidNameException e) {
+      throw new IOException(path.resolve(CERTIFICATE_FILE) + " has a malformed subject", e);
+    }
   }
 
   public PrivateKey key() throws IOException {

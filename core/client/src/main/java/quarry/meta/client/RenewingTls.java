@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 
 /**
  * Looks at the certificate's and the authorities' files for each new connection. A replacement that
- * is half copied, expired or someone else's is ignored, and the old one stays in use. Thread-safe.
+ * is half copied, not valid now or someone else's is tried again, and the old one stays in use
+ * meanwhile. Thread-safe.
  */
 final class RenewingTls implements Supplier<SslContext> {
   interface Factory {
@@ -28,6 +29,7 @@ final class RenewingTls implements Supplier<SslContext> {
   private final X509Certificate first;
   private List<FileTime> seen;
   private SslContext context;
+  private String lastProblem = "";
 
   RenewingTls(CredentialFolder folder, Factory factory) throws IOException {
     this.folder = folder;
@@ -44,16 +46,18 @@ final class RenewingTls implements Supplier<SslContext> {
     try {
       List<FileTime> renewedAt = folder.renewedAt();
       if (!renewedAt.equals(seen)) {
-        // A copy in progress may finish within one tick of the file's clock, so only a whole
-        // certificate counts as seen.
-        X509Certificate renewed = folder.certificate();
-        List<X509Certificate> authorities = folder.authorities();
+        // Only files in use count as seen. A copy in progress may finish within one tick of the
+        // file's clock, and a certificate that is not yet valid becomes so with no change.
+        context = build(folder.certificate(), folder.authorities());
         seen = renewedAt;
-        context = build(renewed, authorities);
+        lastProblem = "";
       }
     } catch (IOException e) {
-      System.getLogger(RenewingTls.class.getName())
-          .log(Level.WARNING, "Keeping the old certificate: " + e.getMessage());
+      String problem = "Keeping the old certificate: " + e.getMessage();
+      if (!problem.equals(lastProblem)) {
+        lastProblem = problem;
+        System.getLogger(RenewingTls.class.getName()).log(Level.WARNING, problem);
+      }
     }
     return context;
   }

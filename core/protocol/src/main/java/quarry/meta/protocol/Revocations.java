@@ -78,11 +78,15 @@ public record Revocations(Set<String> keyIds, String text) {
     }
   }
 
+  /** A copy by way of Windows changes the line ends, which the signature covers. */
+  public static String textIn(Path folder) throws IOException {
+    return Files.readString(folder.resolve(FILE)).replace("\r\n", "\n");
+  }
+
   public static Revocations read(Path folder, List<X509Certificate> authorities)
       throws IOException {
     try {
-      // A copy by way of Windows changes the line ends, which the signature covers.
-      return parse(Files.readString(folder.resolve(FILE)).replace("\r\n", "\n"), authorities);
+      return parse(textIn(folder), authorities);
     } catch (GeneralSecurityException e) {
       throw new IOException(folder.resolve(FILE) + ": " + e.getMessage(), e);
     }

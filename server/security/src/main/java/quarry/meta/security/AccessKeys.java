@@ -76,6 +76,10 @@ public final class AccessKeys {
     return roots.stream().map(RootSecret::fingerprint).toList();
   }
 
+  public String newestFingerprint() {
+    return roots.getFirst().fingerprint();
+  }
+
   /** Returns the fingerprint that an access key names; empty if it names none. */
   public static String fingerprintIn(String accessKey) {
     Matcher parts = ACCESS_KEY.matcher(accessKey);

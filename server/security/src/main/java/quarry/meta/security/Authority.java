@@ -217,14 +217,18 @@ public final class Authority {
     keyIds.add(Revocations.idOfCluster(clusterId));
     Revocations list = Revocations.sign(keyIds, Signer.of(own).key());
     PrivateFiles.write(own.path(), Revocations.FILE, list.text());
+    return list;
+  }
+
+  /** Puts a list that the cluster has confirmed in each node's folder, where it takes effect. */
+  public void tellNodes(Revocations confirmed) throws IOException {
     for (Path folder : DurableFiles.list(root)) {
       if (Presence.exists(folder.resolve(Revocations.FILE))
           && Files.notExists(folder.resolve(KEYS_FILE))
           && !folder.equals(own.path())) {
-        PrivateFiles.write(folder, Revocations.FILE, list.text());
+        PrivateFiles.write(folder, Revocations.FILE, confirmed.text());
       }
     }
-    return list;
   }
 
   /** Puts a list that the cluster has confirmed in each client's folder, now and in future. */

@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.protocol.Revocations;
@@ -180,6 +181,13 @@ public final class NodeSecurity {
 
   public Revocations revocations() {
     return revocations;
+  }
+
+  /** The folder's list, unless the folder has been issued again, and so awaits another process. */
+  public Optional<String> listInFolder() throws IOException {
+    return Holder.of(folder.certificate()).keyId().equals(self.keyId())
+        ? Optional.of(Revocations.textIn(folder.path()))
+        : Optional.empty();
   }
 
   /** Reads a list from anyone, if the authority signed it and it undoes no revocation. */

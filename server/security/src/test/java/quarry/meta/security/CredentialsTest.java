@@ -191,6 +191,7 @@ class CredentialsTest {
   @Test
   void aNodeStartsOnFilesWithWindowsLineEnds() throws Exception {
     Revocations list = authority.revoke("reports");
+    authority.tellNodes(list);
     Path folder = temp.resolve("ours/voter-1");
     for (String name : List.of("ca.pem", "certificate.pem", "key.pem", Revocations.FILE)) {
       Path file = folder.resolve(name);

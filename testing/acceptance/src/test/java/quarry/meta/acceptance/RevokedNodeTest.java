@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -104,6 +105,49 @@ class RevokedNodeTest {
             client(a.address(), b.address(), c.address(), cluster.address("voter-1"))) {
           assertThat(reader.stat("photos", "k").object().map(found -> found.etag())).contains("e");
         }
+      }
+    }
+  }
+
+  @Test
+  void aClientThatARevokedVoterServesTakesUpAListThatIsCopiedToIt() throws IOException {
+    try (PosingNode voter = pose("voter-3");
+        QuarryClient running = client(voter.address())) {
+      running.put("photos", PUT);
+
+      cluster.kill("voter-3");
+      assertThat(credentials("revoke", "voter-3", "--not-leaked").code()).isZero();
+
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> running.withTimeout(SHORT).put("photos", PUT))
+                      .hasMessageContaining("revoked"));
+    }
+  }
+
+  @Test
+  void aClientLeavesARevokedVoterOnceItsValidSeedIsBack() throws IOException {
+    try (PosingNode voter = pose("voter-3")) {
+      cluster.kill("voter-3");
+      assertThat(credentials("revoke", "voter-3", "--not-leaked").code()).isZero();
+      Files.delete(cluster.folder("writer").resolve(Revocations.FILE));
+      cluster.kill("voter-1");
+
+      try (QuarryClient withOldFolder = client(voter.address(), cluster.address("voter-1"))) {
+        withOldFolder.put("photos", PUT);
+        cluster.start("voter-1", Build.NEW);
+        cluster.awaitReady("voter-1");
+
+        await()
+            .atMost(MixedCluster.PATIENCE)
+            .ignoreExceptionsInstanceOf(QuarryException.class)
+            .until(
+                () -> {
+                  withOldFolder.withTimeout(SHORT).put("photos", PUT);
+                  return cluster.as("admin", "stat", "photos/k").code() == 0;
+                });
       }
     }
   }

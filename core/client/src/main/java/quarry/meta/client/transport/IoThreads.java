@@ -55,6 +55,7 @@ public final class IoThreads implements AutoCloseable {
           new IoThread(
               group.next(), options, identity, targets, Math.max(1, maxInFlight / threads));
     }
+    new NettyNetwork(group.next(), targets, List.of()).watchRevocations(options.seeds());
     watchdog = new Watchdog(List.of(lanes), group, helpers);
     helpers.execute(watchdog);
   }

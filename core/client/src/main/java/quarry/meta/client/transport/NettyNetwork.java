@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,14 @@ import quarry.meta.protocol.wire.Reply;
  * behind the tasks already queued: at once for a lone caller, and in large writes under load.
  */
 final class NettyNetwork implements Network {
+  /** How long a revoked node may still be believed after its list is copied into the folder. */
+  private static final long REREAD_MS = 250;
+
+  private static final long SURVEY_MS = 1000;
+
+  /** No call waits for the survey, so it can outlast a busy node's queue of handshakes. */
+  private static final long SURVEY_PATIENCE_MS = 10_000;
+
   private final EventLoop loop;
   private final Targets targets;
   private final List<String> unheardSeeds;
@@ -53,7 +62,10 @@ final class NettyNetwork implements Network {
     return trust == null
         ? List.of()
         : unheardSeeds.stream()
-            .map(seed -> new GreetingOnly(findIfItKnowsMore(seed, trust)).connection)
+            .map(
+                seed ->
+                    new GreetingOnly(findIfItKnowsMore(seed, trust), FirstGreetings.PATIENCE_MS)
+                        .connection)
             .toList();
   }
 
@@ -69,6 +81,34 @@ final class NettyNetwork implements Network {
                     : CompletableFuture.failedFuture(new CancellationException("it has no news")));
   }
 
+  /** Keeps the client's revocations current. One of its loops does this for all. */
+  void watchRevocations(List<String> seeds) {
+    NodeTrust trust = targets.trust();
+    if (trust == null) {
+      return;
+    }
+    RevocationSurvey survey =
+        new RevocationSurvey(
+            seeds, targets::addressesBehind, seed -> hear(seed, trust), new SplittableRandom());
+    every(REREAD_MS, targets::rereadTrust);
+    every(SURVEY_MS, () -> survey.poll(System.nanoTime()));
+  }
+
+  private void every(long millis, Runnable task) {
+    var unused = loop.scheduleWithFixedDelay(task, millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Learns a node's revocations, and says whether it answered. */
+  private CompletableFuture<Boolean> hear(String seed, NodeTrust trust) {
+    return RevocationProbe.ask(bootstrap(), targets.find(seed))
+        .thenComposeAsync(
+            count ->
+                count > trust.revoked().size()
+                    ? new GreetingOnly(targets.find(seed), SURVEY_PATIENCE_MS).greeted
+                    : CompletableFuture.completedFuture(true),
+            loop);
+  }
+
   private CompletableFuture<Integer> countAt(String seed) {
     return counts.computeIfAbsent(
         seed, unasked -> RevocationProbe.ask(bootstrap(), targets.find(seed)));
@@ -77,22 +117,31 @@ final class NettyNetwork implements Network {
   /** A connection that is made for the revocations in a node's greeting. */
   private final class GreetingOnly implements Events {
     final NettyConnection connection;
+    final CompletableFuture<Boolean> greeted = new CompletableFuture<>();
 
-    GreetingOnly(CompletableFuture<Targets.Target> target) {
+    GreetingOnly(CompletableFuture<Targets.Target> target, long patienceMs) {
       connection = dial(target, this);
-      loop.schedule(connection::close, FirstGreetings.PATIENCE_MS, TimeUnit.MILLISECONDS);
+      loop.schedule(() -> end(false), patienceMs, TimeUnit.MILLISECONDS);
+    }
+
+    private void end(boolean wasGreeted) {
+      if (greeted.complete(wasGreeted)) {
+        connection.close();
+      }
     }
 
     @Override
     public void onOpen(String clusterId, String nodeId) {
-      connection.close();
+      end(true);
     }
 
     @Override
     public void onReply(long id, Reply reply) {}
 
     @Override
-    public void onClosed(String reason) {}
+    public void onClosed(String reason) {
+      greeted.complete(false);
+    }
   }
 
   private NettyConnection dial(CompletableFuture<Targets.Target> target, Events events) {

@@ -11,4 +11,7 @@ public interface NodeTrust extends Supplier<SslContext> {
 
   /** Takes a list from any node, if the authority signed it. Never blocks. */
   void offer(String signedList);
+
+  /** Takes up what has been copied into the credential folder. May block. */
+  void reread();
 }

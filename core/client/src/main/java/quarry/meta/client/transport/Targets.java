@@ -41,6 +41,8 @@ final class Targets {
 
   private final Map<String, List<InetSocketAddress>> lastFound = new ConcurrentHashMap<>();
 
+  private volatile CompletableFuture<?> rereading = CompletableFuture.completedFuture(true);
+
   Targets(Executor helpers, @Nullable Supplier<SslContext> tls) {
     this.helpers = helpers;
     this.tls = tls;
@@ -49,6 +51,14 @@ final class Targets {
   /** Null without TLS, or with a caller's own context. */
   @Nullable NodeTrust trust() {
     return tls instanceof NodeTrust trust ? trust : null;
+  }
+
+  /** Never blocks, and a disk that hangs takes one thread. */
+  void rereadTrust() {
+    NodeTrust trust = trust();
+    if (trust != null && rereading.isDone()) {
+      rereading = CompletableFuture.runAsync(trust::reread, helpers);
+    }
   }
 
   CompletableFuture<Target> find(String address) {

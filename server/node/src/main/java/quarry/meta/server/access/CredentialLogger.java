@@ -32,7 +32,7 @@ final class CredentialLogger {
     LoggedCredentials log = new LoggedCredentials(cluster.settings());
     Set<String> revoked = security.revocations().keyIds();
     Map<String, Long> ends = log.secretEnds();
-    String held = security.accessKeys().fingerprints().getFirst();
+    String held = security.accessKeys().newestFingerprint();
     OptionalLong now = cluster.agreedMillis();
     if (!revoked.stream().allMatch(log::isRevoked)) {
       step = change(settings -> new LoggedCredentials(settings).revoke(revoked));

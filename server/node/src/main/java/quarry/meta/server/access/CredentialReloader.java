@@ -1,6 +1,7 @@
 package quarry.meta.server.access;
 
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -12,15 +13,22 @@ final class CredentialReloader {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialReloader.class);
 
   private interface Reload {
-    void run() throws IOException;
+    void run() throws IOException, GeneralSecurityException;
   }
 
   private final NodeSecurity security;
+  private final RevocationList list;
   private final Gatekeeper gatekeeper;
   private final Runnable onNewAuthorities;
+  private String adoptedList = "";
   private List<String> lastProblems = List.of();
 
-  CredentialReloader(NodeSecurity security, Gatekeeper gatekeeper, Runnable onNewAuthorities) {
+  CredentialReloader(
+      NodeSecurity security,
+      RevocationList list,
+      Gatekeeper gatekeeper,
+      Runnable onNewAuthorities) {
+    this.list = list;
     this.security = security;
     this.gatekeeper = gatekeeper;
     this.onNewAuthorities = onNewAuthorities;
@@ -30,14 +38,18 @@ final class CredentialReloader {
   void reload() {
     List<String> problems = new ArrayList<>();
     for (Reload reload :
-        List.<Reload>of(this::reloadSecret, this::reloadAdoptedKeys, this::reloadAuthorities)) {
+        List.<Reload>of(
+            this::reloadSecret,
+            this::reloadAdoptedKeys,
+            this::reloadAuthorities,
+            this::reloadRevocations)) {
       try {
         reload.run();
-      } catch (IOException | IllegalArgumentException e) {
+      } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
         problems.add("Keeping the old credentials: " + e);
       }
     }
-    String newest = security.accessKeys().fingerprints().getFirst();
+    String newest = security.accessKeys().newestFingerprint();
     if (gatekeeper.isRetired(newest)) {
       problems.add("The log does not accept the root secret " + newest + "; its keys are refused");
     }
@@ -54,6 +66,14 @@ final class CredentialReloader {
   private void reloadAdoptedKeys() throws IOException {
     if (security.reloadAdoptedKeys()) {
       LOG.info("Now holding {} adopted keys", security.adoptedKeys().count());
+    }
+  }
+
+  private void reloadRevocations() throws IOException, GeneralSecurityException {
+    String found = security.listInFolder().orElse(adoptedList);
+    if (!found.equals(adoptedList)) {
+      list.adopt(found);
+      adoptedList = found;
     }
   }
 

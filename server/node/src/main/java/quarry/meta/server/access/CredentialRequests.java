@@ -129,7 +129,7 @@ final class CredentialRequests implements RequestHandler {
     }
     if (ends.isEmpty()) {
       // The cluster is moments old, and the present secret must be logged to have its overlap.
-      String present = security.accessKeys().fingerprints().getFirst();
+      String present = security.accessKeys().newestFingerprint();
       log = new LoggedCredentials(log.makeCurrent(present, LoggedCredentials.RETIRED));
     }
     // The repeat of an interrupted rotation may ask for less than its first run logged.
@@ -142,7 +142,7 @@ final class CredentialRequests implements RequestHandler {
     }
     try {
       NodeStatus.Builder status = NodeStatus.newBuilder().mergeFrom(reply.getBody());
-      status.setSecretFingerprint(security.accessKeys().fingerprints().getFirst());
+      status.setSecretFingerprint(security.accessKeys().newestFingerprint());
       status.setCertificateExpiresMs(security.expires().toEpochMilli());
       status.setKeyId(security.self().keyId());
       status.setLoggedSecret(new LoggedCredentials(cluster.settings()).currentSecret());

@@ -148,7 +148,11 @@ final class Gatekeeper {
     // Looked at before the log, which is then at least as new as what it vouches for.
     boolean isLogAsNew = held().isLogAsNew().getAsBoolean();
     Map<String, Long> ends = logged().secretEnds();
-    if (ends.isEmpty() || ends.containsKey(fingerprint)) {
+    if (ends.isEmpty()) {
+      // As after a restore. The file keeps the secret before the newest, though it may have ended.
+      return fingerprint.equals(security.accessKeys().newestFingerprint()) ? null : NOT_CURRENT;
+    }
+    if (ends.containsKey(fingerprint)) {
       return hasEnded(fingerprint) ? WITHDRAWN : null;
     }
     return isLogAsNew ? WITHDRAWN : NOT_CURRENT;

@@ -21,4 +21,9 @@ record OwnTrust(NodeSecurity security, RevocationList list) implements NodeTrust
   public void offer(String signedList) {
     list.offer(signedList);
   }
+
+  @Override
+  public void reread() {
+    // CredentialReloader does this for the whole node.
+  }
 }

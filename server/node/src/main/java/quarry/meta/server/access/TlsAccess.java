@@ -92,7 +92,7 @@ public final class TlsAccess implements Access {
     Gatekeeper gatekeeper = new Gatekeeper(security, cluster, clock);
     attached = gatekeeper;
     CredentialReloader reloader =
-        new CredentialReloader(security, gatekeeper, this::closeUntrusted);
+        new CredentialReloader(security, list, gatekeeper, this::closeUntrusted);
     CredentialLogger logger = new CredentialLogger(security, cluster);
     Periodic.start(files, () -> poll(reloader, logger), 0, POLL_MS);
     return new CredentialRequests(security, list, gatekeeper, cluster, requests);

@@ -267,6 +267,32 @@ class TlsAccessTest {
   }
 
   @Test
+  void aListThatIsCopiedIntoTheFolderTakesEffect() throws IOException {
+    Channel link = connect("writer");
+    Path list = folder("voter-1").path().resolve(Revocations.FILE);
+
+    Files.writeString(list, authority.revoke("writer").text());
+
+    await().until(() -> !link.isOpen());
+    assertThat(http("writer", STAT)).isEqualTo(401);
+    await().until(() -> Files.exists(temp.resolve("data").resolve(Revocations.FILE)));
+  }
+
+  @Test
+  void whileTheLogNamesNoSecretOnlyTheNewestIsAccepted() throws IOException {
+    String oldToken = token("writer");
+    String oldSecret = held();
+    new SecretRotation(authority).rotate(true, _ -> false, _ -> {});
+    await().until(() -> !held().equals(oldSecret));
+
+    assertThat(List.of(status(oldToken, STAT), status(oldToken, WRITE))).containsOnly(503);
+    assertThat(http("writer", WRITE)).isEqualTo(200);
+
+    cluster.leading = true;
+    await().until(() -> status(oldToken, WRITE) == 401);
+  }
+
+  @Test
   void anAdminThatRevokesItselfGetsItsAnswer() throws IOException {
     cluster.leading = true;
     Channel own = connect("admin");
