@@ -45,7 +45,7 @@ Two operators who run it together get the same tickets, and found the same clust
 | Question | Answer |
 |---|---|
 | Where does the watermark go, when `node.json` is in a Secret? | It went only to `/dev/shm`, which a pod loses. Restoring all data volumes from snapshots, which is what backup tools for Kubernetes do, would have lost writes silently. So there is `--watermark-dir` and a second volume. Copying `node.json` to that volume would also have kept `voters` current, but a changed Secret would then have been ignored |
-| One StatefulSet, or one for each voter? | One for each gives every pod only its own key, but `helm upgrade` would restart them all together. We chose one, and every voter's pod can read every voter's key. To answer the theft of one, revoke all |
+| One StatefulSet, or one for each voter? | One for each gives every pod only its own key, but `helm upgrade` would restart them all together. We chose one. [A voter's container now gets only its own key](bugs/voters-pods-share-their-keys.md), but to answer the theft of a machine, revoke all |
 | How is it tested with no container engine? | `testing/chart` runs the rendered containers under bubblewrap, each pod in a network namespace of its own |
 
 The rendered chart once passed a strict server-side dry run on kube-apiserver 1.34.3, with no warning from the `restricted` pod security level. That check is not part of CI.

@@ -76,6 +76,8 @@ class Pod:
         self.site.publish(f"{self.name}.{self.set['serviceName']}.{self.site.domain}", self.address)
         volumes = self.prepare_volumes()
         with self.log.open("a") as log:
+            for container in self.spec.get("initContainers", []):
+                subprocess.run(self.command(container, volumes), stdout=log, stderr=log, check=True)
             self.processes = [subprocess.Popen(self.command(container, volumes), stdin=subprocess.DEVNULL,
                                                stdout=log, stderr=log)
                               for container in self.spec["containers"]]
@@ -113,7 +115,7 @@ class Pod:
             if "emptyDir" in volume:
                 writable[volume["name"]] = self.claim(f"{volume['name']}-{self.number}")
             else:
-                secrets[volume["name"]] = self.site.folder / "secrets" / volume["secret"]["secretName"]
+                secrets[volume["name"]] = self.project(volume)
                 secrets[volume["name"]].chmod(0o755)
                 for file in secrets[volume["name"]].iterdir():
                     os.chown(file, 0, group)
@@ -123,6 +125,25 @@ class Pod:
             os.chown(folder, 0, group)
             folder.chmod(0o2775)
         return writable | secrets
+
+    def project(self, volume):
+        """The folder of a Secret's files, or of those that the volume names."""
+        secret = volume["secret"]
+        whole = self.site.folder / "secrets" / secret["secretName"]
+        if "items" not in secret:
+            return whole
+        chosen = self.claim(f"{volume['name']}-{self.number}")
+        chosen.mkdir(parents=True)
+        for item in secret["items"]:
+            if (whole / item["key"]).exists() or not secret.get("optional"):
+                os.link(whole / item["key"], chosen / item["path"])
+        return chosen
+
+    def files(self):
+        """The contents of all that a running container can read in /etc/quarry-meta."""
+        sandbox = self.processes[0].pid
+        inner = Path(f"/proc/{sandbox}/task/{sandbox}/children").read_text().strip()
+        return {file.read_bytes() for file in Path(f"/proc/{inner}/root/etc/quarry-meta").rglob("*") if file.is_file()}
 
     def command(self, container, volumes):
         env = {each["name"]: each["value"] if "value" in each
@@ -145,7 +166,7 @@ class Pod:
                     f"--regid={user['runAsGroup']}", "--clear-groups", "env", "-i", "PATH=/usr/bin:/bin"]
         command += [f"{name}={value}" for name, value in env.items()]
         args = [re.sub(r"\$\((\w+)\)", lambda name: env[name[1]], arg) for arg in container["args"]]
-        return command + self.site.entrypoint + args
+        return command + container.get("command", self.site.entrypoint) + args
 
 
 def build_image(containerfile, context, image):

@@ -87,6 +87,14 @@ class Rehearsal:
         self.leaver = shutil.copytree(CLUSTER / "leaver", WORK / "leaver")
         call("credentials", "revoke", CLUSTER, "leaver")
 
+    def a_voter_holds_no_other_voters_key(self):
+        keys = [(CLUSTER / f"voter-{n}/key.pem").read_bytes() for n in (1, 2, 3)]
+        for pod, own in zip(self.voters, keys):
+            assert pod.files().intersection(keys) == {own}, f"{pod.name} has the wrong keys"
+
+    def only_an_eviction_replaces_a_voter(self):
+        assert self.voters[0].set.get("updateStrategy") == {"type": "OnDelete"}
+
     def a_rolling_restart_fails_no_call(self):
         def roll(group):
             for pod in reversed(group):
@@ -100,7 +108,7 @@ class Rehearsal:
             result = json.loads(call("bench", *rates).splitlines()[-1])
             assert result["failed"] == 0 and result["wrong"] == 0, result
 
-        # As after 'helm upgrade', the three sets roll side by side.
+        # As in an upgrade, the three sets roll side by side.
         with ThreadPoolExecutor() as threads:
             first = threads.submit(load)
             time.sleep(5)
@@ -192,6 +200,8 @@ class Rehearsal:
 def main():
     rehearsal = Rehearsal()
     steps = [rehearsal.empty_pods_wait_for_bootstrap,
+             rehearsal.a_voter_holds_no_other_voters_key,
+             rehearsal.only_an_eviction_replaces_a_voter,
              rehearsal.a_rolling_restart_fails_no_call,
              rehearsal.data_and_revocations_outlast_the_loss_of_every_pod,
              rehearsal.a_voter_with_new_volumes_catches_up,
