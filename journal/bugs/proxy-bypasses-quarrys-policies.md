@@ -20,12 +20,14 @@ So a proxy with an old list gives such a key 403, and hides nothing less.
 
 The first form also sent such a key's later pages to Quarry, with a listener's token, which independent model-run testing showed to skip keys. Those now stay with the listeners.
 
+Keys that 0.2.0 had adopted still counted as `whole`, though nobody had said so. Nodes now refuse every key in a file of that version, and log why. The proxy then asks Quarry.
+
 Having the listener refuse and the proxy then try Quarry would need no list, but HAProxy retries only within one backend.
 
 ## Tests
 
-`ProxyTest.listenersGetHeadsAndListingsAndNothingElse` and `AdoptedKeysTest.aKeyThatQuarryLimitsIsListedForTheProxyAndKeptFromNodes`.
+`ProxyTest.listenersGetHeadsAndListingsAndNothingElse` and `AdoptedKeysTest.aKeyThatQuarryLimitsIsListedForTheProxyAndKeptFromNodes`, and `keysOfTheFirstVersionMayBeLimitedAndWorkOnlyOnceAdoptedAgain`.
 
 ## Cost
 
-Scripts that adopt keys need a fourth word, and the proxy one more file. Four cases that adopt a key have copies with that word in `testing/cases/adapted.patch`. Keys that were adopted earlier count as `whole` until the operator adopts them again.
+Scripts that adopt keys need a fourth word, and the proxy one more file. Four cases that adopt a key have copies with that word in `testing/cases/adapted.patch`. Jobs that send keys of 0.2.0's file straight to a node get 403 until the keys are adopted again.

@@ -78,7 +78,16 @@ public final class AdoptedKeys {
   /** What tells the file that these came from, from its replacement. Empty if there was none. */
   private final List<?> stamp;
 
+  /** Release 0.2.0 never asked whether Quarry limits a key, so any of its keys may be limited. */
+  private final boolean predatesPolicies;
+
   private AdoptedKeys(String id, Map<String, AccessKeys.Key> keys, List<?> stamp) {
+    this(id, keys, stamp, false);
+  }
+
+  private AdoptedKeys(
+      String id, Map<String, AccessKeys.Key> keys, List<?> stamp, boolean predatesPolicies) {
+    this.predatesPolicies = predatesPolicies;
     this.id = id;
     this.keys = keys;
     this.stamp = stamp;
@@ -190,7 +199,7 @@ public final class AdoptedKeys {
       Grant grant = new Grant(words.get(2), role, words.get(4), buckets, id);
       keys.put(words.get(0), new AccessKeys.Key(words.get(0), words.get(1), grant));
     }
-    return new AdoptedKeys(id, keys, stamp);
+    return new AdoptedKeys(id, keys, stamp, lines.getFirst().equals(OLD_HEADER));
   }
 
   /** Another cluster's key ids are in none of this one's revocations, so nothing could end them. */
@@ -239,7 +248,12 @@ public final class AdoptedKeys {
 
   /** Returns the key pair that an S3 request must have been signed with. It may be revoked. */
   public AccessKeys.@Nullable Key find(String accessKey) {
-    return keys.get(accessKey);
+    return predatesPolicies ? null : keys.get(accessKey);
+  }
+
+  /** Whether there are keys that {@link #find} withholds until they are adopted again. */
+  public boolean needAdoptingAgain() {
+    return predatesPolicies && !keys.isEmpty();
   }
 
   /** What a revocation names to end all of these keys at once, as after a node's folder leaks. */

@@ -182,10 +182,16 @@ class AdoptedKeysTest {
   }
 
   @Test
-  void aFileOfTheFirstVersionStillWorks() throws IOException {
+  void keysOfTheFirstVersionMayBeLimitedAndWorkOnlyOnceAdoptedAgain() throws IOException {
     Files.writeString(
         file, "quarry-meta-adopted-keys 1\nAKIA7 hush-hush acme read 0123456789ABCDEF\nend\n");
 
+    assertThat(node.reloadAdoptedKeys()).isTrue();
+    assertThat(node.adoptedKeys().find("AKIA7")).isNull();
+    assertThat(node.adoptedKeys().needAdoptingAgain()).isTrue();
+    assertThat(node.adoptedKeys().secretHashes()).hasSize(1);
+
+    adoption.adopt("acme AKIA7 hush-hush whole");
     assertThat(node.reloadAdoptedKeys()).isTrue();
     assertThat(key("AKIA7").secret()).isEqualTo("hush-hush");
   }

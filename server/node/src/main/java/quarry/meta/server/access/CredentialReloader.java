@@ -53,6 +53,11 @@ final class CredentialReloader {
     if (gatekeeper.isRetired(newest)) {
       problems.add("The log does not accept the root secret " + newest + "; its keys are refused");
     }
+    if (security.adoptedKeys().needAdoptingAgain()) {
+      problems.add(
+          "Refusing the keys that release 0.2.0 adopted, since Quarry may limit them;"
+              + " run 'quarry-meta credentials adopt' again");
+    }
     problems.stream().filter(problem -> !lastProblems.contains(problem)).forEach(LOG::warn);
     lastProblems = problems;
   }
