@@ -229,6 +229,18 @@ class RevokedNodeTest {
   }
 
   @Test
+  void aListenerThatIsRevokedWithoutARotationWritesNeitherForItselfNorForOthers() throws Exception {
+    assertThat(credentials("revoke", "listener", "--not-leaked").code()).isZero();
+
+    assertThat(cluster.as("listener", "mb", "more", "--timeout", "3").code()).isNotZero();
+    String body = "{\"bucket\": \"more\"}";
+    assertThat(
+            cluster.post("listener", "create-bucket", body, cluster.token("writer")).statusCode())
+        .isNotEqualTo(200);
+    assertThat(createBucket(cluster.token("writer"))).isEqualTo(200);
+  }
+
+  @Test
   void commandsTouchOnlyTheirOwnClusterAndLoseNothingOfEachOther() throws Exception {
     Path other = temp.resolve("other");
     Authority.create(other, "other");

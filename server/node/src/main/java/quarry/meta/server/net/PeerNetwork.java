@@ -82,7 +82,7 @@ public final class PeerNetwork implements Transport {
     this.storeLevel = storeLevel;
     this.selfId = self.id();
     this.dialer = new PeerDialer(clusterId, self, listener, processId, access);
-    this.unnamedReleases = new UnnamedReleases(new NodeProbe(clusterId, access, bulkLoop));
+    this.unnamedReleases = new UnnamedReleases(new NodeProbe(clusterId, access, bulkLoop)::greet);
     this.addresses = new AddressBook(voters);
     this.listener = listener;
     this.core = core;

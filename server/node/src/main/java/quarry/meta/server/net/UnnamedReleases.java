@@ -2,9 +2,13 @@ package quarry.meta.server.net;
 
 import io.netty.channel.Channel;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import quarry.meta.consensus.Peer;
 import quarry.meta.protocol.Release;
+import quarry.meta.protocol.wire.Welcome;
 
 /**
  * Tells callers of release 0.3.0 from those of 0.2.0. Their Hellos are the same, and only their
@@ -16,10 +20,18 @@ import quarry.meta.protocol.Release;
 final class UnnamedReleases {
   private record Verdict(long processId, boolean supported) {}
 
-  private final NodeProbe probe;
+  /** As {@link NodeProbe#greet}. */
+  interface Probe {
+    CompletableFuture<Optional<Welcome>> greet(String address, Predicate<Welcome> wanted);
+  }
+
+  /** A listener chooses its own id. To forget a verdict costs one more call. */
+  static final int MAX_VERDICTS = 1024;
+
+  private final Probe probe;
   private final Map<String, Verdict> byNode = new ConcurrentHashMap<>();
 
-  UnnamedReleases(NodeProbe probe) {
+  UnnamedReleases(Probe probe) {
     this.probe = probe;
   }
 
@@ -38,11 +50,18 @@ final class UnnamedReleases {
                         .map(Release::isSupported)
                         .ifPresent(
                             supported -> {
-                              byNode.put(caller.id(), new Verdict(processId, supported));
+                              remember(caller.id(), new Verdict(processId, supported));
                               if (!supported) {
                                 channel.close();
                               }
                             }));
     return false;
+  }
+
+  private void remember(String nodeId, Verdict verdict) {
+    if (byNode.size() >= MAX_VERDICTS) {
+      byNode.clear();
+    }
+    byNode.put(nodeId, verdict);
   }
 }
