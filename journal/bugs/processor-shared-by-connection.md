@@ -18,16 +18,20 @@ A listener's loop answered every read that had arrived before it looked at its s
 `LoopTurns` gives each credential a few milliseconds of reads in each turn of a loop. The rest wait, and their connections are not read meanwhile. The other caller's stats now take under 30 ms.
 A credential that has the loop to itself gets sixteen times as much: with short turns for all, a saturated loop answered a quarter fewer stats.
 
+The threads that answer a voter's stats and lists now take credentials in turn, as those for scans do, and a batch holds only one credential's reads.
+Limiting what each credential may queue was not chosen: its connections are on different loops, and it could not use idle threads.
+
 ## Tests
 
-`LoopTurnsTest`, and `ClientConnectionTest.aConnectionIsNotReadWhileItsReadsAwaitTheirCredentialsTurn`. `LoopTurnsTest.theWorkersAreSharedByCredentialToo` is expected to fail.
+`LoopTurnsTest`, and `ClientConnectionTest.aConnectionIsNotReadWhileItsReadsAwaitTheirCredentialsTurn`. `WorkerSharesTest` follows the reads of 2, 10 and 100 connections to a worker.
 
 ## Cost
 
 One lookup in a small map for each read on a listener, and a timer for every 4,096 stats or 30 lists of 1,000 keys.
 That is about 4% of a stat, which is near the noise. A loop that is both shared and saturated, with 64,000 stats in flight, answers about a quarter fewer.
+A voter takes one more lock for each batch of reads. That was not measured.
 
 ## What remains
 
-Worker threads, which answer scans and all of a voter's reads, still take connections in turn. So do the parsing of requests, TLS, and the disk.
+The parsing of requests, TLS, reads of changes and a listener's disk still take connections in turn.
 A list is priced by the keys that it asks for.

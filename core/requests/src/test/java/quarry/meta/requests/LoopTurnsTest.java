@@ -5,10 +5,8 @@ import static quarry.meta.requests.LoopTurns.STATS_PER_TURN;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.protocol.budget.ConnectionBudget;
@@ -116,20 +114,6 @@ class LoopTurnsTest {
 
     assertThat(passed).hasSize(STATS_PER_TURN);
     assertThat(refused).hasSize(100);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/processor-shared-by-connection.md",
-      withExceptions = AssertionError.class)
-  void theWorkersAreSharedByCredentialToo() {
-    Consumer<Call> toWorkers = call -> call.awaitShare(passed::add);
-    for (int i = 0; i < 10; i++) {
-      new Connection("hog").reads(STAT, 1000).forEach(toWorkers);
-    }
-    new Connection("modest").reads(STAT, 1000).forEach(toWorkers);
-
-    assertThat(passedFor("hog")).isLessThanOrEqualTo(2 * passedFor("modest"));
   }
 
   private long passedFor(String credential) {

@@ -2,6 +2,7 @@ package quarry.meta.protocol.budget;
 
 import static quarry.meta.protocol.budget.BudgetLimits.ALLOWANCE_BYTES;
 
+import java.util.function.Supplier;
 import quarry.meta.protocol.budget.Pool.Priority;
 
 /**
@@ -13,6 +14,7 @@ public final class Account {
   private static final int STEP_BYTES = 32 << 10;
 
   private final Pool pool;
+  private final Supplier<String> credential;
   private long held;
 
   /** What it has of the pool. Never less than it holds beyond its allowance. */
@@ -20,7 +22,11 @@ public final class Account {
 
   private long shortagesSeen;
 
-  Account(Pool pool) {
+  /** Whose name {@link #drawn} is under. An HTTP connection may change its credential. */
+  private String drawnFor = "";
+
+  Account(Pool pool, Supplier<String> credential) {
+    this.credential = credential;
     this.pool = pool;
   }
 
@@ -35,7 +41,8 @@ public final class Account {
 
   /** As {@link #take}, for more of a message that has been let in already. */
   public boolean grow(long bytes) {
-    return draw(bytes, held + bytes <= pool.smallBytes() ? Priority.SMALL : Priority.LARGE);
+    boolean isSmall = held + bytes <= pool.smallBytes();
+    return draw(bytes, isSmall ? pool.priorityOfSmall(credential.get(), bytes) : Priority.LARGE);
   }
 
   /** As {@link #take}, for what cannot be refused. If this fails, close the connection. */
@@ -50,7 +57,7 @@ public final class Account {
       // A connection that is idle, or only polls, keeps nothing, since there may be thousands.
       if (held <= ALLOWANCE_BYTES / 2 || drawn - needed > 2 * STEP_BYTES) {
         pool.give(drawn - needed);
-        drawn = needed;
+        setDrawn(needed);
       }
     }
   }
@@ -72,7 +79,15 @@ public final class Account {
 
   /** Takes over bytes that were taken from the pool on its behalf. */
   void adopt(long bytes) {
-    drawn += bytes;
+    setDrawn(drawn + bytes);
+  }
+
+  private void setDrawn(long bytes) {
+    if (drawn == 0) {
+      drawnFor = credential.get();
+    }
+    pool.attribute(drawnFor, bytes - drawn);
+    drawn = bytes;
   }
 
   /** Whether it holds part of a pool of which somebody has gone short since the last call. */
@@ -89,7 +104,7 @@ public final class Account {
       if (!pool.take(step, priority)) {
         return false;
       }
-      drawn += step;
+      setDrawn(drawn + step);
     }
     held += bytes;
     return true;

@@ -61,9 +61,9 @@ public final class ConnectionBudget {
     this.node = node;
     this.address = address;
     this.host = host;
-    this.requests = new Account(node.requests);
-    this.replies = new Account(node.replies);
-    this.anonymous = new Account(node.anonymous);
+    this.requests = new Account(node.requests, this::credential);
+    this.replies = new Account(node.replies, this::credential);
+    this.anonymous = new Account(node.anonymous, () -> "");
     this.reservations = new Reservations(node.replies, replies, () -> host.execute(this::grant));
   }
 

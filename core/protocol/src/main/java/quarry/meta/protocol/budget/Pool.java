@@ -1,5 +1,6 @@
 package quarry.meta.protocol.budget;
 
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,6 +13,8 @@ final class Pool {
   /** How full a claim may leave the pool, in sixteenths. */
   enum Priority {
     LARGE(13),
+    /** A small holder, whose credential is a large one through its other connections. */
+    ONE_OF_MANY(14),
     SMALL(15),
     /** A refusal, or the outcome of a write. The alternative is to close the connection. */
     ESSENTIAL(16);
@@ -27,6 +30,9 @@ final class Pool {
 
   /** Who waits for how many bytes, the longest wait first. */
   private final Map<Runnable, Long> line = new LinkedHashMap<>();
+
+  /** What the connections of each credential have drawn. None is zero. */
+  private final Map<String, Long> byCredential = new HashMap<>();
 
   private long used;
   private long denials;
@@ -47,6 +53,18 @@ final class Pool {
   /** A connection that holds more than this gets no more. */
   long shareBytes() {
     return capacity / 4;
+  }
+
+  synchronized void attribute(String credential, long change) {
+    byCredential.merge(credential, change, Long::sum);
+    byCredential.remove(credential, 0L);
+  }
+
+  /** Callers with no credential cannot be told apart, so each connection counts alone. */
+  synchronized Priority priorityOfSmall(String credential, long bytes) {
+    return credential.isEmpty() || byCredential.getOrDefault(credential, 0L) + bytes <= smallBytes()
+        ? Priority.SMALL
+        : Priority.ONE_OF_MANY;
   }
 
   synchronized boolean take(long bytes, Priority priority) {

@@ -3,7 +3,6 @@ package quarry.meta.server.admin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +27,8 @@ import quarry.meta.server.status.StatusReporter;
 
 /** Answers status, discovery and operators' requests, on the core thread. Safe on any thread. */
 public final class ControlRequests implements RequestHandler {
-  /** Keeps a crowd of callers from delaying the replica's own work. */
-  private static final int MAX_QUEUED = 256;
+  /** Keeps a crowd of callers from delaying the replica's own work. One credential gets half. */
+  private static final int MAX_QUEUED = 512;
 
   /** Five seconds in all. A leader without a quorum steps down well before that. */
   private static final int MAX_REPEATS = 500;
@@ -54,7 +53,7 @@ public final class ControlRequests implements RequestHandler {
   private final NodeUsage usage;
   private final @Nullable VoterReplica voter;
   private final Probes probes;
-  private final AtomicInteger queued = new AtomicInteger();
+  private final Places queued = new Places(MAX_QUEUED);
 
   /** First requests that this node is seeing through, though their callers may have gone. */
   private final List<Admin> unanswered = new ArrayList<>();
@@ -83,10 +82,10 @@ public final class ControlRequests implements RequestHandler {
     if (probes.offer(call) || (request.hasAdmin() && logged.start(request, naming(call::finish)))) {
       return;
     }
+    String credential = call.credential();
     if (request.getDiscover().getPing()) {
       call.finish(PONG);
-    } else if (queued.incrementAndGet() > MAX_QUEUED) {
-      queued.decrementAndGet();
+    } else if (!queued.take(credential)) {
       call.finish(OVERLOADED);
     } else {
       core.execute(
@@ -94,7 +93,7 @@ public final class ControlRequests implements RequestHandler {
               answer(
                   request,
                   reply -> {
-                    queued.decrementAndGet();
+                    queued.giveBack(credential);
                     call.finish(reply);
                   }));
     }

@@ -1,7 +1,9 @@
 package quarry.meta.server.request;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -18,9 +20,7 @@ import quarry.meta.requests.RequestCounters;
  * worker, and of waking the loop again. Called on the loop.
  */
 final class ReadBatcher {
-  /**
-   * Runs a task, or rejects it as an executor does. A batch goes by its first read's credential.
-   */
+  /** Runs a task in its credential's turn, or rejects it as an executor does. */
   interface Workers {
     void execute(String credential, Runnable task);
   }
@@ -37,7 +37,11 @@ final class ReadBatcher {
   private final Function<Request, Reply> reader;
   private final RequestCounters counters;
   private final Runnable flushTask = this::flush;
-  private List<Call> gathered = new ArrayList<>();
+
+  /** By credential, since a read in another's batch would wait behind all of that one's. */
+  private final Map<String, List<Call>> gathered = new HashMap<>();
+
+  private boolean isFlushScheduled;
 
   ReadBatcher(
       Loop loop,
@@ -55,20 +59,26 @@ final class ReadBatcher {
   }
 
   void add(Call read) {
-    gathered.add(read);
-    if (gathered.size() >= batchSize) {
-      flush();
-    } else if (gathered.size() == 1) {
+    List<Call> batch = gathered.computeIfAbsent(read.credential(), _ -> new ArrayList<>(batchSize));
+    batch.add(read);
+    if (batch.size() >= batchSize) {
+      gathered.remove(read.credential());
+      submit(batch);
+    } else if (!isFlushScheduled) {
+      isFlushScheduled = true;
       loop.execute(flushTask);
     }
   }
 
+  /** A refusal lets its connection's next reads in, from inside this call. */
   private void flush() {
-    if (gathered.isEmpty()) {
-      return;
-    }
-    List<Call> batch = gathered;
-    gathered = new ArrayList<>(batchSize);
+    isFlushScheduled = false;
+    List<List<Call>> batches = List.copyOf(gathered.values());
+    gathered.clear();
+    batches.forEach(this::submit);
+  }
+
+  private void submit(List<Call> batch) {
     counters.uncachedReads.add(batch.size());
     try {
       long queuedNanos = nanoClock.getAsLong();

@@ -17,16 +17,19 @@ public final class ReadWorkers implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   /** A read that misses memory leaves its core idle, and a disk is fastest with many at once. */
-  private final ThreadPoolExecutor stats =
-      pool("read-stat", Math.clamp(8L * CORES, 8, 64), 4096, 4);
+  private final ExecutorService stats =
+      pool("read-stat", Math.clamp(8L * CORES, 8, 64), new LinkedBlockingQueue<>(), 4);
 
-  private final ThreadPoolExecutor lists =
-      pool("read-list", Math.clamp(6L * CORES, 6, 48), 4096, 3);
+  private final ExecutorService lists =
+      pool("read-list", Math.clamp(6L * CORES, 6, 48), new LinkedBlockingQueue<>(), 3);
 
   /** Scans, summaries and filtered listings get at most half of the cores. */
   private final ExecutorService scans =
       pool("scan", Math.clamp(CORES / 2, 1, 8), new LinkedBlockingQueue<>(), 2);
 
+  // One credential gets at most half of a queue's places.
+  private final FairWorkers statTurns = new FairWorkers(stats, 8192);
+  private final FairWorkers listTurns = new FairWorkers(lists, 8192);
   private final FairWorkers scanTurns = new FairWorkers(scans, 4096);
 
   /** Apart from scans, so that one mirror's rebuild does not hold up another's tail. */
@@ -40,12 +43,12 @@ public final class ReadWorkers implements AutoCloseable {
     return pages;
   }
 
-  Executor stats() {
-    return stats;
+  FairWorkers stats() {
+    return statTurns;
   }
 
-  Executor lists() {
-    return lists;
+  FairWorkers lists() {
+    return listTurns;
   }
 
   FairWorkers scans() {

@@ -16,10 +16,8 @@ final class WorkerQueues implements Consumer<Call> {
   private final ReadBatcher toScans;
 
   WorkerQueues(Loop loop, RequestDispatcher.Parts parts) {
-    this.toStats =
-        queueFor(loop, parts, (_, task) -> parts.workers().stats().execute(task), STATS_PER_BATCH);
-    this.toLists =
-        queueFor(loop, parts, (_, task) -> parts.workers().lists().execute(task), LISTS_PER_BATCH);
+    this.toStats = queueFor(loop, parts, parts.workers().stats()::execute, STATS_PER_BATCH);
+    this.toLists = queueFor(loop, parts, parts.workers().lists()::execute, LISTS_PER_BATCH);
     this.toScans = queueFor(loop, parts, parts.workers().scans()::execute, 1);
   }
 
