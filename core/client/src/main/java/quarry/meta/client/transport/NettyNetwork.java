@@ -94,8 +94,14 @@ final class NettyNetwork implements Network {
     every(SURVEY_MS, () -> survey.poll(System.nanoTime()));
   }
 
+  /** The loop's own repetition would end at a task's first failure. */
   private void every(long millis, Runnable task) {
-    var unused = loop.scheduleWithFixedDelay(task, millis, millis, TimeUnit.MILLISECONDS);
+    Runnable turn =
+        () -> {
+          every(millis, task);
+          task.run();
+        };
+    var unused = loop.schedule(turn, millis, TimeUnit.MILLISECONDS);
   }
 
   /** Learns a node's revocations, and says whether it answered. */
