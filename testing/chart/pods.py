@@ -143,7 +143,8 @@ class Pod:
         """The contents of all that a running container can read in /etc/quarry-meta."""
         sandbox = self.processes[0].pid
         inner = Path(f"/proc/{sandbox}/task/{sandbox}/children").read_text().strip()
-        return {file.read_bytes() for file in Path(f"/proc/{inner}/root/etc/quarry-meta").rglob("*") if file.is_file()}
+        folder = Path(f"/proc/{inner}/root/etc/quarry-meta")
+        return {file.read_bytes() for file in folder.rglob("*") if file.is_file()}
 
     def command(self, container, volumes):
         env = {each["name"]: each["value"] if "value" in each
