@@ -1,7 +1,7 @@
 # A sound listener waits behind hung or unreachable nodes
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** narrowed; the dead addresses of a seed remain
 - **Found by:** independent model-run testing of fleets of listeners and seeds
 - **Cases:** consensus/hung-listeners-keep-a-sound-one-from-filling, fleet/hung-listeners-keep-every-place-at-the-voter, fleet/listener-never-asks-a-voter-for-its-copy, fleet/new-listener-waits-ever-longer-for-each-hung-source, dead-addresses-of-a-seed-delay-a-listener
 
@@ -16,3 +16,21 @@
 - A hung receiver goes on asking and pinging, and neither `CheckpointSource.admit` nor `Children` gives its place away.
 - `SourcePicker` tries every serving listener before a follower, and forgets a failure after 2 s. `SourceTimeouts` doubles the wait for each hung one.
 - Since [each address is a seed](one-address-of-a-seed-name.md), `SeedAddresses` gives one at a time, and each dead one costs about 0.4 s.
+
+## Fix
+
+- **A receiver that is owed nothing, and asks for nothing for 5 s, takes no room at its source.** It keeps its checkpoint. Sending it away was rejected: hung receivers go on asking, and would win most places that came free. The wait for a busy source still has no limit, or a crowd behind healthy copies would turn to the leader.
+- **A source that has not answered ranks behind the others until it does.** After three silent listeners, or one that has hung, followers come before listeners. Silence is no lasting fault, since greetings are slow in a starting crowd, and a fault takes a node out of its chain.
+- **A voter takes an extra child if every free place below it is at a listener that has fallen behind,** as it did for listeners that need a checkpoint.
+
+## Cost
+
+Receivers that recover together share their source's rate with those that came meanwhile. While all its listeners lag, a voter may feed up to twice its usual number.
+
+## Test
+
+`FailedListenersTest` requires a sound listener to serve while the faults last.
+
+## What remains
+
+The first hung source still costs 60 s. A seed's dead addresses still delay a listener.

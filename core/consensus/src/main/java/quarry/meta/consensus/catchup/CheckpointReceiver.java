@@ -161,6 +161,7 @@ public final class CheckpointReceiver {
     if (installing != null || source == null || !source.source().id().equals(from.id())) {
       return;
     }
+    picker.onAnswered(from);
     switch (message.getKindCase()) {
       case MANIFEST -> onManifest(from, message.getManifest());
       case DELAY -> onDelay(message.getDelay());
@@ -352,6 +353,8 @@ public final class CheckpointReceiver {
     if (timeouts.isSilent(active, isSourceReplaceable(), now)) {
       if (active != null) {
         picker.brokeOff(asked.source(), active.missingBytes());
+      } else {
+        picker.onSilent(asked.source());
       }
       return true;
     }
@@ -360,7 +363,7 @@ public final class CheckpointReceiver {
           "{} leaves {}, which answers but sends nothing",
           settings.self().id(),
           asked.source().id());
-      picker.distrust(asked.source());
+      picker.onHung(asked.source());
       return true;
     }
     // The directory may since have shown that another listener is the head of this chain.

@@ -208,10 +208,15 @@ public final class CheckpointSource {
     return hasRoom(place.voter) && places.put(place.receiver.id(), place) == null;
   }
 
-  /** A second receiver would halve the rate of the rest of a chain. */
+  /**
+   * A second receiver would halve the rate of the rest of a chain. An idle receiver takes no room.
+   * If it were sent away instead, it would compete for each place that came free.
+   */
   private boolean hasRoom(boolean forVoter) {
     int forListeners = turn.ticket() > 0 ? 1 : LISTENER_PLACES;
-    return places.size() < (forVoter ? MAX_PLACES : forListeners);
+    long now = host.clock().nanos();
+    long taken = places.values().stream().filter(place -> !place.isIdle(now)).count();
+    return taken < (forVoter ? MAX_PLACES : forListeners);
   }
 
   public void onChunkRequest(Peer from, ChunkRequest range) {

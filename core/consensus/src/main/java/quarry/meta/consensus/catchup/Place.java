@@ -49,6 +49,13 @@ final class Place {
     return now - advancedNanos > STALL_NANOS;
   }
 
+  /**
+   * Whether it has a manifest and is owed nothing, yet asks for no more, as when its disk hangs.
+   */
+  boolean isIdle(long now) {
+    return checkpointId != 0 && wanted.isEmpty() && reading == 0 && isStalled(now);
+  }
+
   Chains.Turn turn() {
     return new Chains.Turn(request.getCopy().getTicket(), receiver.id());
   }

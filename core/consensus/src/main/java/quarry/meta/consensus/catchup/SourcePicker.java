@@ -22,7 +22,8 @@ import quarry.meta.consensus.wire.NodeInfo;
  * Chooses whom to ask for a checkpoint: a node where an earlier transfer can resume, or the member
  * ahead in one of the {@link Chains}, or any node that offers one, listeners before voters, or the
  * parent. The leader is asked only after all else has failed. A voter asks only voters. A node that
- * has hung, crawled or kept breaking off comes after all others.
+ * has hung, crawled or kept breaking off comes after all others, and before those one that has not
+ * answered, until it does. Listeners often fail together, so once a few have, followers come first.
  */
 final class SourcePicker {
   /** The directory takes about this long to show that a node has stopped offering. */
@@ -39,6 +40,9 @@ final class SourcePicker {
 
   /** For this long a listener asks only nodes that have the checkpoint which it has begun. */
   private static final long RESUMING_NANOS = SECONDS.toNanos(12);
+
+  /** One may have died, or be slow to greet. So many silent listeners suggest a common cause. */
+  private static final int SILENT_LISTENERS = 3;
 
   /**
    * A node to ask.
@@ -64,6 +68,10 @@ final class SourcePicker {
   /** How often each source has hung, or broken off with nothing gained. */
   private final Map<String, Integer> faults = new HashMap<>();
 
+  /** How often each source has been asked since it last answered. */
+  private final Map<String, Integer> silences = new HashMap<>();
+
+  private boolean hasListenerHung;
   private long promisingNanos;
   private @Nullable Peer referral;
 
@@ -83,6 +91,28 @@ final class SourcePicker {
   /** A source has the data and no free place, though an old directory may not show that. */
   void onFull(long now) {
     promisingNanos = now;
+  }
+
+  void onSilent(Peer source) {
+    silences.merge(source.id(), 1, Integer::sum);
+  }
+
+  void onAnswered(Peer source) {
+    silences.remove(source.id());
+  }
+
+  void onHung(Peer source) {
+    distrust(source);
+    hasListenerHung |= !isVoter(source.id());
+  }
+
+  private boolean isVoter(String id) {
+    return voters.peers().stream().anyMatch(voter -> voter.id().equals(id));
+  }
+
+  private boolean areListenersFailing() {
+    return hasListenerHung
+        || silences.keySet().stream().filter(id -> !isVoter(id)).count() >= SILENT_LISTENERS;
   }
 
   void distrust(Peer source) {
@@ -229,7 +259,11 @@ final class SourcePicker {
             .filter(node -> !progress.isVoter() || node.getRole() != NodeInfo.Role.LISTENER)
             .toList();
     if (filled.stream()
-        .anyMatch(node -> isMerelyBusy(node, atLeastIndex) && !faults.containsKey(node.getId()))) {
+        .anyMatch(
+            node ->
+                isMerelyBusy(node, atLeastIndex)
+                    && !faults.containsKey(node.getId())
+                    && !silences.containsKey(node.getId()))) {
       promisingNanos = now;
     }
     boolean lastResort =
@@ -246,9 +280,11 @@ final class SourcePicker {
                         || canResume(node)
                         || (isOffering(node) && !spared.contains(node.getId())))
             .toList();
+    boolean listenersLast = areListenersFailing();
     Comparator<NodeInfo> order =
         Comparator.comparingInt((NodeInfo node) -> faults.getOrDefault(node.getId(), 0))
-            .thenComparingInt(node -> rank(node, spared));
+            .thenComparingInt(node -> silences.getOrDefault(node.getId(), 0))
+            .thenComparingInt(node -> rank(node, spared, listenersLast));
     List<NodeInfo> best =
         usable.stream()
             .min(order)
@@ -269,7 +305,8 @@ final class SourcePicker {
     return voters.peers().stream()
         .filter(voter -> !voter.id().equals(selfId) && !failedNanos.containsKey(voter.id()))
         .min(
-            Comparator.comparing((Peer voter) -> voter.equals(voters.leader()))
+            Comparator.comparing((Peer voter) -> silences.getOrDefault(voter.id(), 0))
+                .thenComparing(voter -> voter.equals(voters.leader()))
                 .thenComparing(Peer::id))
         .map(voter -> new Choice(voter, true))
         .orElse(null);
@@ -291,14 +328,16 @@ final class SourcePicker {
     return node.getCheckpointReceiversList().contains(selfId);
   }
 
-  private int rank(NodeInfo node, Set<String> spared) {
+  private int rank(NodeInfo node, Set<String> spared, boolean listenersLast) {
     if (canResume(node)) {
       return 0;
+    } else if (listenersLast && node.getRole() == NodeInfo.Role.LISTENER) {
+      return 6;
     }
     return switch (node.getRole()) {
       // The end of a chain that is well under way spares a voter another conversion.
       case LISTENER -> node.getServing() ? 1 : node.getCopy().getBytesPerSecond() > 0 ? 2 : 4;
-      case LEADER -> 6;
+      case LEADER -> voters.peers().size() > 1 ? 7 : 5;
       default -> spared.contains(node.getId()) ? 5 : 3;
     };
   }

@@ -268,14 +268,22 @@ final class Children {
   /**
    * Whether the asker has data, and every place below this voter is at a listener that needs a
    * checkpoint. Their logs start too late for it, and an empty one, which names no history, cannot
-   * even tell it so. The voter feeds it until one of them can.
+   * even tell it so. A listener that has fallen behind, as when its disk hangs, is no better. The
+   * voter feeds it until one of them can.
    */
   private boolean isStranded(Follow follow) {
     if (!node.progress().isVoter() || !follow.getLastResort() || follow.getLast().getIndex() == 0) {
       return false;
     }
     List<NodeInfo> places = descendants().filter(info -> info.getVacancies() > 0).toList();
-    return !places.isEmpty() && places.stream().allMatch(NodeInfo::getCatchingUp);
+    return !places.isEmpty()
+        && places.stream().allMatch(info -> info.getCatchingUp() || hasFallenBehind(info));
+  }
+
+  /** A child that has yet to report has no index. */
+  private boolean hasFallenBehind(NodeInfo listener) {
+    long applied = listener.getAppliedIndex();
+    return !listener.getServing() && applied > 0 && applied < node.progress().commitIndex();
   }
 
   private boolean isFull() {
