@@ -1,7 +1,7 @@
 # A client stays with a listener that has failed
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** narrowed; the write that is in doubt remains
 - **Found by:** independent model-run testing of the clients and the archive
 - **Cases:** client/reads-circle-refusing-listeners-and-skip-voters, client/globs-keep-going-to-a-listener-with-a-hung-disk, testing/cases/clients/snapshot-of-a-dead-listener-never-ends, client/summarize-fails-in-a-rolling-restart, archive/export-fails-while-one-listener-reboots
 
@@ -18,3 +18,33 @@
 - A slow read's timeout is not held against its node.
 - Only a pin's own node can say `PIN_LOST`. `Summaries` never starts again elsewhere, and `LiveCopies` does so only after that code.
 - Such a write must keep its id, or it could apply twice.
+
+## Fix
+
+**A read does not repeat a node while one that it has not tried is connected and has room.**
+
+- A call remembers the nodes that failed it. `Balancer.pickUntried` gives it sound listeners, followers, the leader, and last the listeners that failed other reads. Until an untried node is connected, the call goes on as before, since the reads behind it would otherwise wait. An overload never moves to the voters.
+- A read of any kind that has waited a quarter of its timeout goes to another node as well, and the second time to a follower. Its node is avoided for 30 s. Only a late reply ends that sooner, because a node with a hung disk still answers from its cache.
+- `PinLease` turns `UNAVAILABLE` into `PIN_LOST` once a snapshot's calls have failed for its lease. It counts from the first failure, since another process may have renewed the pin.
+- `summarize`, `listBuckets`, `export` and `backup` take up to ten pins when a pin is lost or its node is away.
+- An idle client renews its list of nodes every five minutes. A small client dials at most two more listeners because its own are slow.
+
+Two first attempts failed:
+
+- Remembering failures for retries alone failed 22 of 60 seeds. With round trips above the hedge's delay, hedges kept one attempt alive at all times, so the call was never retried. Hedges now avoid failed nodes too.
+- Sending every overdue read to the followers moved a stalled cluster's backlog onto them. A listener that hung while it owed over 64 reads now counts as overloaded.
+
+## Cost
+
+A slow read that takes over a quarter of its timeout may be done twice, within the budget for hedges. Followers get reads sooner while listeners refuse. An idle client opens one connection every five minutes.
+
+## Tests
+
+`FailedNodesTest` requires answers while the faults last, with up to twenty listeners and seeded round trips. `SnapshotTest` covers the pins. The archive's case covers `export` and `backup`.
+
+## What remains
+
+- A refused write that is also in doubt can still fill its session until its deadline. It must keep its id, or it could apply twice.
+- A listener whose reads of its disk hang still says that it is ready. A busy client whose listeners all hang at once takes that for an overload.
+- Listeners so overloaded that they answer no ping still make small clients dial others.
+- A resumed snapshot does not know its lease, so it waits for the longest.

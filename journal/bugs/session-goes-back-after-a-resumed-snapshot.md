@@ -1,7 +1,7 @@
 # A session goes back after it has read a resumed snapshot
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of recorded histories
 - **Cases:** testing/cases/records/session-goes-back-after-a-resumed-snapshot
 
@@ -12,3 +12,11 @@ A session took up a snapshot with `resumeSnapshot`, and listed a key at index 9.
 ## Cause
 
 A `Snapshot` reads in a session of its own. Opening one raises the opener's index, but `Snapshot.parse` and the later pages leave the resuming session where it was.
+
+## Fix
+
+**Each page of a snapshot counts as seen by the session that opened or resumed it.** `Scope.onPinnedReply` raises that session by the node's reply, with its era, unless the session is of another history. A token alone raises nothing, since nobody has vouched for it.
+
+## Test
+
+`SnapshotTest.aPageOfAResumedSnapshotCountsAsSeenButItsTokenDoesNot`

@@ -109,7 +109,8 @@ public final class AsyncSession {
 
   CompletableFuture<Indexed<ChangePage>> readChanges(
       Cursor after, ReadChanges.Builder changes, Duration wait) {
-    int waitMs = (int) Math.min(TimeUnit.MILLISECONDS.convert(wait), Integer.MAX_VALUE);
+    int waitMs =
+        (int) Math.max(0, Math.min(TimeUnit.MILLISECONDS.convert(wait), Integer.MAX_VALUE));
     changes.setAfterIndex(after.index()).setAfterHash(after.hash()).setWaitMs(waitMs);
     changes.setObjectModel(changes.getObjectModel() || scope.options().objectModel());
     Request.Builder request = scope.newRead().setReadChanges(changes);
@@ -118,7 +119,7 @@ public final class AsyncSession {
       request.setSeenIndex(after.eraIndex()).setSeenEra(after.era());
     }
     return scope
-        .withTimeout(Duration.ofMillis(waitMs).plusNanos(scope.options().timeoutNanos()))
+        .withLongerTimeout(Duration.ofMillis(waitMs))
         .read(
             request,
             (reply, from) ->

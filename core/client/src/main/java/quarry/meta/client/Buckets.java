@@ -20,9 +20,10 @@ final class Buckets {
         return new Indexed<>(page.index(), infosOf(page.value()));
       }
     }
-    try (Snapshot snapshot = new Session(scope).snapshot()) {
-      return new Indexed<>(snapshot.index(), snapshot.listBuckets(prefix));
-    }
+    return Snapshot.readWhole(
+        scope,
+        new Session(scope)::snapshot,
+        snapshot -> new Indexed<>(snapshot.index(), snapshot.listBuckets(prefix)));
   }
 
   static List<BucketInfo> listPinned(Scope scope, String prefix, long pinId) {

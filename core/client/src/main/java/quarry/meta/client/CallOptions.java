@@ -27,6 +27,12 @@ record CallOptions(
         positiveNanos(timeout), maxStalenessMs, node, retry, requireComplete, objectModel);
   }
 
+  /** For a call that asks the node to wait. The sum may be more than a caller can set. */
+  CallOptions withLongerTimeout(Duration wait) {
+    return new CallOptions(
+        timeoutNanos + wait.toNanos(), maxStalenessMs, node, retry, requireComplete, objectModel);
+  }
+
   CallOptions withMaxStalenessMs(int millis) {
     return new CallOptions(timeoutNanos, millis, node, retry, requireComplete, objectModel);
   }

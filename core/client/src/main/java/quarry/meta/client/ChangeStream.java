@@ -27,7 +27,9 @@ public final class ChangeStream {
   private final NavigableMap<Long, Long> eras = new TreeMap<>(Map.of(0L, LogPosition.UNKNOWN));
 
   private LogCursor position;
-  private long newestIndex;
+
+  /** How far the log went at the last read, or -1 before the first. */
+  private long newestIndex = -1;
 
   ChangeStream(Scope session, Cursor start, ReadChanges.Builder wanted) {
     this.wanted = wanted.build();
@@ -40,7 +42,10 @@ public final class ChangeStream {
    * such as {@code BUCKET_UPDATED}. A node of release 0.3.0 refuses it.
    */
   public ChangeStream withObjectModel() {
-    return new ChangeStream(scope, cursor(), wanted.toBuilder().setObjectModel(true));
+    ChangeStream wider = new ChangeStream(scope, cursor(), wanted.toBuilder().setObjectModel(true));
+    wider.eras.putAll(eras);
+    wider.newestIndex = newestIndex;
+    return wider;
   }
 
   /**
@@ -96,8 +101,13 @@ public final class ChangeStream {
         era == LogPosition.UNKNOWN ? place : place.setEra(era).setEraIndex(index));
   }
 
-  /** How many log entries the stream was behind at its last read. */
+  /**
+   * How many log entries the stream was behind at its last read. Before the first it cannot know,
+   * and says how far it is behind its session, but at least 1.
+   */
   public long lag() {
-    return Math.max(0, newestIndex - position.getIndex());
+    return newestIndex < 0
+        ? Math.max(1, scope.index().get() - position.getIndex())
+        : Math.max(0, newestIndex - position.getIndex());
   }
 }

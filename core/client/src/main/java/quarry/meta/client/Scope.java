@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.transport.IoThreads;
 import quarry.meta.client.transport.PendingCall;
 import quarry.meta.client.transport.PendingResult;
@@ -21,8 +22,18 @@ import quarry.meta.protocol.wire.Request;
  * @param index the highest index that the session has seen; shared by all views of it
  * @param era shared likewise
  * @param origin names the only cluster and history that may answer, as far as it knows them
+ * @param pinned set if its reads are those of a snapshot, which stands at {@code origin}
  */
-record Scope(IoThreads lanes, AtomicLong index, SeenEra era, Cursor origin, CallOptions options) {
+record Scope(
+    IoThreads lanes,
+    AtomicLong index,
+    SeenEra era,
+    Cursor origin,
+    CallOptions options,
+    @Nullable Pinned pinned) {
+  /** The session that opened or resumed a snapshot, and the snapshot's lease. */
+  record Pinned(Scope owner, PinLease lease) {}
+
   /** Makes a result from a reply. */
   interface Decoder<T> {
     T decode(Reply reply, String address) throws InvalidProtocolBufferException;
@@ -34,21 +45,43 @@ record Scope(IoThreads lanes, AtomicLong index, SeenEra era, Cursor origin, Call
         new AtomicLong(),
         new SeenEra(Cursor.ANYWHERE),
         Cursor.ANYWHERE,
-        new CallOptions(timeout));
+        new CallOptions(timeout),
+        null);
   }
 
   /** A session of its own, which has seen everything up to a cursor. */
   Scope startingAt(Cursor start) {
-    return new Scope(lanes, new AtomicLong(start.index()), new SeenEra(start), start, options);
+    return new Scope(
+        lanes, new AtomicLong(start.index()), new SeenEra(start), start, options, null);
+  }
+
+  /** For a snapshot's reads. They stay at its cursor, and count as seen by this session. */
+  Scope pinnedAt(Cursor cursor, String node, PinLease lease) {
+    return new Scope(
+        lanes,
+        new AtomicLong(cursor.index()),
+        new SeenEra(cursor),
+        cursor,
+        options.at(node).withMaxStalenessMs(-1),
+        new Pinned(this, lease));
+  }
+
+  /** A snapshot never moves, so writes through it belong to the session that owns it. */
+  Scope forWrites() {
+    return pinned == null ? this : pinned.owner().within(origin);
   }
 
   /** The same session, for calls that only a cursor's cluster and history may answer. */
   Scope within(Cursor cursor) {
-    return new Scope(lanes, index, era, cursor, options);
+    return new Scope(lanes, index, era, cursor, options, pinned);
   }
 
   Scope withTimeout(Duration timeout) {
     return with(options.withTimeout(timeout));
+  }
+
+  Scope withLongerTimeout(Duration wait) {
+    return with(options.withLongerTimeout(wait));
   }
 
   Scope withMaxStalenessMs(int millis) {
@@ -72,7 +105,7 @@ record Scope(IoThreads lanes, AtomicLong index, SeenEra era, Cursor origin, Call
   }
 
   private Scope with(CallOptions others) {
-    return new Scope(lanes, index, era, origin, others);
+    return new Scope(lanes, index, era, origin, others, pinned);
   }
 
   /** How far this session has seen. */
@@ -160,18 +193,37 @@ record Scope(IoThreads lanes, AtomicLong index, SeenEra era, Cursor origin, Call
 
           @Override
           protected T decode(Reply reply, String address) throws InvalidProtocolBufferException {
+            if (pinned != null && !request.hasClosePin()) {
+              onPinnedReply(pinned, request, reply, startedAt(0));
+            }
             if (reply.getIndex() < seen && reply.getIndex() != 0) {
               throw wentBack(reply.getIndex(), seen);
             }
             // Any node tells of itself, even one that is left over from another history.
-            if (!request.hasGetStatus() && !request.hasDiscover()) {
-              // In this order, so that a cursor that another thread takes has the era of its index.
-              era.onReply(request, reply);
-              advanceTo(reply);
+            if (pinned == null && !request.hasGetStatus() && !request.hasDiscover()) {
+              advanceTo(request, reply);
             }
             return decoder.decode(decodeErrors ? reply : checked(reply), address);
           }
         });
+  }
+
+  private void onPinnedReply(Pinned snapshot, Request request, Reply reply, long startedAt) {
+    if (reply.getError() != ErrorCode.UNAVAILABLE) {
+      snapshot.lease().onAnswered();
+    } else if (snapshot.lease().onUnanswered(startedAt, System.nanoTime())) {
+      throw new QuarryException(
+          ErrorCode.PIN_LOST,
+          "The snapshot's node has not served it for its whole lease; start again. "
+              + reply.getMessage(),
+          0);
+    }
+    // An index means nothing to a session of another history.
+    long ownersHistory = snapshot.owner().historyId();
+    if (reply.getIndex() == origin.index()
+        && (ownersHistory == 0 || ownersHistory == historyId())) {
+      snapshot.owner().advanceTo(request, reply);
+    }
   }
 
   /** Where histories have no id, this is the only sign of another. */
@@ -214,7 +266,9 @@ record Scope(IoThreads lanes, AtomicLong index, SeenEra era, Cursor origin, Call
     }
   }
 
-  private void advanceTo(Reply reply) {
+  private void advanceTo(Request request, Reply reply) {
+    // The era first, so that a cursor that another thread takes has the era of its index.
+    era.onReply(request, reply);
     if (reply.getHistoryId() != 0) {
       lanes.identity().learnHistory(reply.getHistoryId());
     }

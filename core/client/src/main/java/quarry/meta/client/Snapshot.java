@@ -12,7 +12,10 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ClosePin;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Scan;
@@ -20,8 +23,8 @@ import quarry.meta.protocol.wire.ScanPage;
 
 /**
  * The whole namespace at one log index, pinned on one node. Every listing and scan reflects exactly
- * that index. If the node restarts, or the snapshot goes unused for its lease, calls fail with
- * PIN_LOST. Thread-safe.
+ * that index. If the node restarts, or the snapshot goes unused or its node is away for its lease,
+ * calls fail with PIN_LOST. Thread-safe.
  */
 public final class Snapshot implements AutoCloseable {
   /**
@@ -36,15 +39,35 @@ public final class Snapshot implements AutoCloseable {
   /** Closing is a courtesy, since the lease ends anyway. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A rolling restart can take several pins from one long read. */
+  private static final int MAX_PINS = 10;
+
   private static final String TOKEN_VERSION = "v1";
 
   private final Scope scope;
   private final Pin pin;
 
-  private Snapshot(Scope opener, Cursor cursor, String node, Pin pin) {
-    // A session of its own, since the one that opened it moves on.
-    this.scope = opener.startingAt(cursor).at(node).withMaxStalenessMs(-1);
+  private Snapshot(Scope opener, Cursor cursor, String node, Pin pin, Duration lease) {
+    this.scope = opener.pinnedAt(cursor, node, new PinLease(lease));
     this.pin = pin;
+  }
+
+  /**
+   * Reads from a snapshot that the caller never sees, so that losing its node is not the caller's
+   * problem: the read starts again from a new one.
+   */
+  static <T> T readWhole(Scope scope, Supplier<Snapshot> open, Function<Snapshot, T> read) {
+    for (int pins = 1; ; pins++) {
+      Snapshot snapshot = open.get();
+      try (snapshot) {
+        return read.apply(snapshot);
+      } catch (QuarryException e) {
+        boolean isLost = e.code() == ErrorCode.PIN_LOST || e instanceof UnavailableException;
+        if (!isLost || !scope.options().retry() || pins == MAX_PINS) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** A lease of zero is the node's default. */
@@ -67,7 +90,7 @@ public final class Snapshot implements AutoCloseable {
         (reply, from) -> {
           Pin pin = Pin.parseFrom(reply.getBody());
           Cursor cursor = scope.cursorAt(pin.getCursor().toBuilder().setIndex(reply.getIndex()));
-          return new Snapshot(scope, cursor, from, pin);
+          return new Snapshot(scope, cursor, from, pin, lease);
         });
   }
 
@@ -79,7 +102,8 @@ public final class Snapshot implements AutoCloseable {
     }
     try {
       Pin pin = Pin.parseFrom(Base64.getDecoder().decode(parts[2]));
-      return new Snapshot(scope, Cursor.parse(parts[3]), parts[1], pin);
+      // A token does not say what its lease is.
+      return new Snapshot(scope, Cursor.parse(parts[3]), parts[1], pin, Limits.MAX_PIN_LEASE);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("not a snapshot's token", e);
     }

@@ -24,9 +24,10 @@ final class Summaries {
     if (first.value().getContinuationToken().isEmpty()) {
       return Summary.of(first);
     }
-    try (Snapshot snapshot = new Session(scope).snapshot(bucket, prefix, RANGES)) {
-      return snapshot.summarize(bucket, prefix);
-    }
+    return Snapshot.readWhole(
+        scope,
+        () -> new Session(scope).snapshot(bucket, prefix, RANGES),
+        snapshot -> snapshot.summarize(bucket, prefix));
   }
 
   /** Reads in parallel between those of the pin's splits that lie within the prefix. */

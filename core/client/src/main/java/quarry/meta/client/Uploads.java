@@ -199,6 +199,6 @@ public final class Uploads {
   }
 
   private Receipt write(Write.Builder write) {
-    return scope.await(() -> new AsyncSession(scope).write(write));
+    return scope.await(() -> new AsyncSession(scope.forWrites()).write(write));
   }
 }

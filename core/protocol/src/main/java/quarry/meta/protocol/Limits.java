@@ -149,7 +149,20 @@ public final class Limits {
   /** Bounds how long one page holds a thread and a connection. */
   private static final int MAX_SCAN_PAGE_BYTES = 4 << 20;
 
+  /** The longest that a node keeps a pin which nobody uses. */
+  public static final Duration MAX_PIN_LEASE = Duration.ofMinutes(10);
+
+  public static final Duration DEFAULT_PIN_LEASE = Duration.ofMinutes(1);
+
   private Limits() {}
+
+  /** The lease that a node grants. Less than a millisecond asks for the default. */
+  public static Duration pinLease(Duration asked) {
+    if (asked.compareTo(MAX_PIN_LEASE) > 0) {
+      return MAX_PIN_LEASE;
+    }
+    return asked.toMillis() == 0 ? DEFAULT_PIN_LEASE : asked;
+  }
 
   static {
     long batchBytes = (long) BATCH_KEYS * FULL_RECORD_BYTES;

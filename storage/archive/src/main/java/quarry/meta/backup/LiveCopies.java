@@ -8,6 +8,7 @@ import org.apache.commons.io.function.IOFunction;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.client.UnavailableException;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.follow.Copier;
 import quarry.meta.follow.ScanProgress;
@@ -98,9 +99,11 @@ public final class LiveCopies {
 
   private BackupSource complete(ClusterCopy copy) throws IOException {
     for (int scans = 1, pins = 1; ; ) {
+      boolean isPinned = false;
       try {
         copy.scan(this::report);
         try (Snapshot snapshot = session.withObjectModel().snapshot()) {
+          isPinned = true;
           return copy.seal(new PinnedSource(snapshot));
         }
       } catch (QuarryException e) {
@@ -110,10 +113,15 @@ public final class LiveCopies {
             throw e;
           }
           observer.onNotice("The scan has lost its place in the log; starting again");
-        } else if (e.code() != ErrorCode.PIN_LOST || pins++ == MAX_PINS) {
+        } else if (!(isPinned && needsAnotherPin(e)) || pins++ == MAX_PINS) {
           throw e;
         }
       }
     }
+  }
+
+  /** A pin is on one node, and the others may serve while that one is away. */
+  private static boolean needsAnotherPin(QuarryException e) {
+    return e.code() == ErrorCode.PIN_LOST || e instanceof UnavailableException;
   }
 }

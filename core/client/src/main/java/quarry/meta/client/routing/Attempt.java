@@ -12,6 +12,9 @@ final class Attempt {
   /** Whether its slowness has caused a further attempt. */
   boolean hedged;
 
+  /** Whether it is a read that has outlasted its call's patience, so that its node seems hung. */
+  boolean overdue;
+
   /** Whether it went to a former leader, so that the call has moved on without its answer. */
   boolean superseded;
 
@@ -24,5 +27,16 @@ final class Attempt {
     this.call = call;
     this.link = link;
     this.sentAt = sentAt;
+  }
+
+  /** Holds a long wait against the node, once. Returns {@link #overdue}. */
+  boolean checkOverdue(long now) {
+    if (!overdue && call.isRead() && now - sentAt > call.patienceNanos()) {
+      overdue = true;
+      call.overdueAttempts++;
+      call.onFailedAt(link.remote);
+      link.remote.onOverdue(now);
+    }
+    return overdue;
   }
 }

@@ -145,6 +145,55 @@ final class Balancer {
     return best == null ? null : best.nextLink();
   }
 
+  /**
+   * For a read that some node has failed, so that it tries every node before it repeats one: sound
+   * listeners, then followers, the leader, and last the listeners that have failed other reads.
+   * Returns null if the next in that order cannot take it yet, or if all have been tried.
+   */
+  @Nullable Link pickUntried(Call call, long now) {
+    List<Remote> untried = new ArrayList<>(subset);
+    untried.removeIf(node -> call.failedAt.contains(node.address));
+    // Listeners may hang together, and there is no time to wait for each.
+    List<Remote> sound =
+        call.overdueAttempts > 1
+            ? List.of()
+            : untried.stream().filter(node -> !node.hasFailed(now)).toList();
+    List<Remote> near = sound.stream().filter(nearby::contains).toList();
+    Remote best = bestOf(needed(near, now), null, options.connectionsPerNode(), now);
+    if (best == null) {
+      best = bestOf(needed(sound, now), null, options.connectionsPerNode(), now);
+    }
+    if (best != null || isWorthWaitingFor(sound, now)) {
+      return linkUnlessOwing(best, Integer.MAX_VALUE);
+    }
+    if (options.readNodes().isEmpty() && !mayBeOverload(call, now)) {
+      best = bestVoter(call.failedAt, null, now);
+      if (best != null || isWorthWaitingFor(voters(call.failedAt, now), now)) {
+        return linkUnlessOwing(best, subset.isEmpty() ? Integer.MAX_VALUE : MAX_OWED_BY_STAND_IN);
+      }
+    }
+    best = bestOf(needed(untried, now), null, options.connectionsPerNode(), now);
+    if (best == null && call.liveAttempts == 0 && !isWorthWaitingFor(untried, now)) {
+      call.failedAt = List.of();
+    }
+    return linkUnlessOwing(best, Integer.MAX_VALUE);
+  }
+
+  /** An overload stays with the listeners, even if it shows only as a backlog without answers. */
+  private boolean mayBeOverload(Call call, long now) {
+    return subset.stream()
+        .anyMatch(
+            node ->
+                node.isBusy(now)
+                    || (call.overdueAttempts > 0
+                        && node.hungWithMoreThan(MAX_OWED_BY_STAND_IN, now)));
+  }
+
+  private static @Nullable Link linkUnlessOwing(@Nullable Remote node, int reads) {
+    Remote free = unlessOwing(node, reads);
+    return free == null ? null : free.nextLink();
+  }
+
   /** Returns a node other than the slow one that is making progress, if there is one. */
   @Nullable Link pickInsteadOf(Remote slow, long now) {
     Remote remote = choose(slow, now);
@@ -211,13 +260,18 @@ final class Balancer {
   }
 
   private List<Remote> followers(List<String> unfit, long now) {
-    List<Remote> followers = new ArrayList<>();
-    for (String voter : discovery.followers()) {
-      if (!unfit.contains(voter)) {
-        followers.add(remotes.get(voter, now));
-      }
-    }
-    return followers;
+    return remotesOf(discovery.followers(), unfit, now);
+  }
+
+  private List<Remote> voters(List<String> unfit, long now) {
+    return remotesOf(discovery.voters(), unfit, now);
+  }
+
+  private List<Remote> remotesOf(List<String> addresses, List<String> unfit, long now) {
+    return addresses.stream()
+        .filter(each -> !unfit.contains(each))
+        .map(each -> remotes.get(each, now))
+        .toList();
   }
 
   private @Nullable Remote bestVoter(List<String> unfit, @Nullable Remote avoid, long now) {
@@ -299,7 +353,10 @@ final class Balancer {
                 : (node.isDown() || !node.isForCalls()) && !offered.contains(node.address));
     subset.forEach(node -> offered.remove(node.address));
     if (subset.size() >= max && !offered.isEmpty() && random.nextInt(SWAP_ONE_IN) == 0) {
-      subset.remove(random.nextInt(subset.size()));
+      int leaving = random.nextInt(subset.size());
+      if (!nearby.contains(subset.get(leaving)) || offered.stream().anyMatch(this::isNear)) {
+        subset.remove(leaving);
+      }
     }
     findNearby();
     while (subset.size() < max && !offered.isEmpty()) {

@@ -1,6 +1,9 @@
 package quarry.meta.client.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Operation;
 import quarry.meta.protocol.Operations;
@@ -22,6 +25,9 @@ public abstract class Call {
     /** For the leader, and never repeated after an attempt that may have happened. */
     ADMIN
   }
+
+  /** A shorter wait says more of the caller's timeout than of the node. */
+  private static final long MIN_PATIENCE_NANOS = MILLISECONDS.toNanos(250);
 
   final Kind kind;
   final long timeoutNanos;
@@ -52,6 +58,12 @@ public abstract class Call {
 
   /** The addresses of the nodes whose heaps are too small for its reply. */
   List<String> tooSmall = List.of();
+
+  /** The nodes that have failed this read since it last ran out of others to try. */
+  List<String> failedAt = List.of();
+
+  /** How many of its attempts have been {@linkplain Attempt#overdue overdue}. */
+  int overdueAttempts;
 
   /** Set once a node has said that the changes which it asks for have left its log. */
   @Nullable LogSearch search;
@@ -124,6 +136,19 @@ public abstract class Call {
   /** Whether the request changes nothing. */
   public final boolean isRead() {
     return kind == Kind.QUICK_READ || kind == Kind.SLOW_READ;
+  }
+
+  final void onFailedAt(Remote node) {
+    if (isRead() && !failedAt.contains(node.address)) {
+      failedAt = Stream.concat(failedAt.stream(), Stream.of(node.address)).toList();
+    }
+  }
+
+  /** How long a read waits for one node, which leaves it time for three more. */
+  final long patienceNanos() {
+    long waitNanos =
+        MILLISECONDS.toNanos(Integer.toUnsignedLong(request.getReadChanges().getWaitMs()));
+    return waitNanos + Math.max(MIN_PATIENCE_NANOS, (timeoutNanos - waitNanos) / 4);
   }
 
   /** Whether it is a write that has happened, or still could, for all that is known. */

@@ -30,6 +30,12 @@ import quarry.meta.protocol.wire.Request;
  */
 final class Discovery {
   private static final long REFRESH_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** An idle client asks this seldom, so that it still knows a node once all have been replaced. */
+  private static final long IDLE_REFRESH_NANOS = MILLISECONDS.toNanos(300_000);
+
+  private static final long IDLE_RETRY_NANOS = MILLISECONDS.toNanos(30_000);
+
   private static final long MIN_SEARCH_GAP_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_SEARCH_GAP_NANOS = MILLISECONDS.toNanos(250);
 
@@ -68,6 +74,7 @@ final class Discovery {
   private boolean searching;
   private long searchingSince;
   private long askedAt;
+  private long answersWhenAsked;
   private String problem;
 
   Discovery(
@@ -126,6 +133,12 @@ final class Discovery {
   /** Whether no node has answered yet, or nodes name the leaders of different histories. */
   boolean isInDoubt() {
     return answers == 0 || topologies.leaders().size() > 1;
+  }
+
+  /** Whether even an idle client should {@link #refresh}. */
+  boolean isStale(long now) {
+    return answers > 0
+        && now - askedAt > (answers > answersWhenAsked ? IDLE_REFRESH_NANOS : IDLE_RETRY_NANOS);
   }
 
   /** The voters but the leader, in an order that differs between clients. */
@@ -197,6 +210,7 @@ final class Discovery {
     searching = false;
     if (answers > 0 && now - askedAt > REFRESH_NANOS) {
       askedAt = now;
+      answersWhenAsked = answers;
       List<String> known = List.copyOf(sources(serving.get()));
       if (known.isEmpty() || ++refreshes % VOTER_ONE_IN == 0) {
         known = followers().isEmpty() ? voters() : followers();

@@ -2,6 +2,7 @@ package quarry.meta.client.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -9,8 +10,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.ClosePin;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 
 /**
  * Sees calls through to an outcome: matches replies, retries, hedges, follows the leader, and ends
@@ -101,7 +105,7 @@ public final class Dispatcher {
     if (router.needsDiscovery()
         || (leader != null && leader.stallNanos(now) > LEADER_STALL_NANOS)) {
       router.discovery.search(router.needsVoters(), remotes.isAnyStarting(now), now);
-    } else if (busy) {
+    } else if (busy || router.discovery.isStale(now)) {
       router.discovery.refresh(() -> router.balancer.serving(now), now);
     }
     return (busy && !inFlight.isEmpty()) || router.hasWaiting() ? BUSY_POLL_NANOS : IDLE_POLL_NANOS;
@@ -137,6 +141,7 @@ public final class Dispatcher {
 
   private void endLateCalls() {
     for (Attempt attempt : inFlight.sentBy(now, each -> isLate(each.call))) {
+      attempt.checkOverdue(now);
       timeOut(attempt.call, attempt.link.remote.address + " has not answered");
       settle(attempt);
     }
@@ -199,6 +204,7 @@ public final class Dispatcher {
   private void lose(Attempt attempt, String reason) {
     settle(attempt);
     attempt.call.inDoubt = !attempt.call.isRead();
+    attempt.call.onFailedAt(attempt.link.remote);
     retryAfter(attempt, attempt.link.remote.address + ": " + reason);
   }
 
@@ -228,6 +234,7 @@ public final class Dispatcher {
     Call call = attempt.call;
     Remote remote = attempt.link.remote;
     settle(attempt);
+    remote.onReplied(attempt, now);
     if (call.pass == null) {
       router.leaderClock.onReply(reply, now);
     } else {
@@ -244,6 +251,12 @@ public final class Dispatcher {
         isNew = isNew && call.request.hasDiscover();
         if (call.isPrompt()) {
           remote.onServed(attempt, now);
+        } else if (call.isRead() && call.node == null) {
+          remote.onReadNotRefused(now);
+          hedging.onSlowReadAnswered();
+        }
+        if (call.done && call.request.hasOpenPin()) {
+          closeUnwantedPin(attempt, reply);
         }
         if (call.kind == Call.Kind.QUICK_READ) {
           remote.window.onAnswered(now - attempt.sentAt, remote.owedReads(), now);
@@ -291,12 +304,28 @@ public final class Dispatcher {
     }
   }
 
+  /** Another attempt's answer came first, so nobody else will ever learn of this pin. */
+  private static void closeUnwantedPin(Attempt attempt, Reply reply) {
+    if (reply.getError() != ErrorCode.OK) {
+      return;
+    }
+    try {
+      ClosePin.Builder pin =
+          ClosePin.newBuilder().setPinId(Pin.parseFrom(reply.getBody()).getPinId());
+      attempt.link.sendUnheeded(Request.newBuilder().setClosePin(pin).build());
+    } catch (InvalidProtocolBufferException e) {
+      attempt.link.close("it sent a malformed pin");
+    }
+  }
+
   private void onRefused(Call call, Remote remote, Reply reply) {
     if (reply.getError() == ErrorCode.NOT_LEADER) {
       router.discovery.redirect(remote.address, reply);
     }
     if (reply.getCause() == Cause.OVERLOADED && call.isRead()) {
       remote.window.onBusy(now);
+    } else {
+      call.onFailedAt(remote);
     }
     if (call.search != null) {
       call.search.onRefused(reply);
@@ -345,7 +374,7 @@ public final class Dispatcher {
       }
       foreign.remove(link.remote.address);
       link.heard(now);
-      link.remote.onOpen(now);
+      link.remote.onOpen(link.sinceProbeNanos(now), now);
       if (link.remote.owedReads() == 0) {
         link.remote.window.onConnected();
       }
@@ -364,6 +393,7 @@ public final class Dispatcher {
         if (id != Link.UNHEEDED_ID
             && (ReplyOutcome.isDecided(reply) || reply.getCause() == Cause.TOO_LATE)) {
           link.remote.onNotRefused(now);
+          link.remote.onLateReply(now);
         }
         return;
       }

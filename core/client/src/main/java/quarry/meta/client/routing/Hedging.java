@@ -51,6 +51,11 @@ final class Hedging {
     rescues.earn();
   }
 
+  /** How long a slow read takes says nothing of the quick ones. */
+  void onSlowReadAnswered() {
+    rescues.earn();
+  }
+
   /** Over all nodes. */
   long meanNanos() {
     return meanNanos;
@@ -73,9 +78,9 @@ final class Hedging {
     return Math.min(delayNanos(), Math.max(MIN_DELAY_NANOS, unusual));
   }
 
-  /** Whether the node has answered nothing for as long as makes a read slow. */
+  /** Whether the node has answered nothing for as long as makes a read slow, or has hung. */
   boolean isStalled(Remote node, long now) {
-    return node.stallNanos(now) > delayNanos();
+    return node.stallNanos(now) > delayNanos() || node.isHung(now);
   }
 
   /**
@@ -98,11 +103,15 @@ final class Hedging {
   /** Whether an attempt older than {@link #hedgeAfterNanos} should get another beside it. */
   boolean wants(Attempt attempt, long now) {
     Call call = attempt.call;
+    boolean isOverdue = attempt.checkOverdue(now);
     // In a search, a hedge that finds nothing would ask the slow node for the same page again.
     if (call.done || !call.isRead() || call.node != null || call.search != null) {
       return false;
     }
     Remote node = attempt.link.remote;
+    if (isOverdue && !attempt.hedged) {
+      return budgetFor(node, now).allowsOne();
+    }
     // Nodes that stop together all look well at first, so a hedge can need one of its own.
     if (call.liveAttempts > 1 && (attempt.hedged || !node.isSilent())) {
       return false;

@@ -116,6 +116,10 @@ final class Link implements Network.Events {
     remote.onHeard(now);
   }
 
+  long sinceProbeNanos(long now) {
+    return now - probedAt;
+  }
+
   /** How long a greeting or ping has gone unanswered. */
   long silenceNanos(long now) {
     long excusedNanos = queued && !open && observer.isNewClient() ? QUEUED_NANOS : 0;

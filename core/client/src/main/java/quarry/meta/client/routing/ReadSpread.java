@@ -15,6 +15,9 @@ final class ReadSpread {
   /** A handshake costs a node about as much as this many single reads. */
   private static final int READS_PER_FURTHER_NODE = 50;
 
+  /** When so many more are slow too, all are, and further connections would add to their load. */
+  private static final int MAX_NODES_FOR_SPEED = 2;
+
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private long periodAt;
@@ -35,8 +38,8 @@ final class ReadSpread {
   }
 
   /**
-   * The shortest start of the list that has enough working nodes, with a quick node among them.
-   * Valid until the list changes.
+   * The shortest start of the list that has enough working nodes, with a quick node among them if a
+   * few more bring one. Valid until the list changes.
    */
   List<Remote> needed(List<Remote> nodes, Predicate<Remote> isQuick, long now) {
     int wanted = MIN_NODES + Math.max(reads, earlierReads) / READS_PER_FURTHER_NODE;
@@ -44,9 +47,12 @@ final class ReadSpread {
     int working = 0;
     for (int i = 0; wanted < nodes.size() && i < nodes.size(); i++) {
       Remote node = nodes.get(i);
-      if (!node.isDown() && !node.isUnresponsive(now) && !node.isRefusing(now)) {
+      if (!node.isDown()
+          && !node.isUnresponsive(now)
+          && !node.isRefusing(now)
+          && !node.isHung(now)) {
         hasQuick |= isQuick.test(node);
-        if (++working >= wanted && hasQuick) {
+        if (++working >= (hasQuick ? wanted : wanted + MAX_NODES_FOR_SPEED)) {
           return nodes.subList(0, i + 1);
         }
       }

@@ -12,7 +12,10 @@ final class Remote {
   /** Longer than a healthy read, so a working node gets no pings. */
   private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(20);
 
-  /** A ping is answered without any work, so this long a silence means a pause or a cut. */
+  /**
+   * A ping is answered without any work, so this much more than a round trip means a pause or a
+   * cut.
+   */
   private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(50);
 
   /** How long reads wait for a first connection to a listener before they settle for a voter. */
@@ -23,6 +26,12 @@ final class Remote {
 
   /** A node that has not been tried for this long may well have recovered. */
   private static final long OLD_NEWS_NANOS = MILLISECONDS.toNanos(5000);
+
+  /** A node that is avoided cannot show that it has recovered, so it is tried after this long. */
+  private static final long HUNG_NANOS = MILLISECONDS.toNanos(30_000);
+
+  /** Around the earth. A longer greeting was spent in a queue. */
+  private static final long MAX_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(300);
 
   private static final String NO_ANSWER = "no answer";
   private static final String FULL = "requests are made faster than the connection carries them";
@@ -50,6 +59,11 @@ final class Remote {
   private boolean timedOut;
 
   private long openedAt;
+  private long hungUntil;
+  private int mostOwedWhileHung;
+
+  /** The quickest exchange since the last connection was dialled. */
+  private long roundTripNanos;
 
   /** Whether another node has answered than the one that the directory places here. */
   private boolean wrongNode;
@@ -77,6 +91,7 @@ final class Remote {
     this.observer = observer;
     this.usedAt = now;
     this.heardAt = now;
+    this.hungUntil = now;
   }
 
   /** Starts connections until there are {@code count}, unless one has just failed. */
@@ -142,10 +157,12 @@ final class Remote {
     }
   }
 
-  void onOpen(long now) {
+  void onOpen(long greetingNanos, long now) {
+    roundTripNanos = Math.min(greetingNanos, MAX_ROUND_TRIP_NANOS);
     openedAt = now;
     everOpen = true;
     timedOut = false;
+    hungUntil = reconnects.isFailing() ? now : hungUntil; // It may have been restarted.
     reconnects.succeed();
   }
 
@@ -190,10 +207,46 @@ final class Remote {
     onNotRefused(now);
   }
 
-  void onNotRefused(long now) {
+  void onReplied(Attempt attempt, long now) {
+    roundTripNanos = Math.min(roundTripNanos, now - attempt.sentAt);
+    if (attempt.overdue) {
+      onLateReply(now);
+    }
+  }
+
+  void onOverdue(long now) {
+    mostOwedWhileHung = Math.max(isHung(now) ? mostOwedWhileHung : 0, owedReads);
+    hungUntil = now + HUNG_NANOS;
+  }
+
+  /** Whether it hung while it owed more reads than this, which may have been the cause. */
+  boolean hungWithMoreThan(int reads, long now) {
+    return isHung(now) && mostOwedWhileHung > reads;
+  }
+
+  /** Only a late reply shows that it was merely slow. A hung disk leaves its cache working. */
+  void onLateReply(long now) {
+    hungUntil = now;
+  }
+
+  /** Whether it has lately left a read unanswered for much of that read's time. */
+  boolean isHung(long now) {
+    return now - hungUntil < 0;
+  }
+
+  /** Whether it has hung, or has served no call since it last refused one. */
+  boolean hasFailed(long now) {
+    return refusals.isFailing() || isHung(now);
+  }
+
+  void onReadNotRefused(long now) {
     if (!refusals.isPausing(now)) {
       refusals.succeed();
     }
+  }
+
+  void onNotRefused(long now) {
+    onReadNotRefused(now);
     if (!writeRefusals.isPausing(now)) {
       writeRefusals.succeed();
     }
@@ -241,7 +294,7 @@ final class Remote {
     }
     for (Link link : links) {
       if (link.pingIfQuietFor(pingAfter, now)) {
-        silent = link.silenceNanos(now) > Math.max(SILENT_AFTER_NANOS, slowNanos);
+        silent = link.silenceNanos(now) > Math.max(SILENT_AFTER_NANOS + roundTripNanos, slowNanos);
         return;
       }
     }

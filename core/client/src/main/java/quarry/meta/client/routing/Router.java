@@ -201,8 +201,7 @@ final class Router {
     for (Attempt attempt : inFlight.sentBy(slowSince, each -> hedging.wants(each, now))) {
       // Asked again, because the hedges before it may have used up the budget.
       if (hedging.wants(attempt, now)) {
-        Link owner = ranges.pick(attempt.call, attempt.link.remote, now);
-        Link second = owner != null ? owner : balancer.pickInsteadOf(attempt.link.remote, now);
+        Link second = linkForHedge(attempt);
         if (second != null && !second.isFull()) {
           hedging.onHedged(attempt, now);
           attempt.call.routed = false;
@@ -210,6 +209,21 @@ final class Router {
         }
       }
     }
+  }
+
+  private @Nullable Link linkForHedge(Attempt slow) {
+    if (slow.overdue) {
+      return balancer.pickUntried(slow.call, now);
+    }
+    Link owner = ranges.pick(slow.call, slow.link.remote, now);
+    Link second = owner != null ? owner : balancer.pickInsteadOf(slow.link.remote, now);
+    // A call is routed afresh only once no attempt is left, so hedges must not keep it circling.
+    return second == null || wouldFailAgain(slow.call, second.remote) ? null : second;
+  }
+
+  private boolean wouldFailAgain(Call call, Remote node) {
+    return !call.failedAt.isEmpty()
+        && (node.hasFailed(now) || call.failedAt.contains(node.address));
   }
 
   /** Takes out the waiting reads that an overload leaves no hope for. */
@@ -316,6 +330,14 @@ final class Router {
 
   private @Nullable Link linkForRead(Call call) {
     Link owner = ranges.pick(call, null, now);
+    boolean needsAnother =
+        owner == null ? !call.failedAt.isEmpty() : wouldFailAgain(call, owner.remote);
+    Link untried = needsAnother ? balancer.pickUntried(call, now) : null;
+    // It does not wait for an untried node, since the reads behind it would wait too.
+    if (untried != null && !untried.isFull()) {
+      call.routed = false;
+      return untried;
+    }
     call.routed = owner != null;
     return owner != null ? owner : balancer.pick(now);
   }

@@ -48,6 +48,8 @@ final class ScriptedCluster implements Network {
     /** How much longer than usual each answer travels. */
     int delayMs;
 
+    int greetsAfterMs;
+
     /** How long the last request was allowed to wait for others. */
     long lastWaitNanos;
 
@@ -302,7 +304,7 @@ final class ScriptedCluster implements Network {
         deliveries.add(events::onQueued);
       }
       if (!node.paused) {
-        deliveries.add(() -> events.onOpen(node.clusterId, node.name));
+        deliveries.add(delayed(node.greetsAfterMs, () -> events.onOpen(node.clusterId, node.name)));
       }
     }
     return new Connection() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.state.NamespaceView;
+import quarry.meta.protocol.Limits;
 
 /**
  * Views held open for callers. They keep old rows on disk, so they are bounded in number, in time,
@@ -28,8 +29,8 @@ public final class Pins {
   /** The limit of a listener whose heap has room. One tenant gets a quarter of it. */
   public static final int MAX_LISTENER_PINS = 32_768;
 
-  public static final Duration DEFAULT_LEASE = Duration.ofMinutes(1);
-  public static final Duration MAX_LEASE = Duration.ofMinutes(10);
+  public static final Duration DEFAULT_LEASE = Limits.DEFAULT_PIN_LEASE;
+  public static final Duration MAX_LEASE = Limits.MAX_PIN_LEASE;
 
   /** However often it is used. Long enough to export two billion keys, or audit them slowly. */
   public static final Duration MAX_AGE = Duration.ofHours(12);
@@ -108,8 +109,7 @@ public final class Pins {
     if (closed || (own >= free && !(mayDisplace && displaceOne(ofTenant))) || !view.retain()) {
       return 0;
     }
-    long grantedMs =
-        leaseMs == 0 ? DEFAULT_LEASE.toMillis() : Math.min(leaseMs, MAX_LEASE.toMillis());
+    long grantedMs = Limits.pinLease(Duration.ofMillis(leaseMs)).toMillis();
     while (id == 0 || pins.containsKey(id)) {
       id++;
     }

@@ -89,8 +89,7 @@ public final class DiscoveryReplies {
     replica.status().voters().forEach(voter -> directory.addVoters(addressOf(voter)));
     replica.directory().stream()
         .filter(node -> node.getRole() == NodeInfo.Role.LISTENER)
-        .forEach(
-            node -> directory.addListeners(addressOf(new Peer(node.getId(), node.getAddress()))));
+        .forEach(node -> directory.addListeners(listenerAt(node)));
     return directory.build();
   }
 
@@ -109,7 +108,7 @@ public final class DiscoveryReplies {
     List<NodeInfo> serving = readNodes(replica.directory());
     Collections.shuffle(serving);
     for (NodeInfo node : serving.subList(0, Math.min(serving.size(), MAX_LISTENERS))) {
-      directory.addListeners(addressOf(new Peer(node.getId(), node.getAddress())));
+      directory.addListeners(listenerAt(node));
     }
     return directory.build();
   }
@@ -130,6 +129,14 @@ public final class DiscoveryReplies {
     List<NodeInfo> lower = new ArrayList<>(serving);
     lower.removeIf(node -> grandparents.contains(node.getId()));
     return (serving.size() - lower.size()) * SPARE_ONE_IN <= serving.size() ? lower : serving;
+  }
+
+  static NodeAddress listenerAt(NodeInfo node) {
+    return NodeAddress.newBuilder()
+        .setId(node.getId())
+        .setAddress(node.getAddress())
+        .setZone(node.getZone())
+        .build();
   }
 
   static NodeAddress addressOf(Peer peer) {

@@ -14,6 +14,13 @@ class DiscoveryTest {
     assertThat(offeredWithLeaves(6)).hasSize(7).contains("relay").doesNotContain("top");
   }
 
+  @Test
+  void aListenerIsOfferedWithItsZone() {
+    NodeInfo node = listener("near", "voter").setZone("east").build();
+
+    assertThat(DiscoveryReplies.listenerAt(node).getZone()).isEqualTo("east");
+  }
+
   private static List<String> offeredWithLeaves(int leaves) {
     List<NodeInfo> nodes = new ArrayList<>();
     nodes.add(listener("voter", "").setRole(NodeInfo.Role.FOLLOWER).build());
