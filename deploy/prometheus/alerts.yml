@@ -30,6 +30,20 @@ groups:
         annotations:
           summary: A voter's clock disagrees with the others, the log's time is ahead of them, or most clocks have stepped and bills wait for reset-time. The status command says which.
 
+      - alert: QuarryMetaNodeClockOff
+        expr: abs(quarry_meta_clock_seconds - timestamp(quarry_meta_clock_seconds)) > 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The clock of {{ $labels.instance }} differs from Prometheus's, so it may refuse S3 signatures and deadlines.
+
+      - alert: QuarryMetaForwardingFails
+        expr: quarry_meta_forwarding_fails == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: JSON and S3 writes through {{ $labels.instance }} keep failing.
+
       - alert: QuarryMetaRefusingReads
         expr: sum(rate(quarry_meta_refused_reads_total[2m])) > 0.01 * sum(rate(quarry_meta_reads_total[2m]))
         for: 5m

@@ -18,6 +18,9 @@ import quarry.meta.protocol.wire.VoterStatus;
  * @param authority the answer that membership and the commit index are taken from
  */
 record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
+  /** Well above the time that a survey takes. */
+  private static final long MAX_CLOCK_GAP_MS = 60_000;
+
   Optional<String> leader() {
     return authority.getRole().equals("leader") ? Optional.of(authority.getId()) : Optional.empty();
   }
@@ -92,12 +95,23 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
     for (Survey.Node node : nodes) {
       if (node.status() == null) {
         advice.add(node.id() + " does not answer (" + node.problem() + ")." + remedy(node));
+      } else if (isOutvoted(node)) {
+        advice.add(
+            node.id()
+                + " holds another history than most voters. Its data may be the last copy: save"
+                + " it with 'backup --data-dir'. To join theirs, start it on an empty folder.");
       } else if (!node.problem().isEmpty()) {
         advice.add(node.id() + ": " + node.problem());
       } else if (node.status().getDisk().getShortOfSpace()) {
         advice.add(
             "%s has only %,d MiB of disk free."
                 .formatted(node.id(), node.status().getDisk().getFreeBytes() >> 20));
+      } else if (!node.voter() && clockGapMs(node.status()) > MAX_CLOCK_GAP_MS) {
+        advice.add(
+            "%s has a clock that is %,d s from the voters', so it may refuse S3 callers. Set it."
+                .formatted(node.id(), clockGapMs(node.status()) / 1000));
+      } else if (!node.status().getForwardingProblem().isEmpty()) {
+        advice.add(node.id() + ": " + node.status().getForwardingProblem());
       } else if (isStalled(node)) {
         advice.add(node.id() + " does not count: it takes " + slowParts(node) + ".");
       } else if (node.voter() && !isHeardByLeader(node)) {
@@ -110,6 +124,26 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
       advice.add(upgradeStep());
     }
     return advice;
+  }
+
+  private boolean isOutvoted(Survey.Node node) {
+    String most = authority.getHistoryId();
+    long agreeing = voters().stream().map(ClusterReport::historyOf).filter(most::equals).count();
+    return node.voter()
+        && !most.isEmpty()
+        && 2 * agreeing > authority.getVotersCount()
+        && !List.of("", most).contains(historyOf(node));
+  }
+
+  private static String historyOf(Survey.Node node) {
+    return node.status() == null ? "" : node.status().getHistoryId();
+  }
+
+  /** Zero if either release tells no time. The leader judges the voters' own clocks. */
+  private long clockGapMs(NodeStatus status) {
+    return status.getClockMs() == 0 || authority.getClockMs() == 0
+        ? 0
+        : Math.abs(status.getClockMs() - authority.getClockMs());
   }
 
   private String upgradeStep() {

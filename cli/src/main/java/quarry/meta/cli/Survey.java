@@ -2,6 +2,7 @@ package quarry.meta.cli;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
 
@@ -43,6 +45,8 @@ final class Survey {
   private final Map<String, NodeStatus> answers = new TreeMap<>();
   private final Map<String, String> failures = new LinkedHashMap<>();
 
+  private @Nullable QuarryException denial;
+
   Survey(ClusterAdmin admin) {
     this.admin = admin;
   }
@@ -50,7 +54,9 @@ final class Survey {
   /** Asks the seeds, then the voters that they name, then the listeners that any of those name. */
   ClusterReport take(List<String> seeds) {
     askAll(seeds, true);
-    if (answers.isEmpty()) {
+    if (answers.isEmpty() && denial != null) {
+      throw denial;
+    } else if (answers.isEmpty()) {
       throw QuarryException.of(
           Replies.unavailable("No node answered. " + String.join("; ", failures.values())));
     }
@@ -80,6 +86,10 @@ final class Survey {
           try {
             answers.putIfAbsent(result.join().getId(), result.join());
           } catch (CompletionException e) {
+            if (e.getCause() instanceof QuarryException refusal
+                && refusal.code() == ErrorCode.ACCESS_DENIED) {
+              denial = refusal;
+            }
             failures.put(
                 address, String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()));
           }
@@ -91,11 +101,26 @@ final class Survey {
     return admin.statusAsync(address, tree).whenComplete((_, _) -> window.release());
   }
 
-  /** The answer to believe on membership: the newest leader's, or else the most advanced. */
   private NodeStatus authority() {
-    return answers.values().stream()
+    return authorityOf(answers.values());
+  }
+
+  /**
+   * The answer to believe on membership: the newest leader's, or else the most advanced. Terms say
+   * nothing across histories, and a listener may be left over from a lost one.
+   */
+  static NodeStatus authorityOf(Collection<NodeStatus> answers) {
+    List<String> histories =
+        answers.stream()
+            .filter(status -> !status.getRole().equals("listener"))
+            .map(NodeStatus::getHistoryId)
+            .filter(id -> !id.isEmpty())
+            .toList();
+    return answers.stream()
         .max(
             Comparator.comparing((NodeStatus status) -> status.getVotersCount() > 0)
+                .thenComparing(status -> !status.getRole().equals("listener"))
+                .thenComparingInt(status -> Collections.frequency(histories, status.getHistoryId()))
                 .thenComparingLong(NodeStatus::getTerm)
                 .thenComparing(status -> status.getRole().equals("leader"))
                 .thenComparingLong(NodeStatus::getCommitIndex))

@@ -107,6 +107,16 @@ class StatusPageTest extends JsonFixture {
   }
 
   @Test
+  void refusedWritesAreNotTakenForHealth() {
+    open(cluster(3).setSpaceProblem("New keys are refused."), "New keys are refused.");
+    show(cluster(3).setForwardingProblem("Its writes fail."), "Its writes fail.");
+
+    NodeStatus.Builder shortOfSpace = cluster(3);
+    shortOfSpace.getDiskBuilder().setShortOfSpace(true);
+    show(shortOfSpace, "short of disk space");
+  }
+
+  @Test
   void reportsThatFormACycleAreStillDrawnOnce() {
     NodeStatus.Builder status = cluster(3);
     status.getListenersBuilder(0).setParent("listener-2");

@@ -19,6 +19,7 @@ import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.requests.ChangeFeed;
+import quarry.meta.requests.ForwardedWrites;
 import quarry.meta.requests.Forwarder;
 import quarry.meta.requests.ReadAllowance;
 import quarry.meta.requests.RequestCounters;
@@ -57,6 +58,7 @@ final class FrontEnds {
   private final EventLoopGroup loops;
   private final ClusterLevel level;
   private final RequestDispatcher dispatcher;
+  private final ForwardedWrites forwarded;
   private final Budget budget;
   private final Ports ports;
   private final ReadAllowance allowance =
@@ -74,8 +76,9 @@ final class FrontEnds {
     this.host = host;
     this.openParts = openParts;
     Replica replica = host.replica;
-    StatusReporter reporter = new StatusReporter(config.clusterId(), replica);
     RequestCounters counters = new RequestCounters();
+    forwarded = new ForwardedWrites(counters, System::nanoTime);
+    StatusReporter reporter = new StatusReporter(config.clusterId(), replica, forwarded);
     ReadWorkers workers = openParts.keep(new ReadWorkers());
     ranges = new RangeOwnership(config.id(), config.zone());
     discovery = new DiscoveryReplies(replica, config.self(), ranges);
@@ -145,7 +148,17 @@ final class FrontEnds {
             new LeadersView(requests, cluster),
             host.replica.gate()::historyId,
             (request, timeout, hasGone, done) ->
-                cluster.withTimeout(timeout).async().send(request, hasGone).thenAccept(done));
+                cluster
+                    .withTimeout(timeout)
+                    .async()
+                    .send(request, hasGone)
+                    .thenAccept(
+                        reply -> {
+                          if (request.hasWrite()) {
+                            forwarded.onReply(reply);
+                          }
+                          done.accept(reply);
+                        }));
     openParts.keep(() -> forwarder.stop().join());
     Credentials credentials = access.httpCredentials();
     NativePort nativePort =

@@ -72,6 +72,11 @@ abstract class AbstractReplica implements Replica {
   }
 
   @Override
+  public long historyId() {
+    return parts().fence().historyId();
+  }
+
+  @Override
   public boolean holdsOtherHistory() {
     return parts().checks().isDiverged() || (parts().fence().isFencedOut() && !gate().isServing());
   }

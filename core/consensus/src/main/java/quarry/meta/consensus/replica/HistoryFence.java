@@ -47,6 +47,12 @@ final class HistoryFence implements Transport {
     return fencedOut;
   }
 
+  /** The id of the history that this replica knows to be committed, or 0. */
+  long historyId() {
+    History own = own();
+    return own == null ? 0 : own.getId();
+  }
+
   /** Whether the replica may act on a message. */
   boolean admits(Peer from, boolean fromVoter, PeerMessage message) {
     if (!message.hasHistory()) {

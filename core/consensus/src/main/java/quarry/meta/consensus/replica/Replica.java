@@ -75,6 +75,9 @@ public interface Replica {
   /** Whether this replica has found that the voters have another history than its own. */
   boolean holdsOtherHistory();
 
+  /** The id of its history, even if a crash has kept that from its store; 0 if it has none. */
+  long historyId();
+
   ReplicaStatus status();
 
   /** The leader, as far as this node has heard. Cheap enough to ask after every poll. */

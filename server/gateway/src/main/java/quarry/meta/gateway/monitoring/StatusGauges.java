@@ -32,6 +32,11 @@ final class StatusGauges {
     gauge("staleness_seconds", "The age of the last good check", status.getStalenessMs() / 1e3);
     gauge("children", "Listeners that the node feeds", status.getChildrenCount());
     gauge("format_level", "The cluster's format level", status.getFormatLevel());
+    gauge("clock_seconds", "The node's own wall clock", status.getClockMs() / 1e3);
+    flag(
+        "forwarding_fails",
+        "1 while the JSON and S3 writes that it forwards keep failing",
+        !status.getForwardingProblem().isEmpty());
     addUsage(status);
     CatchUpStatus copy = status.getCatchUp();
     long remaining = copy.getTotalBytes() - copy.getCopiedBytes();

@@ -56,6 +56,9 @@ function findings(status, listeners) {
   const found = [];
   if (!status.leader?.id) found.push(["bad", "No leader is known: writes and default reads are refused."]);
   if (status.clockProblem) found.push(["bad", status.clockProblem]);
+  if (status.spaceProblem) found.push(["bad", status.spaceProblem]);
+  if (status.forwardingProblem) found.push(["bad", `${status.id}: ${status.forwardingProblem}`]);
+  if (status.disk?.shortOfSpace) found.push(["warn", `${status.id} is short of disk space.`]);
   if (!status.ready) found.push(["bad", `${status.id} is not ready. ${status.problem ?? ""}`]);
   if (status.catchUp) {
     const {source, copiedBytes, totalBytes} = status.catchUp;

@@ -67,7 +67,10 @@ public final class NodeMetrics {
         requests.uncachedReads::sum);
     counter("refused_reads", "Reads refused for lag or overload", requests.refusedReads::sum);
     counter("writes", "Writes answered as leader", requests.writes::sum);
-    counter("refused_writes", "Writes refused for overload", requests.refusedWrites::sum);
+    counter(
+        "refused_writes",
+        "Writes refused as leader, or forwarded in vain",
+        requests.refusedWrites::sum);
     counter("peer_sent_bytes", "Bytes sent to other nodes", peerBytes::getAsLong);
     gauge("audited_index", "Index of the last clean audit, or 0", auditor::auditedIndex);
     counter("unfinished_audits", "Audits that lost their pin or got none", auditor::unfinished);

@@ -58,6 +58,7 @@ public final class LeadersView implements RequestHandler {
                         own.getIndex(),
                         status.toBuilder()
                             .setClockProblem(leader.getClockProblem())
+                            .setSpaceProblem(leader.getSpaceProblem())
                             .clearVoters()
                             .addAllVoters(leader.getVotersList())
                             .build())

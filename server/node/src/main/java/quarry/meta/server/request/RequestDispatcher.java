@@ -14,6 +14,7 @@ import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.call.Call;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ChangeFeed;
@@ -171,7 +172,12 @@ public final class RequestDispatcher implements RequestHandler {
       case NOT_LEADER -> {
         return parts.control().notLeader();
       }
-      case UNAVAILABLE -> parts.counters().refusedWrites.increment();
+      case UNAVAILABLE -> {
+        // That refusal is how each client learns a new leader's clock.
+        if (reply.getCause() != Cause.TOO_LATE) {
+          parts.counters().refusedWrites.increment();
+        }
+      }
       default -> {
         parts.counters().writes.increment();
         parts.latencies().onWritten(startNanos);

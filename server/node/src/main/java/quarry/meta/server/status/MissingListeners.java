@@ -2,7 +2,9 @@ package quarry.meta.server.status;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.protocol.wire.NodeAddress;
 
@@ -36,10 +38,15 @@ final class MissingListeners {
     }
   }
 
-  /** As of the last look. */
+  /** As of the last look. One that has come back at another address is not missing. */
   List<NodeAddress> missing() {
+    Set<String> present =
+        seen.values().stream()
+            .filter(each -> each.nanos() == lookedNanos)
+            .map(each -> each.listener().getId())
+            .collect(Collectors.toSet());
     return seen.values().stream()
-        .filter(each -> each.nanos() != lookedNanos)
+        .filter(each -> !present.contains(each.listener().getId()))
         .map(Seen::listener)
         .map(node -> NodeAddress.newBuilder().setId(node.getId()).setAddress(node.getAddress()))
         .map(NodeAddress.Builder::build)

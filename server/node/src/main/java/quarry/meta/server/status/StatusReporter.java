@@ -18,6 +18,7 @@ import quarry.meta.protocol.wire.CatchUpStatus;
 import quarry.meta.protocol.wire.ListenerStatus;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
+import quarry.meta.requests.ForwardedWrites;
 
 /** Describes this node, and says why it is not ready. Called on the core thread. */
 public final class StatusReporter {
@@ -26,10 +27,17 @@ public final class StatusReporter {
           + " from old disks. It keeps its data, which may be the last copy: save it with"
           + " 'backup --data-dir'. To join the voters' history, start it on an empty folder.";
 
+  /** One voter cannot tell which side is right. */
+  private static final String SPLIT_HISTORY =
+      "It and another voter hold different histories. It keeps its data, which may be the last"
+          + " copy. Change no folder until every voter runs, and 'status' names the outvoted ones.";
+
   private final String clusterId;
   private final Replica replica;
+  private final ForwardedWrites forwarded;
 
-  public StatusReporter(String clusterId, Replica replica) {
+  public StatusReporter(String clusterId, Replica replica, ForwardedWrites forwarded) {
+    this.forwarded = forwarded;
     this.clusterId = clusterId;
     this.replica = replica;
   }
@@ -51,13 +59,15 @@ public final class StatusReporter {
             .setFormatLevel(replica.formatLevel())
             .setNewestLevel(FormatLevel.NEWEST)
             .setJudgesRepeats(true)
+            .setForwardingProblem(forwarded.problem())
+            .setClockMs(System.currentTimeMillis())
             .setCommitIndex(status.commitIndex())
             .setAppliedIndex(self.getAppliedIndex())
             .setStalenessMs(TimeUnit.NANOSECONDS.toMillis(replica.gate().stalenessNanos()))
             .setParent(self.getParentId())
             .addAllChildren(status.children());
-    if (replica.gate().historyId() != 0) {
-      node.setHistoryId(HexFormat.of().toHexDigits(replica.gate().historyId()));
+    if (replica.historyId() != 0) {
+      node.setHistoryId(HexFormat.of().toHexDigits(replica.historyId()));
     }
     if (status.leader() != null) {
       node.setLeader(DiscoveryReplies.addressOf(status.leader()));
@@ -78,7 +88,7 @@ public final class StatusReporter {
       status.voters().forEach(v -> node.addVotersBuilder().setId(v.id()).setAddress(v.address()));
     }
     if (replica.holdsOtherHistory()) {
-      problem = OTHER_HISTORY;
+      problem = replica instanceof VoterReplica ? SPLIT_HISTORY : OTHER_HISTORY;
     }
     if (replica.isLeaving()) {
       problem = "It is stopping.";

@@ -26,6 +26,14 @@ class MissingListenersTest {
     assertThat(missingAt(100 * REMEMBERED_NANOS)).containsExactly("a", "b");
   }
 
+  @Test
+  void aListenerThatReturnsAtAnotherAddressIsNotMissing() {
+    missingAt(0, "a");
+    listeners.look(List.of(NodeInfo.newBuilder().setId("a").setAddress("new").build()), 1);
+
+    assertThat(listeners.missing()).isEmpty();
+  }
+
   private List<String> missingAt(long nanos, String... present) {
     listeners.look(
         Stream.of(present)
