@@ -17,3 +17,39 @@ Listeners with small heaps exited with `OutOfMemoryError` under valid requests. 
 - Each pinned page of buckets replays the whole `UsageJournal`.
 - ListBuckets' XML, forwarded `previous` records and a pin's settings are not reserved before they are made.
 - `Exporter` held every bucket's settings at once. That is fixed: `BucketSpool` keeps them on the disk. `import` still holds them all.
+
+## Fix
+
+Memory that callers or data can grow is reserved before it is allocated, or has a bound that follows from the heap.
+
+| What grew | Now | Test |
+|---|---|---|
+| Plain pages of one packet | `PlainAnswers` stops at 512 KiB, and drops a longer array | `FloodsTest` |
+| Reads that wait for the disk | `Call.hold` charges 1 KiB for a stat and 12 KiB for a list. A read whose caller has gone ends | `BatchedReadsTest` |
+| Totals of buckets | A pinned page keeps only its own buckets' notes. The shared map has a bound, past which reads do the same | `BucketUsageTest`, `FloodsTest` |
+| XML of buckets and uploads | It is held once, in pieces, and refused once it could never be sent | `XmlTest` |
+| Forwarded `previous` records | `Forwarder` reserves the worst case first | `ForwarderTest` |
+| Pins | They reserve their settings and splits. `PrefixSplits` counts keys without keeping them | `FloodsTest` |
+| Sessions' answers | `PackedSession` takes about 5 bytes for each, and only a leader unpacks them | `PackedSessionTest` |
+| Roots of runs | `Root` keeps at most a thousandth of a run's size, and a search reads the index pages in between | `SmallHeapTest` |
+| Heavy entries for children | `HeavyFeeds` gives them turns | `HeavyFeedsTest` |
+
+`FloodsTest` floods a voter of 256 MiB and a listener of 64 MiB with the shapes in `WorstShapes`, which does not compile if an operation or a kind of write lacks one. No format changed.
+
+## Cost
+
+- A listener of 64 MiB refuses a JSON batch with `returnPrevious` of over about 300 operations, however small its records are. It cannot know their size until the write has taken effect. Voters, and listeners of 256 MiB, take any batch.
+- Opening a pin reserves 1.2 MB, so a listener of 64 MiB opens about five at a time.
+- Where parting keys are long, a lookup through the index reads up to about seven more pages, and splits are coarser.
+- A relay of 64 MiB sends heavy entries to one child at a time, and a silent child delays its siblings by up to 2 s.
+
+## Not chosen
+
+- Letting the reply of `previous` overdraw the budget. The listener applies the same heavy entry at that moment, so the heap has no room.
+- Cutting each root key to the prefix that parts it from its neighbour. Names that share half of their length would still take 2% of the store.
+
+## What remains
+
+- `import` holds every bucket's settings at once.
+- `FloodsTest` uses only the native port, one shape at a time. Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB.
+- A waiting read keeps its view's write buffers, which nothing charges.
