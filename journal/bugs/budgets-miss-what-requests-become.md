@@ -12,7 +12,7 @@ Listeners with small heaps exited with `OutOfMemoryError` under valid requests. 
 ## Cause
 
 - Every replica keeps idle clients' unsettled answers in its heap, and `Run.readRoot` keeps each index page's first key. Nothing counts either.
-- Each `ChildFeed` fetches its own copy of a large entry. That case's control also lost listeners once, so it may have a second cause.
+- Each `ChildFeed` fetches its own copy of a large entry. Giving the feeds turns was not enough: a heap dump of a listener with no child showed a second such entry. `LogStart` read the log's oldest one, for its time, whenever the log was trimmed.
 - `PlainAnswers` limits pages in their grouped form, and `LoopReader` lets 8,192 reads wait, whatever the heap.
 - Each pinned page of buckets replays the whole `UsageJournal`.
 - ListBuckets' XML, forwarded `previous` records and a pin's settings are not reserved before they are made.
@@ -33,6 +33,7 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 | Sessions' answers | `PackedSession` takes about 5 bytes for each, and only a leader unpacks them | `PackedSessionTest` |
 | Roots of runs | `Root` keeps at most a thousandth of a run's size, and a search reads the index pages in between | `SmallHeapTest` |
 | Heavy entries for children | `HeavyFeeds` gives them turns | `HeavyFeedsTest` |
+| The log's oldest entry | `LogStart` passes over those that the heap has no room for, and reports the next one's time | `LogStartTest` |
 
 `FloodsTest` floods a voter of 256 MiB and a listener of 64 MiB with the shapes in `WorstShapes`, which does not compile if an operation or a kind of write lacks one. No format changed.
 
@@ -52,4 +53,5 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 
 - `import` holds every bucket's settings at once.
 - `FloodsTest` uses only the native port, one shape at a time. Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB.
+- `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.
 - A waiting read keeps its view's write buffers, which nothing charges.

@@ -140,7 +140,8 @@ final class ReplicaHost {
                 new LogRetention(config.tuning().logRetentionBytes()),
                 applier::flushedIndex,
                 replica,
-                config.self()));
+                config.self(),
+                sizing.changeEntryBytes()));
     LoadWatch loadWatch =
         openParts.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
     if (voter != null) {

@@ -8,6 +8,7 @@ import quarry.meta.namespace.codec.Payload;
 /** Finds the time of the oldest entry that the change stream can give. For the core thread. */
 final class LogStart {
   private final Log log;
+  private final long maxEntryBytes;
   private long baseIndex = -1;
 
   /** The entry to read next, or 0 once the time is known. Not every kind of entry has one. */
@@ -16,7 +17,9 @@ final class LogStart {
   private boolean reading;
   private volatile long timeMs;
 
-  LogStart(Log log) {
+  /** It passes over larger entries, for which the heap has no room beside one being applied. */
+  LogStart(Log log, long maxEntryBytes) {
+    this.maxEntryBytes = maxEntryBytes;
     this.log = log;
   }
 
@@ -34,7 +37,13 @@ final class LogStart {
       baseIndex = log.coldBaseIndex();
       nextIndex = baseIndex + 1;
     }
-    if (nextIndex > Math.min(appliedIndex, log.last().getIndex())) {
+    long lastIndex = Math.min(appliedIndex, log.last().getIndex());
+    while (nextIndex > log.base().getIndex()
+        && nextIndex <= lastIndex
+        && log.bytesUpTo(nextIndex) - log.bytesUpTo(nextIndex - 1) > maxEntryBytes) {
+      nextIndex++;
+    }
+    if (nextIndex > lastIndex) {
       timeMs = 0;
     } else if (nextIndex > log.base().getIndex()) {
       reading = true;

@@ -63,13 +63,14 @@ public final class SpaceWatch implements AutoCloseable {
       LogRetention retention,
       LongSupplier flushedIndex,
       Replica replica,
-      Peer self) {
+      Peer self,
+      long maxEntryBytes) {
     this.flushedIndex = flushedIndex;
     this.self = self;
     this.storage = storage;
     this.namespace = namespace;
     this.retention = retention;
-    this.logStart = new LogStart(storage.log());
+    this.logStart = new LogStart(storage.log(), maxEntryBytes);
     this.replica = replica;
   }
 
