@@ -12,32 +12,32 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A backup reports success although one of its writes failed](backup-reports-success-after-a-failed-write.md) |
 | fixed | [A batch that swapped two keys by copies lost one of them](batch-copies-a-changed-source.md) |
 | narrowed | [A batch that moved a multipart object had its blobs freed](batch-moves-lose-parts.md) |
-| open | [Some tools take one disk result for proof](disk-results-taken-for-proof.md) |
+| narrowed | [Some tools take one disk result for proof](disk-results-taken-for-proof.md) |
 | fixed | [The example's sweep deleted blobs that it had not named](example-sweeps-other-blobs.md) |
 | fixed | [A flipped bit in `identity` or `state/live` defeats a rescue](flipped-bit-in-a-small-file-defeats-the-rescue.md) |
 | fixed | [Forked workers' S3 writes were acknowledged and dropped](forked-workers-writes-are-dropped.md) |
 | fixed | [An `Idempotency-Key` was ignored below format level 3](idempotency-key-is-ignored-before-the-upgrade.md) |
 | fixed | [`import` frees the blob of a renamed object](import-frees-a-renamed-objects-blob.md) |
-| open | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
-| open | [`import` confuses two lives of a bucket](import-knows-buckets-by-name.md) |
+| fixed | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
+| fixed | [`import` confuses two lives of a bucket](import-knows-buckets-by-name.md) |
 | open | [`import` misorders rows and files that have no times](import-misorders-files-without-times.md) |
 | fixed | [`import` takes an object's time for the order of writes](import-takes-times-for-order.md) |
 | fixed | [A killed `rm -r` went on deleting](killed-command-goes-on.md) |
-| open | [Programs of 0.3.0 drop what they cannot see](old-programs-drop-what-they-cannot-see.md) |
+| narrowed | [Programs of 0.3.0 drop what they cannot see](old-programs-drop-what-they-cannot-see.md) |
 | fixed | [One failed read deletes a segment of the cold log](one-failed-read-deletes-a-cold-segment.md) |
 | fixed | [A rename through the proxy erases metadata and encryption](rename-erases-unknown-headers.md) |
 | fixed | [The S3 port judged copies and lists of etags by a stat](s3-port-judges-writes-by-a-stat.md) |
 | open | [Some S3 retries are made twice, or never settled](s3-retry-is-made-twice.md) |
 | fixed | [A power cut or one failed sync destroys a voter's store](torn-manifest-destroys-a-store.md) |
-| open | [Undoing a mass delete forgets buckets' properties, later deletes and other holders](undo-forgets-buckets-and-later-deletes.md) |
+| fixed | [Undoing a mass delete forgets buckets' properties, later deletes and other holders](undo-forgets-buckets-and-later-deletes.md) |
 | fixed | [An unfinished upload to S3 passes for a backup](unfinished-s3-upload-passes-for-a-backup.md) |
-| open | [Delta's `VACUUM` deletes the log of a table at a bucket's root](vacuum-at-a-buckets-root-deletes-the-log.md) |
-| open | [Voters serve an old log despite evidence of later writes](voters-ignore-evidence-of-later-writes.md) |
-| open | [A write that was meant for one cluster takes effect in another](write-reaches-another-cluster.md) |
+| fixed | [Delta's `VACUUM` deletes the log of a table at a bucket's root](vacuum-at-a-buckets-root-deletes-the-log.md) |
+| fixed | [Voters serve an old log despite evidence of later writes](voters-ignore-evidence-of-later-writes.md) |
+| narrowed | [A write that was meant for one cluster takes effect in another](write-reaches-another-cluster.md) |
 | fixed | [Undoing a mass delete lost parts and the bucket's properties](undone-delete-loses-blobs.md) |
 | fixed | [Undoing a mass delete took a later bucket's rules for blobs](undone-delete-takes-later-blob-rules.md) |
 | fixed | [Undoing a mass delete brought back a key that a batch had moved](undone-delete-shares-a-moved-blob.md) |
-| narrowed | [Undoing a mass delete guessed which deletes were moves](undone-delete-guesses-moves.md) |
+| fixed | [Undoing a mass delete guessed which deletes were moves](undone-delete-guesses-moves.md) |
 | fixed | [`import` dropped parts that had no count](import-drops-uncounted-parts.md) |
 | fixed | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
 | fixed | [A backup finished a half-written backup of any age](resumed-backup-has-any-age.md) |
@@ -99,14 +99,18 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A URL was taken for the name of a local folder](url-taken-for-a-folder.md) |
 | fixed | [An SDK's hidden retry was a new write](sdk-retry-is-a-new-write.md) |
 | fixed | [Versions repeat after all voters went back to old disks](versions-repeat-after-old-disks.md) |
+| fixed | [A copy takes the wrong source for a key with a space](copy-source-reads-a-plus-as-a-plus.md) |
+| open | [An S3 put that was refused takes effect during an upgrade](refused-put-takes-effect-in-an-upgrade.md) |
+| fixed | [A bucket that is made again loses its mark of shared blobs](removed-bucket-loses-its-mark.md) |
+| open | [A tenant can have another tenant's live location announced as free](tenant-announces-a-foreign-location.md) |
 
 ## Wrong answer
 
 | State | Bug |
 |---|---|
 | fixed | [An adopted log billed, or spoiled, time that it had not served](adopted-log-bills-time-it-did-not-serve.md) |
-| open | [The Java client misjudges a snapshot's or a stream's position](client-reports-false-positions.md) |
-| open | [`compare` misjudges times, and skips empty inventories](compare-misjudges-times-and-buckets.md) |
+| fixed | [The Java client misjudges a snapshot's or a stream's position](client-reports-false-positions.md) |
+| fixed | [`compare` misjudges times, and skips empty inventories](compare-misjudges-times-and-buckets.md) |
 | narrowed | [The connector answers for another store's bucket](connector-answers-for-another-store.md) |
 | fixed | [S3's date conditions were misread or dropped](date-conditions-are-misread.md) |
 | fixed | [The example store read an inline object as empty](example-reads-inline-objects-as-empty.md) |
@@ -115,7 +119,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An invented etag makes files unreadable](invented-etag.md) |
 | fixed | [A JSON session went backwards after an error](json-error-drops-the-session.md) |
 | fixed | [A jump of the log's time at an election left a wrong bill exact](jump-at-an-election-leaves-a-bill-exact.md) |
-| open | [Ledgerview misjudges damage to its database](ledgerview-misjudges-damage.md) |
+| fixed | [Ledgerview misjudges damage to its database](ledgerview-misjudges-damage.md) |
 | open | [Some answers through the proxy are not the store's](proxy-differs-from-the-store.md) |
 | fixed | [The proxy fails reads that Quarry would answer](proxy-passes-on-a-listeners-refusal.md) |
 | fixed | [A refused copy stopped readers of the change stream](refused-copy-marks-its-bucket.md) |
@@ -126,7 +130,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | open | [Some sound periods can never be billed](sound-periods-cannot-be-billed.md) |
 | fixed | [`verify --archive` proved a month that the archive doubted](verify-proves-a-doubted-month.md) |
 | fixed | [A listing of version 1 changes sides and skips keys](version-1-listing-changes-sides.md) |
-| open | [Wrong clocks are misjudged during an upgrade, or at an adoption](wrong-clocks-in-an-upgrade-or-adoption.md) |
+| fixed | [Wrong clocks are misjudged during an upgrade, or at an adoption](wrong-clocks-in-an-upgrade-or-adoption.md) |
 | fixed | [A filtered watch's cursor passes the rest of its entry](filtered-watch-passes-rest-of-entry.md) |
 | fixed | [A watch's cursor means another place under another credential](watch-cursor-depends-on-credential.md) |
 | fixed | [`watch` skips changes when it resumes inside an entry with another filter](watch-counts-changes-of-another-entry.md) |
@@ -176,6 +180,12 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [`voter lead` reported a handover that had failed](failed-handover-reported-as-done.md) |
 | fixed | [A standby mirror moved on rows that a restore had replaced](standby-misses-a-restore.md) |
 | fixed | [Repair billed an old cluster's last periods as zero](repair-bills-the-old-clusters-time-as-zero.md) |
+| fixed | [The connector misses a path that turns into a directory](connector-misses-a-changing-path.md) |
+| open | [A displaced record without its body passes for whole](displaced-record-passes-for-whole.md) |
+| fixed | [An old mirror left a wrong meter, whose bills passed for exact](old-mirror-leaves-a-wrong-meter.md) |
+| fixed | [A browser's reads through the proxy lacked the CORS headers](proxy-drops-cors-headers.md) |
+| fixed | [An S3 copy that was sent again names a later index](resent-copy-names-a-later-index.md) |
+| fixed | [A session goes back after it has read a resumed snapshot](session-goes-back-after-a-resumed-snapshot.md) |
 
 ## Security
 
@@ -184,13 +194,13 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An archive's manifest shows keys to every user](archive-manifest-shows-keys-to-every-user.md) |
 | fixed | [A flood of `/healthz` fails `/readyz`](flood-of-probes-fails-readiness.md) |
 | fixed | [HTTP/2 lets a caller with no key fill a node](http2-memory-outside-the-budget.md) |
-| open | [What a failed command leaves behind blocks later ones](interrupted-commands-block-later-ones.md) |
+| narrowed | [What a failed command leaves behind blocks later ones](interrupted-commands-block-later-ones.md) |
 | fixed | [A node keeps the field names of refused JSON requests](json-names-outlive-their-requests.md) |
 | fixed | [One token takes every connection, and keeps them when it is revoked](one-token-takes-every-connection.md) |
 | fixed | [One unsigned S3 request crashes a node](repeated-signed-header-crashes-a-node.md) |
-| open | [Revocations are learnt only once, or too late](revocations-are-learnt-once.md) |
+| fixed | [Revocations are learnt only once, or too late](revocations-are-learnt-once.md) |
 | fixed | [One tenant stalls or breaks the proxy's shared connections](tenant-breaks-the-proxys-shared-connections.md) |
-| open | [One tenant can fill pools and queues that all share](tenants-share-pools-and-queues.md) |
+| narrowed | [One tenant can fill pools and queues that all share](tenants-share-pools-and-queues.md) |
 | narrowed | [A node took another cluster's root secret](secret-names-no-cluster.md) |
 | fixed | [A node took another cluster's list of revocations](revocations-name-no-cluster.md) |
 | fixed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
@@ -206,6 +216,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One wrong clock stretched or ended a rotation's overlap](overlap-by-one-clock.md) |
 | fixed | [Revoked nodes and admins were obeyed after a crash of every voter](revocation-forgotten-after-crash.md) |
 | fixed | [The proxy let a key list what Quarry's policy hides from it](proxy-bypasses-quarrys-policies.md) |
+| fixed | [A peer that keeps changing its id grows a node's heap](verdicts-on-peers-are-never-forgotten.md) |
+| narrowed | [Every voter's pod can read every voter's key](voters-pods-share-their-keys.md) |
 
 ## Crash or hang
 
@@ -213,18 +225,18 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 |---|---|
 | open | [Budgets of memory miss what requests and data grow into](budgets-miss-what-requests-become.md) |
 | fixed | [A client kept the term of a lost branch](client-keeps-a-term-of-a-lost-branch.md) |
-| open | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
+| narrowed | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
 | open | [The connector stalls jobs that S3A could serve](connector-stalls-jobs.md) |
-| open | [A failed reload breaks the proxy's reads](failed-reload-breaks-the-proxys-reads.md) |
+| fixed | [A failed reload breaks the proxy's reads](failed-reload-breaks-the-proxys-reads.md) |
 | fixed | [Filling a listener exhausted the voters' heaps](filling-a-listener-exhausts-voters.md) |
 | fixed | [A flipped bit in a MANIFEST record's type hangs a voter](flipped-bit-hangs-a-voter.md) |
 | fixed | [`import` runs out of heap over records with much metadata](import-holds-too-many-stored-records.md) |
 | open | [A leader that accepts no new connection stops writes](leader-that-accepts-no-connection.md) |
-| open | [A sound listener waits behind hung or unreachable nodes](listener-waits-behind-failed-nodes.md) |
+| narrowed | [A sound listener waits behind hung or unreachable nodes](listener-waits-behind-failed-nodes.md) |
 | fixed | [Clients and listeners stayed with one address of a seed's name](one-address-of-a-seed-name.md) |
 | fixed | [One slow disk made elections endless](one-slow-disk-makes-elections-endless.md) |
 | fixed | [Writes that read ranges exhausted or stalled the leader](range-scans-exhaust-the-leader.md) |
-| open | [A redefined view is never swapped in](redefined-view-is-never-swapped-in.md) |
+| fixed | [A redefined view is never swapped in](redefined-view-is-never-swapped-in.md) |
 | fixed | [One refused call stopped a client's other writes](refused-call-stops-other-writes.md) |
 | fixed | [A reload crashes the proxy](reload-crashes-the-proxy.md) |
 | fixed | [A spare voter lifted the refusal of new keys](spare-voter-lifts-the-refusal-of-new-keys.md) |
@@ -236,7 +248,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A client's queued reads shut out its writes](queued-reads-shut-out-writes.md) |
 | fixed | [A quiet listener leaves a read unanswered](disk-read-is-never-submitted.md) |
 | fixed | [The smallest listener ran out of heap](smallest-listener-runs-out-of-heap.md) |
-| narrowed | [After many starts without a leader, `--trust-disk` has no effect](many-restarts-defeat-trust-disk.md) |
+| fixed | [After many starts without a leader, `--trust-disk` has no effect](many-restarts-defeat-trust-disk.md) |
 | fixed | [A small listener runs out of heap while it converts a store of 0.3.0](old-run-exhausts-small-heap.md) |
 | fixed | [On a nearly full disk, the old store's merge stops a listener before it can drop that store](old-stores-merge-delays-its-drop.md) |
 | fixed | [A listener with no room for a second copy fills its disk and stays down](listener-without-room-for-a-copy.md) |
@@ -311,29 +323,33 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A connection that was held up in a crowd stayed unread until its next reply](held-connection-stays-unread.md) |
 | fixed | [An emptied newcomer never voted for a trusted disk](emptied-newcomer-refuses-a-trusted-disk.md) |
 | fixed | [A dead leader's late messages kept a trusted disk from voting](late-messages-restart-the-wait-for-listeners.md) |
+| fixed | [`replace-authority` signs certificates that are refused](company-authority-is-not-tried.md) |
+| fixed | [A seed's dead addresses delayed a listener](dead-addresses-delay-a-listener.md) |
+| fixed | [`helm upgrade` replaces a voter while others are down](helm-replaces-a-voter-while-others-are-down.md) |
+| fixed | [One mistaken `--create` stopped a cluster in mid-upgrade](mistaken-create-raises-the-level.md) |
 
 ## Other
 
 | State | Bug |
 |---|---|
 | fixed | [A bad sector in an old segment stops a rescue](bad-sector-in-an-unneeded-segment-stops-the-rescue.md) |
-| open | [The Java client ignores its zone, and takes a distant node for silent](client-misjudges-distance.md) |
+| fixed | [The Java client ignores its zone, and takes a distant node for silent](client-misjudges-distance.md) |
 | fixed | [Commands that ask the leader gave up during an election](command-gives-up-in-an-election.md) |
-| open | [curl loses early refusals over HTTP/2](curl-loses-early-refusals-over-http2.md) |
-| open | [`status`, the status page and the alerts each misjudge health](each-display-judges-health-itself.md) |
+| fixed | [curl loses early refusals over HTTP/2](curl-loses-early-refusals-over-http2.md) |
+| fixed | [`status`, the status page and the alerts each misjudge health](each-display-judges-health-itself.md) |
 | fixed | [One failed HTTP/2 stream ends the others](failed-stream-ends-its-connection.md) |
 | fixed | [HAProxy 3.3 cannot verify listeners](new-haproxy-cannot-verify-listeners.md) |
 | fixed | [A fault in one period kept later ones from being repaired](one-fault-keeps-later-periods-incomplete.md) |
 | fixed | [A pause under a leader with a slow clock was logged as a jump](pause-logged-as-a-jump.md) |
 | fixed | [One exception ended a periodic task in silence](periodic-tasks-die-in-silence.md) |
-| open | [The archiver and `renew` hide lasting failures](tools-hide-lasting-failures.md) |
+| fixed | [The archiver and `renew` hide lasting failures](tools-hide-lasting-failures.md) |
 | fixed | [An upgrade moves JSON programs to HTTP/2, where they fail](upgrade-moves-programs-to-http2.md) |
-| open | [Some valid work is refused](valid-work-is-refused.md) |
+| fixed | [Some valid work is refused](valid-work-is-refused.md) |
 | open | [Moved and removed voters leave stale state](voters-addresses-go-stale.md) |
 | fixed | [A stopping voter dropped HTTP requests](stopping-voter-drops-requests.md) |
 | fixed | [`upgrade` called a listener old that had just moved](upgrade-calls-moved-listener-old.md) |
 | fixed | [A copy in the old format can be far larger than its estimate](old-format-copy-exceeds-estimate.md) |
-| open | [`import` refuses an object with very many parts and long locations](import-refuses-the-largest-multipart-objects.md) |
+| fixed | [`import` refuses an object with very many parts and long locations](import-refuses-the-largest-multipart-objects.md) |
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
 | narrowed | [A fifth of reads go on failing after a long surge](reads-fail-after-a-long-surge.md) |
 | open | [A restarted one-core listener takes up to a minute to serve](restarted-small-listener-is-slow-to-serve.md) |
@@ -366,3 +382,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [`import` refuses a gzip file that is padded with zeros](padded-gzip-refused.md) |
 | fixed | [`import` stopped for good on a batch that was refused](import-aborts-on-refused-batch.md) |
 | fixed | [`import` takes an export of an earlier history for the cluster's own](export-of-earlier-history-taken-for-own.md) |
+| fixed | [Copies by AWS CLI 2.36 are refused](aws-cli-copies-are-refused.md) |
+| fixed | [A batch that drops one part is refused as dropping over 10,000](batch-that-drops-one-part-is-refused.md) |
+| open | [The example store keeps dead blobs after a restore](example-store-leaks-after-a-restore.md) |
+| fixed | [A stopping leader handed over to the slowest voter](handover-to-the-slowest-voter.md) |
+| fixed | [Two kinds of valid batch are always refused](two-kinds-of-batch-are-always-refused.md) |

@@ -1,7 +1,7 @@
 # Some valid work is refused
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the commands, imports and upgrades
 - **Cases:** client/filtered-watch-cannot-resume-from-its-cursor, client/copy-if-absent-cannot-be-run-again, client/folder-with-marker-cannot-go-to-bucket-root, testing/cases/import/changes-that-fit-the-quota-are-refused, history/short-disk-refuses-rename-over-multipart-object, upgrade/read-only-role-cannot-bill-after-upgrade
 
