@@ -33,4 +33,4 @@ Receivers that recover together share their source's rate with those that came m
 
 ## What remains
 
-The first hung source still costs 60 s. A seed's dead addresses still delay a listener.
+The first hung source still costs 60 s. A seed's dead addresses [no longer delay a listener](dead-addresses-delay-a-listener.md), but by reading they can still delay a new client.
