@@ -29,8 +29,8 @@ A higher limit for such a put would make entries of 28 MB, which every listener 
 
 ## Cost
 
-Such an object takes a write for each part, and counts towards a quota beside the object that it replaces. An import that is killed meanwhile leaves an open upload, which `upload list` shows.
-Abort it once the row is imported, when the object holds its blobs. A leader of 0.4.0 still refuses the row.
+Such an object takes a write for each part, and counts towards a quota beside the object that it replaces.
+The first form of this fix [left its upload behind](import-leaves-its-upload-behind.md). A leader of 0.4.0 still refuses the row.
 
 ## Tests
 

@@ -1,11 +1,7 @@
 package quarry.meta.client;
 
 import com.google.protobuf.Parser;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import quarry.meta.protocol.wire.AbortUpload;
-import quarry.meta.protocol.wire.Batch;
-import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.BeginUpload;
 import quarry.meta.protocol.wire.ListParts;
 import quarry.meta.protocol.wire.ListUploads;
@@ -23,8 +19,6 @@ import quarry.meta.protocol.wire.Write;
  * is completed or aborted. Needs format level 3. Thread-safe.
  */
 public final class Uploads {
-  private static final int PARTS_IN_FLIGHT = 100;
-
   private final Scope scope;
   private final long pinId;
 
@@ -63,43 +57,20 @@ public final class Uploads {
 
   /**
    * For imports: makes a put that lists more parts than one write holds. They go into an upload,
-   * which the put then ends, under its own conditions. A refusal aborts the upload, and any other
-   * failure may leave it open. Needs a leader of release 0.5.0.
+   * which the put then ends, under its own conditions. A refusal aborts the upload. Any other
+   * failure may leave it open, and the next call with these parts goes on with it. Needs a leader
+   * of release 0.5.0.
    */
   public Receipt putInSteps(String bucket, PutOp put) {
-    ObjectRecord record = put.wire.getRecord();
-    List<Part> parts = record.getPartListList();
-    Upload upload =
-        begin(
-            bucket,
-            PutOp.of(record.getKey().toStringUtf8(), 0, "").storageClass(record.getStorageClass()));
-    try {
-      for (int from = 0; from < parts.size(); from += PARTS_IN_FLIGHT) {
-        putParts(upload, parts.subList(from, Math.min(parts.size(), from + PARTS_IN_FLIGHT)));
-      }
-      Put.Builder last = put.wire.toBuilder();
-      last.getRecordBuilder().clearPartList().setUploadId(upload.id()).setPartCount(parts.size());
-      Batch.Builder batch = Batch.newBuilder().addOps(BatchOp.newBuilder().setPut(last));
-      return write(WriteCalls.to(bucket).setBatch(batch));
-    } catch (OutcomeUnknownException | UnavailableException e) {
-      throw e;
-    } catch (QuarryException refusal) {
-      try {
-        abort(upload);
-      } catch (QuarryException e) {
-        refusal.addSuppressed(e);
-      }
-      throw refusal;
-    }
+    return new SteppedPut(scope, bucket, put.wire).run();
   }
 
-  private void putParts(Upload upload, List<Part> parts) {
-    List<CompletableFuture<Receipt>> sent =
-        parts.stream().map(part -> new AsyncSession(scope).write(partWrite(upload, part))).toList();
-    sent.forEach(each -> scope.await(() -> each));
+  /** Whether {@link #putInSteps} has left an upload open for this put. */
+  public boolean isBegunInSteps(String bucket, PutOp put) {
+    return new SteppedPut(scope, bucket, put.wire).findUpload() != null;
   }
 
-  private static Write.Builder partWrite(Upload upload, Part part) {
+  static Write.Builder partWrite(Upload upload, Part part) {
     return WriteCalls.to(upload.bucket())
         .setPutPart(
             PutPart.newBuilder()

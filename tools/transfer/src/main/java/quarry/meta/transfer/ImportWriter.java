@@ -133,7 +133,9 @@ final class ImportWriter {
   }
 
   private static boolean isRace(ErrorCode code) {
-    return code == ErrorCode.PRECONDITION_FAILED || code == ErrorCode.NO_SUCH_KEY;
+    return code == ErrorCode.PRECONDITION_FAILED
+        || code == ErrorCode.NO_SUCH_KEY
+        || code == ErrorCode.NO_SUCH_UPLOAD;
   }
 
   /** Hands over what was set aside. Call it while no batch is under way. */

@@ -40,7 +40,12 @@ final class LargeObjects {
       CompletableFuture<Receipt> whole, QuarryClient client, String bucket, PutOp put) {
     if (!(whole.handle((_, thrown) -> thrown).join() instanceof QuarryException refusal)) {
       return whole.join();
-    } else if (refusal.code() != ErrorCode.INVALID_ARGUMENT || refusal.isUnknownStorageClass()) {
+    }
+    boolean isTooLarge =
+        refusal.code() == ErrorCode.INVALID_ARGUMENT && !refusal.isUnknownStorageClass();
+    // The upload of an interrupted import may itself be what fills the quota.
+    if (!isTooLarge
+        && !(refusal.isQuotaExceeded() && client.uploads().isBegunInSteps(bucket, put))) {
       throw refusal;
     }
     return client.uploads().putInSteps(bucket, put);
