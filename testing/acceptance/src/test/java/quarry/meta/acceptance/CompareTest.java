@@ -217,6 +217,27 @@ class CompareTest {
   }
 
   @Test
+  void theTimeOfAnImportExcusesNoUnlistedKey() throws IOException {
+    Instant asOf = beginInventory();
+    Path stale = Files.writeString(dir.resolve("stale.csv"), "key,size\ngone,1\n");
+    cli.ok("import", stale, "--bucket", bucket, "--state-dir", dir);
+
+    assertThat(run(manifest(bucket, asOf)).out()).contains("1 different");
+  }
+
+  @Test
+  void aBodyIsCompared() throws IOException {
+    String row = "{\"key\":\"a\",\"size\":1,\"modifiedMs\":5,\"body\":\"%s\"}";
+    Path stored = Files.writeString(dir.resolve("stored.jsonl"), row.formatted("eA=="));
+    Path other = Files.writeString(dir.resolve("other.jsonl"), row.formatted("eQ=="));
+    cli.ok("import", stored, "--bucket", bucket, "--state-dir", dir);
+    Instant asOf = beginInventory();
+
+    assertThat(run(stored, "--bucket", bucket, "--as-of", asOf).out()).contains("1 the same");
+    assertThat(run(other, "--bucket", bucket, "--as-of", asOf).err()).contains("another body");
+  }
+
+  @Test
   void aLogThatIsBeingTrimmedGivesTheVerdictsThatItCan() throws Exception {
     ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
     try (LocalCluster small =

@@ -89,6 +89,10 @@ class ImportModelTest {
     return IntStream.range(0, 20);
   }
 
+  static IntStream evenSeeds() {
+    return seeds().filter(seed -> seed % 2 == 0);
+  }
+
   static IntStream fewSeeds() {
     return IntStream.range(0, 8);
   }
@@ -97,8 +101,18 @@ class ImportModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aLiveMigrationEndsRightAndUndoesNoClientsWrite(int seed) throws IOException {
+    migrate(seed, seed % 2 == 0 ? 1 : 1000, seed % 2 == 0);
+  }
+
+  /** The even seeds again, with outdated rows that read as undeletes, and so may be reported. */
+  @ParameterizedTest
+  @MethodSource("evenSeeds")
+  void aLiveMigrationFromPlainRowsEndsRight(int seed) throws IOException {
+    migrate(seed, 1, false);
+  }
+
+  private void migrate(int seed, int unitMs, boolean provesOrder) throws IOException {
     Random random = new Random(seed);
-    int unitMs = seed % 2 == 0 ? 1 : 1000;
     client.createBucket(bucket, BucketUpdate.of().countBlobs(true));
     ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
     long sinceMs = client.migrations().begin(bucket).toEpochMilli();
@@ -119,7 +133,7 @@ class ImportModelTest {
       Collections.shuffle(files, random);
       List<Path> paths = new ArrayList<>();
       for (List<Event> file : files) {
-        paths.add(lines(file, unitMs, unitMs == 1 ? outdated(file, store) : Set.of()));
+        paths.add(lines(file, unitMs, provesOrder ? outdated(file, store) : Set.of()));
       }
       Map<String, Item> before = records();
 
@@ -137,7 +151,7 @@ class ImportModelTest {
       }
     }
     unsettled.removeAll(ofClients);
-    if (unitMs == 1) {
+    if (provesOrder) {
       assertThat(unsettled).as("exact times settle everything, but %s", notices).isEmpty();
       assertThat(records().values().stream().flatMap(item -> item.blobs().stream()))
           .doesNotContainAnyElementsOf(freed(stream));

@@ -21,14 +21,22 @@ final class CsvRows implements RowReader {
   /** What spreadsheets and people call that line, perhaps with a count: "Total (3 objects):". */
   private static final Pattern TOTALS =
       Pattern.compile(
-          "(.+ (totals?|ergebnis)|sum of .+|(grand"
-              + " |sub-?)?(totals?|totale|totaal|sum|summe|suma|somme"
-              + "|gesamt(summe|ergebnis)?|ergebnis|итого|всего|合計|合计|總計|总计|総計|합계)( size| bytes|"
-              + " geral| g[eé]n[eé]ral)?):?( \\(.*\\):?)?",
+          "(grand |sub-?)?(totals?|totale|totaal|sum|summe|suma|somme"
+              + "|gesamt(summe|ergebnis)?|ergebnis|итого|всего|合計|合计|總計|总计|総計|합계)"
+              + "( size| bytes| geral| g[eé]n[eé]ral)?:?( \\(.*\\):?)?",
           Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
 
-  /** How databases and scripts write a missing value. */
-  private static final Set<String> NULLS = Set.of("NULL", "null", "None", "\\N", "NaN", "<NA>");
+  /** A pivot table's labels. Objects have such names too, but a subtotal has no time. */
+  private static final Pattern SUBTOTALS =
+      Pattern.compile(
+          "(.+ (totals?|ergebnis)|sum of .+):?( \\(.*\\):?)?", Pattern.CASE_INSENSITIVE);
+
+  private static final Set<ImportColumn> TIMES =
+      Set.of(ImportColumn.MODIFIED, ImportColumn.MODIFIED_UTC, ImportColumn.MODIFIED_MS);
+
+  /** How databases, spreadsheets and scripts write a missing value. */
+  private static final Pattern NULLS =
+      Pattern.compile("(?i:null|\\(null\\)|nan|#?n/a)|None|\\\\N|NA|<NA>|undefined");
 
   /** The columns in which such a word would pass for a value. */
   private static final Set<ImportColumn> FREE_TEXT =
@@ -128,7 +136,7 @@ final class CsvRows implements RowReader {
       // CSV cannot tell an empty field from a missing one.
       if (column != null && !fields[i].isEmpty()) {
         row.set(column, fields[i]);
-        if (FREE_TEXT.contains(column) && NULLS.contains(row.text(column))) {
+        if (FREE_TEXT.contains(column) && NULLS.matcher(row.text(column)).matches()) {
           throw new BadRow(
               Texts.quote(fields[i])
                   + " may stand for a missing value; if so, leave the field empty");
@@ -147,7 +155,10 @@ final class CsvRows implements RowReader {
   private static boolean isLineOfTotals(ImportRow row) {
     ImportColumn label =
         row.exact(ImportColumn.KEY) != null ? ImportColumn.KEY : ImportColumn.BUCKET;
-    return row.text(ImportColumn.ETAG).isEmpty() && TOTALS.matcher(row.text(label)).matches();
+    return row.text(ImportColumn.ETAG).isEmpty()
+        && (TOTALS.matcher(row.text(label)).matches()
+            || (TIMES.stream().allMatch(time -> row.text(time).isEmpty())
+                && SUBTOTALS.matcher(row.text(label)).matches()));
   }
 
   private static boolean isBlankFrom(String[] fields, int first) {

@@ -62,7 +62,11 @@ public final class FileLoad implements BulkSource {
     this.scratch = scratch;
     this.observer = observer;
     classes.addAll(moreClasses);
-    long latest = sources.stream().mapToLong(Source::asOfMs).max().orElse(options.asOfMs());
+    long latest =
+        sources.stream()
+            .mapToLong(source -> source.begun().latestMs())
+            .max()
+            .orElse(options.asOfMs());
     if (latest > 0) {
       this.asOfMs = latest;
     } else if (fallback != null) {
@@ -176,12 +180,12 @@ public final class FileLoad implements BulkSource {
 
   private static Settlement.@Nullable Winner settle(KeyRows key, ImportCounts counts) {
     // A load must be given a time whatever its files are, so that time orders none of them.
-    long newestFileMs = key.inOrder().getLast().asOfMs();
+    long newestFileMs = key.inOrder().getLast().fileMs();
     Settlement.Evidence evidence =
         new Settlement.Evidence() {
           @Override
           public boolean isEarlier(Row row) {
-            return newestFileMs != 0 && row.asOfMs() == newestFileMs;
+            return newestFileMs != 0 && row.fileMs() == newestFileMs;
           }
         };
     Settlement settlement = Settlement.of(null, key, evidence, false);

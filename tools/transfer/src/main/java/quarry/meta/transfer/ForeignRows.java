@@ -37,7 +37,8 @@ final class ForeignRows {
     this.exports = exports;
     this.logged = logged;
     this.wholeLog = logged == null ? null : logged.ofBucketsFromTheStart();
-    this.earliestFileMs = inputs.stream().mapToLong(Input::asOfMs).min().orElse(0);
+    this.earliestFileMs =
+        inputs.stream().mapToLong(input -> input.begun().earliestMs()).min().orElse(0);
   }
 
   /** Whether these rules decide if the row may take a free key. */
@@ -108,15 +109,17 @@ final class ForeignRows {
    */
   boolean isFromAfter(Row row, long version, DeleteTracking tracking) {
     return options.reclassify()
-        || (version < tracking.getVersion() && timeProblem(row.asOfMs(), tracking) == null);
+        || (version < tracking.getVersion()
+            && timeProblem(row.begun().earliestMs(), tracking) == null);
   }
 
   /** Returns why tombstones may lack a delete that the row has not seen, or null. */
   private @Nullable String doubtOf(String bucket, Row row, DeleteTracking tracking) {
     return switch (tracking.getState()) {
-      case NO_DELETES, MARKERS_ONLY -> doubtOfEarlierBucket(bucket, row.asOfMs(), tracking);
+      case NO_DELETES, MARKERS_ONLY ->
+          doubtOfEarlierBucket(bucket, row.begun().earliestMs(), tracking);
       case MIGRATING -> {
-        String problem = timeProblem(row.asOfMs(), tracking);
+        String problem = timeProblem(row.begun().earliestMs(), tracking);
         yield problem == null
             ? null
             : "deletes from %s are known only since its migration began at %s, and %s"

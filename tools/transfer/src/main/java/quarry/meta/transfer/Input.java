@@ -17,7 +17,6 @@ import quarry.meta.protocol.Texts;
  * @param encoding unless it has a byte-order mark
  * @param schema the columns of an inventory's data file, which has no header; otherwise empty
  * @param md5 what the file must hash to, or empty
- * @param asOfMs when its source began to write it, or 0 if that is unknown
  */
 record Input(
     Path file,
@@ -25,7 +24,7 @@ record Input(
     Charset encoding,
     List<String> schema,
     String md5,
-    long asOfMs) {
+    Begun begun) {
   private static final int GZIP_FIRST_BYTE = 0x1f;
 
   /** Checks the file against its manifest, before any of its rows is believed. */

@@ -45,7 +45,7 @@ final class InputReader {
     try (SortedInput.FileRows sorted = target.open(file);
         TextFile text = TextFile.open(input.file(), input.encoding())) {
       RowGroups groups =
-          new RowGroups(new RowDecoder(options, input.asOfMs()), sorted, decoders, this::report);
+          new RowGroups(new RowDecoder(options, input.begun()), sorted, decoders, this::report);
       RowReader rows = open(input, text);
       long count = 0;
       long shownBytes = 0;

@@ -50,6 +50,7 @@ final class Inventory {
     }
     long statedMs = timeOf(manifestFile, manifest);
     long asOfMs = LongStream.of(statedMs, givenAsOfMs).filter(time -> time != 0).min().orElse(0);
+    Begun begun = new Begun(asOfMs, Math.max(asOfMs, statedMs));
     List<Input> inputs = new ArrayList<>();
     for (JsonNode entry : manifest.path("files")) {
       Path data = locate(manifestFile, entry.path("key").asText());
@@ -60,10 +61,9 @@ final class Inventory {
               UTF_8,
               schema,
               entry.path("MD5checksum").asText(""),
-              asOfMs));
+              begun));
     }
-    return new Source(
-        manifestFile, true, manifest.path("sourceBucket").textValue(), statedMs, asOfMs, inputs);
+    return new Source(manifestFile, true, manifest.path("sourceBucket").textValue(), begun, inputs);
   }
 
   private static long timeOf(Path manifestFile, JsonNode manifest) {

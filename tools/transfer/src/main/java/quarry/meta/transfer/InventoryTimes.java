@@ -82,7 +82,7 @@ final class InventoryTimes {
   }
 
   private static void requireNoLaterRow(Source source, long latestMs) {
-    if (latestMs > Math.max(source.asOfMs(), source.statedMs()) + LONGEST.toMillis()) {
+    if (latestMs > source.begun().latestMs() + LONGEST.toMillis()) {
       throw new IllegalArgumentException(
           "%s cannot have been begun at %s, since it has a row from %s"
               .formatted(

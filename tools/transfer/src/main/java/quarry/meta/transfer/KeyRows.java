@@ -60,7 +60,7 @@ record KeyRows(List<Row> rows, boolean found) {
   Row newest() {
     Row last = inOrder().getLast();
     Row later = rows.size() == 1 ? null : listedAfter(last.state(), _ -> false);
-    return later != null && later.asOfMs() > last.asOfMs() ? later : last;
+    return later != null && later.fileMs() > last.fileMs() ? later : last;
   }
 
   /**
@@ -79,13 +79,13 @@ record KeyRows(List<Row> rows, boolean found) {
     for (Row row : inOrder().reversed()) {
       if (!(RowOutcome.of(row, present) instanceof RowOutcome.Superseded)) {
         confirming.add(row.place().file());
-        confirmedMs = Math.max(confirmedMs, row.asOfMs());
+        confirmedMs = Math.max(confirmedMs, row.fileMs());
       } else if (!confirming.contains(row.place().file())
-          && row.asOfMs() >= confirmedMs
-          && (row.asOfMs() != 0 || confirming.isEmpty())
+          && row.fileMs() >= confirmedMs
+          && (row.fileMs() != 0 || confirming.isEmpty())
           && row.mayHoldAfter(state.arrivalMs())
           && !isEarlier.test(row)
-          && (latest == null || row.asOfMs() > latest.asOfMs())) {
+          && (latest == null || row.fileMs() > latest.fileMs())) {
         latest = row;
       }
     }

@@ -49,6 +49,8 @@ record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
     long arrivalMs = arrivalMs(recorded);
     if (arrivalMs < asOfMs) {
       return new Verdicts(DIFFERENT, DIFFERENT);
+    } else if (!isFromAfter(recorded, asOfMs)) {
+      return new Verdicts(DIFFERENT, UNDECIDED); // Only the log can tell a rename from an import.
     }
     // If the store's clock is ahead, the log has the write before the inventory's time.
     return new Verdicts(
@@ -56,8 +58,13 @@ record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
         Age.isInFuture(Instant.ofEpochMilli(arrivalMs)) ? UNDECIDED : CHANGED);
   }
 
+  /** An import's own time, which it gives to a row that has none, does not count. */
+  static boolean isFromAfter(ObjectRecord record, long asOfMs) {
+    return arrivalMs(record) >= asOfMs && record.getPlacedMs() != KeyState.PLACED_EARLIER;
+  }
+
   /** When its key took it, as far as the record shows. */
-  static long arrivalMs(ObjectRecord record) {
+  private static long arrivalMs(ObjectRecord record) {
     return Math.max(record.getModifiedMs(), record.getPlacedMs());
   }
 
@@ -81,7 +88,7 @@ record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
     } else if (!recorded.getUserMetadataList().containsAll(listed.getUserMetadataList())
         || (isWhole && recorded.getUserMetadataCount() != listed.getUserMetadataCount())) {
       return "has other user metadata in the inventory";
-    } else if (listed.getPartListCount() > 0
+    } else if ((isWhole || listed.getPartListCount() > 0)
         && listed.getPartListCount() != recorded.getPartCount()) {
       return "has another number of parts in the inventory";
     } else if (recorded.getPartListCount() > 0
@@ -93,6 +100,9 @@ record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
     } else if ((isWhole || !listed.getAttributes().isEmpty())
         && !listed.getAttributes().equals(recorded.getAttributes())) {
       return "has other attributes in the inventory";
+    } else if ((isWhole || listed.hasBody())
+        && !row.state().hasBodyOf(row.state().with(recorded))) {
+      return "has another body in the inventory";
     }
     return null;
   }

@@ -81,7 +81,7 @@ final class Mismatches {
   private static boolean explains(Change change, Pending found) {
     if (found.mismatch.listed() == null) {
       // No put of an old record does, since an import may have just brought back a deleted key.
-      return change.hasAfter() && Mismatch.arrivalMs(change.getAfter()) >= found.counts.asOfMs;
+      return change.hasAfter() && Mismatch.isFromAfter(change.getAfter(), found.counts.asOfMs);
     }
     return (change.hasBefore() && found.mismatch.isExplainedBy(change.getBefore()))
         || (change.hasAfter() && found.mismatch.isExplainedBy(change.getAfter()));

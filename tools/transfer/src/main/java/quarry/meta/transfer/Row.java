@@ -7,9 +7,14 @@ import org.jspecify.annotations.Nullable;
  * A good row of an object or a delete marker.
  *
  * @param export the export that it is part of, if any. Its class is then no typing mistake
- * @param asOfMs when its file was begun, or 0 if that is unknown
+ * @param begun the time of its file
  */
-record Row(Place place, KeyState state, ExportFormat.@Nullable Origin export, long asOfMs) {
+record Row(Place place, KeyState state, ExportFormat.@Nullable Origin export, Begun begun) {
+  /** The time by which files are ordered, or 0 if its file has none. */
+  long fileMs() {
+    return begun.latestMs();
+  }
+
   /** Whether it says when the key took its state, and not only when the data was written. */
   boolean givesArrival() {
     return state.record().getPlacedMs() > KeyState.PLACED_EARLIER;
@@ -17,12 +22,15 @@ record Row(Place place, KeyState state, ExportFormat.@Nullable Origin export, lo
 
   /** For a row without a time: one at which the key had its state, or 0 if none is known. */
   long standInMs() {
-    long timeMs = givesArrival() ? state.record().getPlacedMs() : asOfMs;
+    long knownMs = begun.earliestMs() == begun.latestMs() ? fileMs() : 0;
+    long timeMs = givesArrival() ? state.record().getPlacedMs() : knownMs;
     return Age.isInFuture(Instant.ofEpochMilli(timeMs)) ? 0 : timeMs;
   }
 
   /** Whether there is a sign that the key had the row's state after this time. */
   boolean mayHoldAfter(long timeMs) {
-    return export == null ? asOfMs > timeMs && !givesArrival() : asOfMs > timeMs || asOfMs == 0;
+    return export == null
+        ? fileMs() > timeMs && !givesArrival()
+        : fileMs() > timeMs || fileMs() == 0;
   }
 }

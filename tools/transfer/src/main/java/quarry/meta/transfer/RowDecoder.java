@@ -33,11 +33,10 @@ import quarry.meta.protocol.wire.Write;
  */
 final class RowDecoder {
   private final ImportOptions options;
-  private final long asOfMs;
+  private final Begun begun;
 
-  /** Takes the time at which the rows' file was begun, or 0. */
-  RowDecoder(ImportOptions options, long asOfMs) {
-    this.asOfMs = asOfMs;
+  RowDecoder(ImportOptions options, Begun begun) {
+    this.begun = begun;
     this.options = options;
   }
 
@@ -69,7 +68,7 @@ final class RowDecoder {
     KeyState state = dated(row, record, deleted);
     Put put = Put.newBuilder().setRecord(state.record()).setKeepModified(state.dated()).build();
     check(Validation.check(bucket, put));
-    Row good = new Row(place, state, row.export, asOfMs);
+    Row good = new Row(place, state, row.export, begun);
     return input -> input.add(bucket, good);
   }
 

@@ -52,7 +52,7 @@ sealed interface RowOutcome {
 
   /** The delete has the log's time and the row has the store's, so a later row does not win. */
   private static RowOutcome afterClientsDelete(Row row, long deletedMs) {
-    long rowMs = row.state().dated() ? row.state().arrivalMs() : row.asOfMs();
+    long rowMs = row.state().dated() ? row.state().arrivalMs() : row.fileMs();
     return rowMs <= deletedMs
         ? new Superseded()
         : new Unsettled(

@@ -13,13 +13,13 @@ import quarry.meta.sort.StableSort;
 /** The form in which rows are sorted. It leaves out the key, which the sort has. Thread-safe. */
 final class RowPacking {
   /** What many rows have in common, and is kept in memory. */
-  private record Source(Path file, ExportFormat.@Nullable Origin export, long asOfMs) {}
+  private record Source(Path file, ExportFormat.@Nullable Origin export, Begun begun) {}
 
   private final List<Source> sources = new CopyOnWriteArrayList<>();
 
   /** Returns a number for the rows that are of the same file and export as this one. */
   synchronized int addSourceOf(Row row) {
-    sources.add(new Source(row.place().file(), row.export(), row.asOfMs()));
+    sources.add(new Source(row.place().file(), row.export(), row.begun()));
     return sources.size() - 1;
   }
 
@@ -46,6 +46,6 @@ final class RowPacking {
     boolean toTheMinute = in.readBool();
     ObjectRecord record = ObjectRecord.newBuilder().mergeFrom(in).setKey(value.key()).build();
     return new Row(
-        place, new KeyState(record, dated, deleted, toTheMinute), source.export, source.asOfMs);
+        place, new KeyState(record, dated, deleted, toTheMinute), source.export, source.begun);
   }
 }

@@ -14,24 +14,22 @@ import quarry.meta.files.Presence;
  * A file that a command names, with what is known of it alone.
  *
  * @param bucket the one that a manifest says it lists
- * @param statedMs the time in a manifest, or else 0
- * @param asOfMs the earlier of that and the user's time, or 0 if there is neither
  * @param inputs the file itself, or a manifest's data files
  */
 record Source(
-    Path file,
-    boolean isManifest,
-    @Nullable String bucket,
-    long statedMs,
-    long asOfMs,
-    List<Input> inputs) {
+    Path file, boolean isManifest, @Nullable String bucket, Begun begun, List<Input> inputs) {
+  /** The earlier of its manifest's time and the user's, or 0 if there is neither. */
+  long asOfMs() {
+    return begun.earliestMs();
+  }
+
   /** Returns them in the order in which they count. */
   static List<Source> resolveAll(List<Path> files, ImportOptions options, Observer observer)
       throws IOException {
     List<Source> sources = new ArrayList<>();
     for (Path file : files) {
       Source source = resolve(file, options, files.size() == 1);
-      if (source.asOfMs < options.asOfMs()) {
+      if (source.asOfMs() < options.asOfMs()) {
         observer.onNotice(file + ": using its own time, which is earlier than --as-of");
       }
       if (source.inputs.isEmpty()) {
@@ -40,8 +38,8 @@ record Source(
       sources.add(source);
     }
     // Of two classes that one object has at the same time, the later file's wins.
-    if (sources.stream().allMatch(source -> source.asOfMs != 0)) {
-      sources.sort(Comparator.comparingLong(source -> Math.max(source.asOfMs, source.statedMs)));
+    if (sources.stream().allMatch(source -> source.asOfMs() != 0)) {
+      sources.sort(Comparator.comparingLong(source -> source.begun.latestMs()));
     }
     return sources;
   }
@@ -61,8 +59,9 @@ record Source(
       return Inventory.read(file, options.asOfMs());
     }
     Charset encoding = Encodings.of(file, options.encoding(), isAlone);
-    Input input = new Input(file, format, encoding, List.of(), "", options.asOfMs());
-    return new Source(file, false, null, 0, options.asOfMs(), List.of(input));
+    Begun begun = Begun.at(options.asOfMs());
+    Input input = new Input(file, format, encoding, List.of(), "", begun);
+    return new Source(file, false, null, begun, List.of(input));
   }
 
   private static ImportOptions.Format formatOf(Path file) {

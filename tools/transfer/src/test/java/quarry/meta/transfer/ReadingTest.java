@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -316,6 +317,27 @@ class ReadingTest {
   }
 
   @Test
+  void anEarlierGivenTimeDoesNotHideAManifestsRename() throws IOException {
+    Path first = manifestOf("2025-03-02T10:00:00Z", "logs,a,2,2025-03-01T10:00:01Z");
+    Path second = manifestOf("2025-03-03T10:00:00Z", "logs,a,1,2025-01-01T10:00:01Z");
+    Instant given = Instant.parse("2025-02-01T10:00:00Z");
+
+    assertThat(read(ImportOptions.DEFAULTS.withAge(given, false), first, second)).isEmpty();
+    assertThat(notices).anyMatch(notice -> notice.contains("the file may be later still"));
+  }
+
+  private Path manifestOf(String time, String row) throws IOException {
+    Path data = Files.writeString(Files.createTempFile(dir, "data", ".csv"), row);
+    return Files.writeString(
+        Files.createTempFile(dir, "manifest", ".json"),
+        """
+        {"fileFormat":"CSV","fileSchema":"Bucket,Key,Size,LastModifiedDate",
+         "creationTimestamp":"%d","files":[{"key":"%s"}]}
+        """
+            .formatted(Instant.parse(time).toEpochMilli(), data.getFileName()));
+  }
+
+  @Test
   void anEncodingIsNotAppliedToAFileThatIsInUtf8() throws IOException {
     String rows = "bucket,key,size\nlogs,über,1\n";
     Path latin = Files.writeString(dir.resolve("latin.csv"), rows, ISO_8859_1);
@@ -387,6 +409,28 @@ class ReadingTest {
         """;
     assertThat(read("k.csv", text.getBytes(UTF_8))).containsExactly("logs|NULL|1|e||0");
     assertThat(notices).hasSize(8);
+  }
+
+  @Test
+  void theWordsOfRAndSpreadsheetsForNothingAreBadRows() throws IOException {
+    for (String word : List.of("NA", "N/A", "#N/A", "nan", "Null", "(null)", "undefined")) {
+      assertThat(read("k.csv", ("bucket,key,size,etag\nlogs,a,1," + word).getBytes(UTF_8)))
+          .as(word)
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void anObjectWithATimeMayBeNamedLikeASubtotal() throws IOException {
+    String text =
+        """
+        bucket,key,size,modifiedMs
+        logs,reports/2025 totals,1,5
+        logs,Sum of All Fears.mp4,2,5
+        logs,Total,3,5
+        """;
+    assertThat(read("k.csv", text.getBytes(UTF_8)))
+        .containsExactly("logs|reports/2025 totals|1|||5", "logs|Sum of All Fears.mp4|2|||5");
   }
 
   @Test
