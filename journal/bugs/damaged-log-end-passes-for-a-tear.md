@@ -44,5 +44,5 @@ A last block that reads back as *zeros* is byte for byte a write that never happ
 these after a process crash, and the watermark after a power cut if an entry over 5 s old is missing. Otherwise it is one more harmed disk, which loses writes only on a majority.
 
 A sole voter is its own majority, so it keeps its watermark before each acknowledgement (`WatermarkKeeper.coverBeforeCommit`), and then stops instead of serving without those writes. That brings no data back.
-It costs a sole voter two more syncs for each batch of writes, on the disk of its configuration. If that disk hangs, writes wait 5 s once, and then go on without the watermark.
-`OldFoldersTest.aSoleVoterNoticesTheLossOfItsLastAcknowledgedWrite` shows it. The loss is still silent where no watermark can be kept, and in the moment before a start is verified.
+It costs a sole voter two more syncs for each batch of writes, on the disk of its configuration. If that disk hangs or [is slow](slow-watermark-fails-a-sole-voters-writes.md), writes wait 2 s once, and then go on without the watermark.
+`OldFoldersTest.aSoleVoterNoticesTheLossOfItsLastAcknowledgedWrite` shows it. The loss is still silent where no watermark can be kept in time, and in the moment before a start is verified.

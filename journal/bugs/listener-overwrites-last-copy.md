@@ -30,7 +30,7 @@ A listener also stores that it has diverged, in `state/live`. Until it serves ag
 
 Terms alone would not do: a restart after the copy was taken gives both logs the same term at the same index. Setting the old store aside at every catch-up would double each listener's disk.
 
-The case in `testing/cases/adapted.patch` also removes the voter's watermark, without which the voter now refuses its old disk.
+The case also removes the voter's watermark, and its copy in `testing/cases/adapted.patch` pauses the listener during the election. Otherwise the voter now refuses its old disk.
 
 ## Tests
 

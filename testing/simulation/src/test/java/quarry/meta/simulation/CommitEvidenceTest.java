@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.Watermark;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Cluster;
+import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.disk.DiskImage;
@@ -104,10 +106,74 @@ class CommitEvidenceTest {
     assertRefused(story, "ran after this folder was made");
     assertThat(namesToDiscard(voters.getFirst())).containsExactly(named);
 
-    restartDiscarding(voters, new Watermark(7, 1, 2));
+    restartDiscarding(voters, Set.of(new Watermark(7, 1, 2)));
     assertRefused(story, named.name());
-    restartDiscarding(voters, named);
+    restartDiscarding(voters, Set.of(named));
     story.write();
+  }
+
+  @Test
+  void theAdviceRepeatsTheNamesThatWereGivenSoThatFollowingItEnds() {
+    Story story = new Story(1, 3, 0);
+    List<Machine> voters = story.cluster.voters();
+    voters.forEach(Machine::cutPower);
+    for (int i = 0; i < voters.size(); i++) {
+      voters.get(i).disk().keep(new Watermark(7, 1 + i, 1));
+    }
+    voters.subList(0, 2).forEach(voter -> voter.start(true));
+    assertRefused(story, "ran after this folder was made");
+
+    // The third voter starts only now, with a proof that nobody had heard.
+    restartDiscarding(voters, namesToDiscard(voters.getFirst()));
+    assertRefused(story, "that v3 had");
+    restartDiscarding(voters, namesToDiscard(voters.getFirst()));
+    story.write();
+  }
+
+  @Test
+  void aProofThatWasDiscardedStopsNoLaterRollCall() {
+    Story story = new Story(1, 3, 1);
+    List<Machine> voters = story.cluster.voters();
+    Machine listener = story.cluster.machine("l1");
+    listener.kill();
+    listener.disk().restore(listenerOfALostBranch(true));
+    voters.forEach(Machine::cutPower);
+    listener.start();
+    voters.forEach(Machine::start);
+    assertRefused(story, "Listener l1");
+    // So it never meets the new leader, and cannot know that it was left behind.
+    listener.kill();
+    restartDiscarding(voters, namesToDiscard(voters.getFirst()));
+    story.write();
+    story.world.runFor(SECONDS);
+
+    voters.forEach(Machine::cutPower);
+    voters.forEach(voter -> voter.discardWrites(Set.of()));
+    listener.start();
+
+    assertThat(cutPowerAndWrite(story)).isLessThan(7 * SECONDS);
+  }
+
+  @OnManySeeds
+  void oldImagesAreRefusedForAVoterThatWasAddedSince(long seed) {
+    Story story = new Story(seed, 3, 0);
+    List<Machine> founders = List.copyOf(story.cluster.voters());
+    List<DiskImage> images = copies(founders);
+    List<Configuration> configurations = founders.stream().map(Machine::configuration).toList();
+    Machine added = story.cluster.machine("v4");
+    story.addVoter(added);
+    story.addVoter(story.cluster.machine("v5"));
+    story.write();
+    story.world.runFor(6 * SECONDS);
+    story.cluster.voters().forEach(Machine::cutPower);
+
+    added.start();
+    for (int i = 0; i < founders.size(); i++) {
+      founders.get(i).configure(configurations.get(i));
+    }
+    startOn(founders, images);
+
+    assertRefused(story, "that v4 had");
   }
 
   @OnManySeeds
@@ -143,30 +209,10 @@ class CommitEvidenceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aListenerOfALostBranchStopsNoLaterRollCall(boolean hasNoticed) {
-    Story lost = new Story(1, 3, 1);
-    for (int write = 0; write < 20; write++) {
-      lost.write();
-    }
-    // Then its log is ahead in term too, and no entry of the voters' contradicts it.
-    while (hasNoticed && lost.term() < 6) {
-      Machine leader = lost.leader();
-      leader.kill();
-      lost.write();
-      leader.start();
-      lost.read(leader);
-    }
-    Machine survivor = lost.cluster.machine("l1");
-    lost.read(survivor);
-    lost.world.runFor(SECONDS);
-    lost.isolate(List.of(survivor));
-    Story.node(survivor).flush();
-    lost.world.runFor(SECONDS);
-    survivor.kill();
-
     Story story = new Story(1, 3, 1);
     Machine listener = story.cluster.machine("l1");
     listener.kill();
-    listener.disk().restore(survivor.disk().copy());
+    listener.disk().restore(listenerOfALostBranch(hasNoticed));
     cutPowerAndWrite(story);
     if (hasNoticed) {
       listener.start();
@@ -216,16 +262,39 @@ class CommitEvidenceTest {
     return List.of(imaged, voters.get(3), voters.get(4));
   }
 
+  private static DiskImage listenerOfALostBranch(boolean inALaterTerm) {
+    Story lost = new Story(1, 3, 1);
+    for (int write = 0; write < 20; write++) {
+      lost.write();
+    }
+    // Then its log is ahead in term too, and no entry of the voters' contradicts it.
+    while (inALaterTerm && lost.term() < 6) {
+      Machine leader = lost.leader();
+      leader.kill();
+      lost.write();
+      leader.start();
+      lost.read(leader);
+    }
+    Machine survivor = lost.cluster.machine("l1");
+    lost.read(survivor);
+    lost.world.runFor(SECONDS);
+    lost.isolate(List.of(survivor));
+    Story.node(survivor).flush();
+    lost.world.runFor(SECONDS);
+    survivor.kill();
+    return survivor.disk().copy();
+  }
+
   private static long cutPowerAndWrite(Story story) {
     story.cluster.voters().forEach(Machine::cutPower);
     story.cluster.voters().forEach(Machine::start);
     return story.write();
   }
 
-  private static void restartDiscarding(List<Machine> voters, Watermark name) {
+  private static void restartDiscarding(List<Machine> voters, Set<Watermark> names) {
     for (Machine voter : voters) {
       voter.kill();
-      voter.discardWrites(Set.of(name));
+      voter.discardWrites(names);
       voter.start();
     }
   }

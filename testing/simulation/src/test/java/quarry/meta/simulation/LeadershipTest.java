@@ -236,4 +236,17 @@ class LeadershipTest {
     assertThat(story.servesRead(story.cluster.machine("l1"))).isTrue();
     assertThat(story.servesRead(voter)).isTrue();
   }
+
+  /** Its process alone restarts, so it leads at once, while the read waits for its first commit. */
+  @OnManySeeds
+  void aSoleVoterAnswersAReadThatWaitsThroughItsElection(long seed) {
+    Story story = new Story(seed, 1, 1);
+    Machine voter = story.leader();
+    story.write();
+    voter.kill();
+    voter.start();
+
+    assertThat(story.servesRead(story.cluster.machine("l1"))).isTrue();
+    story.read(voter);
+  }
 }

@@ -265,8 +265,29 @@ class OldFoldersTest {
     Story story = new Story(1, 1, 0);
     node(story.leader()).stallWatermark(3600 * SECONDS);
 
-    assertThat(story.write()).isBetween(4 * SECONDS, 6 * SECONDS);
+    assertThat(story.write()).isBetween(SECONDS, 3 * SECONDS);
     assertThat(story.write()).isLessThan(SECONDS);
+  }
+
+  @Test
+  void aWatermarkThatIsAlwaysLateDelaysWritesOnlyOnceAndCoversThemAgainWhenItIsQuick() {
+    Story story = new Story(1, 1, 0);
+    Machine voter = story.leader();
+    node(voter).stallWatermark(6 * SECONDS);
+    story.write();
+    node(voter).stallWatermark(30 * SECONDS);
+    for (int write = 0; write < 20; write++) {
+      story.world.runFor(SECONDS);
+      assertThat(story.write()).isLessThan(SECONDS);
+    }
+
+    story.world.runFor(20 * SECONDS);
+    DiskImage before = voter.disk().copy();
+    story.write();
+    voter.cutPower();
+    voter.disk().restore(before);
+    voter.start();
+    assertRefused(story);
   }
 
   @Test

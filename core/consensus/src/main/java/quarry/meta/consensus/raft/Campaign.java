@@ -31,12 +31,15 @@ final class Campaign {
   Campaign(VoterContext voter, boolean preVote, long answerLifeNanos) {
     this.voter = voter;
     this.answerLifeNanos = answerLifeNanos;
-    this.request =
+    VoteRequest.Builder asking =
         VoteRequest.newBuilder()
             .setPreVote(preVote)
             .setLast(voter.log().last())
-            .setCampaign(voter.random().nextLong())
-            .build();
+            .setCampaign(voter.random().nextLong());
+    if (preVote && !voter.log().isBlank()) {
+      asking.setKnownCommit(voter.evidence().knownCommit());
+    }
+    this.request = asking.build();
   }
 
   void onVote(Peer from, RaftMessage message) {
@@ -209,11 +212,12 @@ final class Campaign {
         voter
             .record()
             .lackedWatermarks(heard)
-            .forEach(each -> objections.add(member.getId(), each));
+            .filter(each -> !voter.record().isDiscarded(each))
+            .forEach(each -> objections.add(member.getId(), true, each));
       }
     }
     for (CommitProof proof : voter.evidence().unmet()) {
-      objections.add(proof.getWitness(), Watermark.of(proof.getEntry()));
+      objections.add(proof.getWitness(), proof.getOfVoter(), Watermark.of(proof.getEntry()));
     }
     return objections;
   }

@@ -3,7 +3,6 @@ package quarry.meta.consensus.raft;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,6 @@ final class CommitEvidence {
       Comparator.comparingLong((CommitProof proof) -> proof.getEntry().getIndex()).reversed();
 
   private final String selfId;
-  private final Set<Watermark> discarded;
   private final RaftLog log;
   private final VoterRecord record;
   private final AwakeClock clock;
@@ -49,7 +47,6 @@ final class CommitEvidence {
 
   CommitEvidence(RaftOptions options, RaftLog log, VoterRecord record, AwakeClock clock) {
     this.selfId = options.self().id();
-    this.discarded = options.discarded();
     this.log = log;
     this.record = record;
     this.clock = clock;
@@ -66,14 +63,21 @@ final class CommitEvidence {
   }
 
   void onListener(String id, long historyId, Position last) {
-    take(proof(id, historyId, last));
+    take(proof(id, historyId, last).build());
   }
 
   /** Takes the watermarks of a voter that has lost its data. */
   void onVoter(String id, Incarnation incarnation) {
     incarnation
         .getLostEntriesList()
-        .forEach(lost -> take(CommitProof.newBuilder().setWitness(id).setEntry(lost).build()));
+        .forEach(
+            lost ->
+                take(
+                    CommitProof.newBuilder()
+                        .setWitness(id)
+                        .setEntry(lost)
+                        .setOfVoter(true)
+                        .build()));
   }
 
   /** Ignores a proof of another history, and so every proof while the log is blank. */
@@ -140,9 +144,15 @@ final class CommitEvidence {
   List<CommitProof> forCandidate() {
     List<CommitProof> proofs = new ArrayList<>(unmet());
     if (!log.isBlank()) {
-      proofs.add(proof(selfId, log.membership().getHistory().getId(), record.knownCommit()));
+      proofs.add(knownCommit());
     }
     return proofs;
+  }
+
+  /** This voter's own proof. A blank log has none. */
+  CommitProof knownCommit() {
+    long historyId = log.membership().getHistory().getId();
+    return proof(selfId, historyId, record.knownCommit()).setOfVoter(true).build();
   }
 
   /**
@@ -162,7 +172,7 @@ final class CommitEvidence {
    */
   private boolean isUnmet(CommitProof proof) {
     Watermark entry = Watermark.of(proof.getEntry());
-    if (discarded.contains(entry) || !entry.isMissingFrom(log.entries())) {
+    if (record.isDiscarded(entry) || !entry.isMissingFrom(log.entries())) {
       return false;
     }
     Position committed = record.knownCommit();
@@ -180,12 +190,11 @@ final class CommitEvidence {
     return last.getTerm() >= proof.getTerm() && last.getIndex() >= proof.getEntry().getIndex();
   }
 
-  private static CommitProof proof(String witness, long historyId, Position position) {
+  private static CommitProof.Builder proof(String witness, long historyId, Position position) {
     return CommitProof.newBuilder()
         .setWitness(witness)
         .setEntry(new Watermark(historyId, position.getIndex(), position.getHash()).toWire())
-        .setTerm(position.getTerm())
-        .build();
+        .setTerm(position.getTerm());
   }
 
   private static boolean isProven(@Nullable Incarnation incarnation) {

@@ -7,24 +7,24 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.wire.Membership;
 
 /** The proofs that keep a candidate's log from being elected, and what an operator can do. */
 final class Objections {
-  private record Objection(String witness, Watermark entry) {}
+  private record Objection(String witness, boolean ofVoter, Watermark entry) {}
 
   private final Set<Watermark> discarded;
   private final List<Objection> all = new ArrayList<>();
 
+  /** Takes the names that this start was given. The next start must be given them again. */
   Objections(Set<Watermark> discarded) {
     this.discarded = discarded;
   }
 
-  void add(String witness, Watermark entry) {
-    if (!discarded.contains(entry)) {
-      all.add(new Objection(witness, entry));
-    }
+  void add(String witness, boolean ofVoter, Watermark entry) {
+    all.add(new Objection(witness, ofVoter, entry));
   }
 
   boolean isEmpty() {
@@ -38,13 +38,17 @@ final class Objections {
     }
     return describe(membership)
         + " To give those writes up for good, restart every voter once with --discard-writes "
-        + all.stream().map(each -> each.entry().name()).distinct().sorted().collect(joining(","));
+        + Stream.concat(discarded.stream(), all.stream().map(Objection::entry))
+            .map(Watermark::name)
+            .distinct()
+            .sorted()
+            .collect(joining(","));
   }
 
   private String describe(Membership membership) {
     Objection furthest =
         all.stream().max(Comparator.comparingLong(each -> each.entry().index())).orElseThrow();
-    if (Memberships.find(membership, furthest.witness()) == null) {
+    if (!furthest.ofVoter()) {
       return String.format(
           Locale.ROOT,
           "Listener %1$s has committed entry %2$d, which this log lacks. Unless another voter has"
@@ -56,8 +60,8 @@ final class Objections {
     }
     String voters =
         all.stream()
+            .filter(Objection::ofVoter)
             .map(Objection::witness)
-            .filter(id -> Memberships.find(membership, id) != null)
             .distinct()
             .collect(joining(", "));
     return "This log lacks committed entries that %s had".formatted(voters)

@@ -72,6 +72,11 @@ public final class Raft {
     voter.clock().advance();
     if (isLeaderless()) {
       voter.evidence().onVoter(from.id(), message.getSender());
+      // A member gives its proofs when it is asked.
+      VoteRequest asking = message.getVoteRequest();
+      if (asking.hasKnownCommit() && Memberships.find(log.membership(), from.id()) == null) {
+        voter.evidence().take(asking.getKnownCommit());
+      }
     }
     switch (message.getKindCase()) {
       case VOTE_REQUEST -> onVoteRequest(from, message);

@@ -2,7 +2,9 @@ package quarry.meta.consensus.raft;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ final class VoterRecord {
   private final String address;
   private final long runId;
   private final boolean vouchedBlank;
+  private final Set<Watermark> discarding;
   private int configuredVotersAdded;
   private boolean configurationReadOnly;
   private List<LostEntry> laterWatermarks;
@@ -56,6 +59,7 @@ final class VoterRecord {
     this.watermarks = new WatermarkKeeper(store, log);
     this.configuredVoters = options.startupVoters().stream().map(Peer::id).toList();
     this.address = options.self().address();
+    this.discarding = options.discarded();
     this.store = store;
     this.random = random;
     this.runId = random.nextLong();
@@ -211,6 +215,11 @@ final class VoterRecord {
     return state.getVerified() ? watermarks.coverBeforeCommit(durableIndex, now) : durableIndex;
   }
 
+  /** Whether an operator has given up a proof: at this start, or at one that was verified. */
+  boolean isDiscarded(Watermark proof) {
+    return discarding.contains(proof) || state.getDiscardedList().contains(proof.toWire());
+  }
+
   List<CommitProof> unmetProofs() {
     return state.getUnmetProofsList();
   }
@@ -335,8 +344,16 @@ final class VoterRecord {
   private void verify() {
     LOG.info("Verified: this voter now counts toward a majority");
     laterWatermarks = List.of();
+    // The cluster has gone on without them, but their witnesses may speak again at a power cut.
+    List<LostEntry> discarded =
+        discarding.stream()
+            .sorted(Comparator.comparing(Watermark::name))
+            .map(Watermark::toWire)
+            .filter(each -> !state.getDiscardedList().contains(each))
+            .toList();
     state =
         state.toBuilder()
+            .addAllDiscarded(discarded)
             .setVerified(true)
             .setLost(false)
             .clearFormerStartIds()

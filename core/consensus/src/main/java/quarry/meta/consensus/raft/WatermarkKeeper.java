@@ -23,12 +23,17 @@ final class WatermarkKeeper {
   /** The configuration's disk may hang, and must not keep a sound voter from counting. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A sole voter's write may wait for two saves, and must be answered within a caller's 5 s. */
+  private static final long COMMIT_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final VoterStore store;
   private final RaftLog log;
   private boolean foundBehind;
   private long index;
   private long keptIndex;
-  private long commitDueAt = Long.MAX_VALUE;
+  private long saveDueAt = Long.MAX_VALUE;
+  private boolean isLate;
+  private boolean wasLate;
   private long dueAt = Long.MIN_VALUE;
   private int saving;
   private ByteString askedStartId = ByteString.EMPTY;
@@ -159,21 +164,28 @@ final class WatermarkKeeper {
       dueAt = now + INTERVAL_NANOS;
       save(() -> {});
     }
+    timeSave(now);
   }
 
   /**
    * How far a sole voter may commit, of the entries that it has on its disk in its own term. A last
    * block that later reads as zeros looks like a write that never happened, and no other voter has
-   * it. Only a watermark that is kept before the acknowledgement can tell the two apart.
+   * it. Only a watermark that is kept before the acknowledgement can tell the two apart. Once a
+   * save is late, writes wait for no other until one has been on time.
    */
   long coverBeforeCommit(long durableIndex, long now) {
     if (saving == 0 && durableIndex > keptIndex) {
       save(durableIndex, () -> {});
     }
+    timeSave(now);
+    return isLate || wasLate ? durableIndex : Math.min(durableIndex, keptIndex);
+  }
+
+  private void timeSave(long now) {
     if (saving > 0) {
-      commitDueAt = Math.min(commitDueAt, now + PATIENCE_NANOS);
+      saveDueAt = Math.min(saveDueAt, now + COMMIT_PATIENCE_NANOS);
+      isLate = now >= saveDueAt;
     }
-    return now >= commitDueAt ? durableIndex : Math.min(durableIndex, keptIndex);
   }
 
   private boolean save(Runnable done) {
@@ -192,7 +204,9 @@ final class WatermarkKeeper {
         () -> {
           saving--;
           keptIndex = Math.max(keptIndex, saved);
-          commitDueAt = Long.MAX_VALUE;
+          saveDueAt = Long.MAX_VALUE;
+          wasLate = isLate;
+          isLate = false;
           done.run();
         });
     return true;
