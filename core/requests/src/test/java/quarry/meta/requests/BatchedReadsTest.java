@@ -193,11 +193,10 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
       reader.add(new HandCall(list.build(), caller, refusals::add).deferred(), null);
     }
     socket.runTasks();
-
-    assertThat(refusals)
-        .hasSizeBetween(600, 700)
-        .allMatch(reply -> reply.getError() == UNAVAILABLE);
+    List<Reply> atOnce = List.copyOf(refusals);
     reader.abandon();
+
+    assertThat(atOnce).hasSizeBetween(600, 700).allMatch(reply -> reply.getError() == UNAVAILABLE);
   }
 
   @Test

@@ -62,14 +62,18 @@ class SmallHeapTest {
   void longFolderNamesTakeLittleOfTheHeapAndAreAllFound() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
-    for (int i = 0; i < 3000; i++) {
+    for (int i = 0; i < 2000; i++) {
       String name = "o" + new String(random.ints(1000, 'A', 'z').toArray(), 0, 1000);
-      for (int file = 0; file < 4; file++) {
-        model.put((name + "/" + file).getBytes(UTF_8), new byte[900]);
+      for (int file = 0; file < 7; file++) {
+        byte[] value = new byte[900];
+        random.nextBytes(value);
+        model.put((name + "/" + file).getBytes(UTF_8), value);
       }
     }
     store.write(
-        model.keySet().stream().map(key -> new Row(key, new byte[900], Row.Prior.ABSENT)).toList());
+        model.keySet().stream()
+            .map(key -> new Row(key, model.get(key), Row.Prior.ABSENT))
+            .toList());
     store.close();
     long runs = folder.list().stream().filter(name -> name.endsWith(RunSummary.SUFFIX)).count();
     PagePool pool = new PagePool(300 << 10);
@@ -83,7 +87,7 @@ class SmallHeapTest {
           .isLessThan(runs * 4096 + reopened.usage().liveBytes() / 1000);
       assertThat(inHeap).isSortedAccordingTo(Arrays::compareUnsigned);
       for (byte[] key : model.keySet()) {
-        assertThat(view.get(key)).hasSize(900);
+        assertThat(view.get(key)).isEqualTo(model.get(key));
         byte[] from = Arrays.copyOf(key, key.length + random.nextInt(-2, 2));
         byte[] found = loop.<byte @Nullable []>read(view, rows -> keyFrom(rows, from));
         assertThat(found).isEqualTo(model.ceilingKey(from));
