@@ -80,7 +80,41 @@ class ChecksumTest extends OnEachEngine {
     assertThat(rig.query("SELECT bytes FROM bucket_usage")).containsExactly("7");
   }
 
+  @Test
+  void aMirrorOfFormatFourThatHasYetToStopSpoilsNoChecksum() throws Exception {
+    stopInFormatFour();
+    long index = cluster.head();
+    run();
+
+    // That mirror reads the format once a second, and until then only the index holds it back.
+    cluster.write(Op.put("a", 7));
+    Checksum change = new Checksum(1);
+    change.add(new ViewRow(List.of("logs", "STANDARD"), List.of(0L, 2L)));
+    Engine.execute(
+        rig.url,
+        """
+        UPDATE ledgerview_generations
+        SET applied_index = applied_index + 1, log_hash = 0, checksum = (checksum + %d) %% %d
+        WHERE view_name = 'bucket_usage' AND applied_index = %d
+        """
+            .formatted(change.outdatedValue(), Checksum.BASE, index),
+        "UPDATE ledgerview_rows_bucket_usage SET bytes = 7");
+    readUsage();
+
+    cluster.write(Op.put("a", 9));
+    run();
+    assertThat(rig.query("SELECT generation, bytes FROM ledgerview_rows_bucket_usage"))
+        .containsExactly("1|9");
+    Engine.execute(rig.url, "UPDATE ledgerview_rows_bucket_usage" + FLIP.formatted("bytes"));
+    assertThatThrownBy(this::readUsage).hasMessageContaining("checksum");
+  }
+
   private void measureInFormatFour() throws Exception {
+    stopInFormatFour();
+    cluster.write(Op.put("a", 7));
+  }
+
+  private void stopInFormatFour() throws Exception {
     rig.stopCheckingPeriods();
     cluster.entryGapMs = 1000;
     for (int i = 0; i < 4; i++) {
@@ -108,7 +142,6 @@ class ChecksumTest extends OnEachEngine {
     assertThat(bill().byteMs()).isEqualTo(15_000);
     readUsage();
     cluster.clockMs -= 500;
-    cluster.write(Op.put("a", 7));
   }
 
   private List<ClosedPeriod> upgrade() {

@@ -164,11 +164,7 @@ final class SqlViewStore implements ViewStore {
       LOG.error("{} is damaged, and is withdrawn while it is rebuilt", view);
       own.update(sql -> new Catalog(sql, view).giveUp(replaced));
     }
-    String damage =
-        takeover.damage(
-            expected,
-            ofRows ->
-                own.update(sql -> new Catalog(sql, view).renewChecksum(expected.number(), ofRows)));
+    String damage = takeover.damage(expected);
     if (damage != null) {
       LOG.error("{}", damage);
       own.update(sql -> new Catalog(sql, view).giveUp(expected));
@@ -190,6 +186,11 @@ final class SqlViewStore implements ViewStore {
           if (!catalog.advance(expected, next)) {
             sql.connection().rollback();
             return false;
+          }
+          // A mirror of format 4 would spoil the new checksum, and may commit until this moves on.
+          Checksum renewal = takeover.renewalAt(expected);
+          if (renewal != null && !next.standsWith(expected)) {
+            catalog.renewChecksum(next.number(), renewal);
           }
           Checksum change = new Checksum(next.index() - expected.index());
           rows.apply(sql, next.number(), changes, change);

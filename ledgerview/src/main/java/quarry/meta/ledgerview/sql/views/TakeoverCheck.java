@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.RowCursor;
@@ -22,11 +21,16 @@ import quarry.meta.ledgerview.view.Table;
  * be newer than this process's last commit. For one thread.
  */
 public final class TakeoverCheck {
+  private record Renewal(Generation checked, Checksum ofRows) {}
+
   private final Table table;
   private final Dialect home;
 
   /** By number: where each generation was last checked, or was moved to from a checked state. */
   private final Map<Long, Generation> sound = new HashMap<>();
+
+  /** By number, for those that were sound but had an outdated checksum. */
+  private final Map<Long, Renewal> renewals = new HashMap<>();
 
   /** Where a commit whose outcome is unknown may have left a generation. */
   private @Nullable Generation attempted;
@@ -38,10 +42,8 @@ public final class TakeoverCheck {
 
   /**
    * What is wrong with the generation's rows, or null. May block for as long as they take to read.
-   *
-   * @param renew is given the checksum of sound rows whose stored one is outdated
    */
-  public @Nullable String damage(Generation generation, Consumer<Checksum> renew) {
+  public @Nullable String damage(Generation generation) {
     if (generation.standsWith(sound.get(generation.number())) || generation.standsWith(attempted)) {
       return null;
     }
@@ -72,7 +74,7 @@ public final class TakeoverCheck {
     }
     if (damage.isEmpty()) {
       if (renewed != null) {
-        renew.accept(renewed);
+        renewals.put(generation.number(), new Renewal(generation, renewed));
       }
       movedTo(generation);
     }
@@ -106,6 +108,12 @@ public final class TakeoverCheck {
     } catch (SQLException e) {
       throw new DatabaseException(home, e);
     }
+  }
+
+  /** The checksum that may replace an outdated one, if the generation was found sound just here. */
+  public @Nullable Checksum renewalAt(Generation generation) {
+    Renewal renewal = renewals.get(generation.number());
+    return renewal != null && generation.standsWith(renewal.checked) ? renewal.ofRows : null;
   }
 
   public void movingTo(Generation next) {
