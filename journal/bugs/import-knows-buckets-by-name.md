@@ -23,9 +23,15 @@
 - A file from elsewhere gives no properties to such a bucket unless the bucket's deletes are tracked, which they are not after a removal.
 - Quotas are set last, and only if the bucket is still the one that the import found or made.
 
+Testing of that fix found three more ways into a later bucket of the name:
+
+- The bucket was removed and made again while the import ran, which a SIGSTOP of `import` shows. Removals were looked for only at the start. Now each row is checked against them, as against its key's deletes.
+- Somebody took the name after the import had found it free, and the import took `BucketAlreadyExists` for success. Now it checks such a bucket like one that it found.
+- `--revive`, which vouches only for the data, skipped the comparison of properties, so the later bucket got the objects and the old owner. Now an own export is compared with it too.
+
 ## Tests
 
-`ObjectModelCopiesTest.anExportGivesNothingToALaterBucketOfTheSameName`, and `UndoModelTest`. `DeleteTrackingTest` required that a removed empty bucket be new again, which was the bug, and now requires the opposite. One test each in `ImportOrderTest` and `MigrationTest` removed a bucket to get an unused name, and now takes another name.
+`ImportIntoLaterBucketTest`, `ObjectModelCopiesTest.anExportGivesNothingToALaterBucketOfTheSameName`, and `UndoModelTest`. `DeleteTrackingTest` required that a removed empty bucket be new again, which was the bug, and now requires the opposite. One test each in `ImportOrderTest` and `MigrationTest` removed a bucket to get an unused name, and now takes another name.
 
 ## Cost
 
@@ -33,4 +39,4 @@ A bucket that is removed and made again needs a migration before an import, even
 
 ## What remains
 
-A removal under a leader of 0.4.0 is not noted if no key was ever deleted from the bucket.
+A removal under a leader of 0.4.0 is not noted if no key was ever deleted from the bucket. With `--revive` the import does not follow the log, so it misses a bucket that is removed and made again while it runs.

@@ -47,6 +47,9 @@ final class ChunkWriter {
   private final Map<String, InputBucket> buckets;
   private final Set<String> knownBuckets = ConcurrentHashMap.newKeySet();
 
+  /** The buckets that were missing, and that somebody else made before the import could. */
+  private final Set<String> madeByOthers = ConcurrentHashMap.newKeySet();
+
   /** See {@link Importer#load}. */
   private final boolean blobsKept;
 
@@ -80,25 +83,28 @@ final class ChunkWriter {
 
   /** Makes the missing buckets that have a row of their own. Returns the rows that it left out. */
   ImportCounts makeBuckets() {
-    findDeletedBuckets();
+    findDeletedBuckets(buckets.keySet());
     // Below the format level of tombstones, no bucket counts blobs.
     if (!blobsKept && deletes.areTracked) {
       refuseCountedBlobs();
+    }
+    buckets.forEach(
+        (name, bucket) -> {
+          if (bucket.row != null && !deletedBuckets.containsKey(name)) {
+            makeBucket(name, bucket.createdMs, bucket.config);
+          }
+        });
+    awaitAll();
+    if (!madeByOthers.isEmpty()) {
+      findDeletedBuckets(madeByOthers);
     }
     ImportCounts leftOut = new ImportCounts();
     buckets.forEach(
         (name, bucket) -> {
           String objection = deletedBuckets.get(name);
-          if (bucket.row != null && objection != null) {
+          if (objection != null && bucket.row != null) {
             leftOut.unsettled(bucket.row, objection);
-          } else if (bucket.row != null) {
-            makeBucket(name, bucket.createdMs, bucket.config);
-          }
-        });
-    awaitAll();
-    buckets.forEach(
-        (name, bucket) -> {
-          if (BucketConfigs.shares(bucket.config) && !deletedBuckets.containsKey(name)) {
+          } else if (objection == null && BucketConfigs.shares(bucket.config)) {
             start(BUCKET_READ_COST, () -> configs.prepareSharing(name, bucket.config));
           }
         });
@@ -148,12 +154,14 @@ final class ChunkWriter {
   }
 
   /** As with keys, one that is deleted meanwhile is either found or known to be deleted. */
-  private void findDeletedBuckets() {
+  private void findDeletedBuckets(Set<String> names) {
+    Map<String, InputBucket> some = new HashMap<>(buckets);
+    some.keySet().retainAll(names);
     Map<String, BucketRecord> found = new ConcurrentHashMap<>();
-    buckets.forEach((name, bucket) -> start(BUCKET_READ_COST, () -> find(name, bucket, found)));
+    some.forEach((name, bucket) -> start(BUCKET_READ_COST, () -> find(name, bucket, found)));
     awaitAll();
     deletes.catchUp();
-    buckets.forEach(
+    some.forEach(
         (name, bucket) -> {
           String objection =
               knownBuckets.contains(name)
@@ -172,12 +180,16 @@ final class ChunkWriter {
     return deletes
         .readBucket(name)
         .thenCompose(
-            exists ->
-                exists && knownBuckets.add(name) && bucket.createdMs != 0 && deletes.areTracked
-                    ? cluster
-                        .describeBucket(name)
-                        .thenAccept(now -> found.put(name, now.value().toRecord()))
-                    : CompletableFuture.completedFuture(null));
+            exists -> {
+              if (exists) {
+                knownBuckets.add(name);
+              }
+              return exists && bucket.createdMs != 0 && deletes.areTracked
+                  ? cluster
+                      .describeBucket(name)
+                      .thenAccept(now -> found.put(name, now.value().toRecord()))
+                  : CompletableFuture.completedFuture(null);
+            });
   }
 
   /** Returns once every row is durable, left out or, before the last chunk, held back. */
@@ -336,10 +348,13 @@ final class ChunkWriter {
         .create(bucket, createdMs, config)
         .thenRun(changes::addBucket)
         .exceptionallyCompose(
-            thrown ->
-                thrown.getCause() instanceof QuarryException refused
-                        && refused.code() == ErrorCode.BUCKET_ALREADY_EXISTS
-                    ? CompletableFuture.completedFuture(null)
-                    : CompletableFuture.failedFuture(thrown));
+            thrown -> {
+              if (thrown.getCause() instanceof QuarryException refused
+                  && refused.code() == ErrorCode.BUCKET_ALREADY_EXISTS) {
+                madeByOthers.add(bucket);
+                return CompletableFuture.completedFuture(null);
+              }
+              return CompletableFuture.failedFuture(thrown);
+            });
   }
 }

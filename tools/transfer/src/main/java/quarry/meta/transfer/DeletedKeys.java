@@ -119,10 +119,10 @@ final class DeletedKeys {
    */
   @Nullable String vetoOfPresentBucket(
       String name, InputBucket bucket, @Nullable BucketRecord present) {
-    if (revives || (present != null && present.getCreatedMs() == bucket.createdMs)) {
+    boolean isOwn = exports.aloneName(bucket);
+    if ((revives && !isOwn) || (present != null && present.getCreatedMs() == bucket.createdMs)) {
       return null;
     }
-    boolean isOwn = exports.aloneName(bucket);
     String removal = isOwn ? exports.removalOfBucket(name, bucket) : null;
     if (removal != null || present == null) {
       return removal;

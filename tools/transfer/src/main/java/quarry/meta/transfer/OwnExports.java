@@ -81,7 +81,9 @@ final class OwnExports {
     } else if (deletes == null) {
       return null;
     }
-    return ifDeleted("key", deletes.ofKey(bucket, row), export);
+    String ofKey = ifDeleted("key", deletes.ofKey(bucket, row), export);
+    // The name can go to another bucket while the import runs.
+    return ofKey != null ? ofKey : ifDeleted("bucket", deletes.ofBucket(bucket), export);
   }
 
   private @Nullable String ifDeleted(String what, long deletedAt, ExportFormat.Origin export) {
