@@ -46,9 +46,11 @@ public final class Snapshot implements AutoCloseable {
 
   private final Scope scope;
   private final Pin pin;
+  private final PinLease lease;
 
   private Snapshot(Scope opener, Cursor cursor, String node, Pin pin, Duration lease) {
-    this.scope = opener.pinnedAt(cursor, node, new PinLease(lease));
+    this.lease = new PinLease(lease);
+    this.scope = opener.pinnedAt(cursor, node, this.lease);
     this.pin = pin;
   }
 
@@ -103,7 +105,10 @@ public final class Snapshot implements AutoCloseable {
     try {
       Pin pin = Pin.parseFrom(Base64.getDecoder().decode(parts[2]));
       // A token does not say what its lease is.
-      return new Snapshot(scope, Cursor.parse(parts[3]), parts[1], pin, Limits.MAX_PIN_LEASE);
+      Snapshot resumed =
+          new Snapshot(scope, Cursor.parse(parts[3]), parts[1], pin, Limits.MAX_PIN_LEASE);
+      resumed.lease.onShared();
+      return resumed;
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("not a snapshot's token", e);
     }
@@ -111,6 +116,7 @@ public final class Snapshot implements AutoCloseable {
 
   /** For {@link Session#resumeSnapshot}, in this process or another. */
   public String token() {
+    lease.onShared();
     String encoded = Base64.getEncoder().encodeToString(pin.toByteArray());
     return String.join(" ", TOKEN_VERSION, scope.options().node(), encoded, cursor().token());
   }

@@ -95,6 +95,34 @@ class SnapshotTest {
     assertThat(lease.onUnanswered(110 * second, 111 * second)).isTrue();
   }
 
+  @Test
+  void twoFailuresFarApartDoNotEndASnapshotThatOthersMayHaveRenewed() throws Exception {
+    Snapshot shared = client.withoutRetries().snapshot(1, Duration.ofSeconds(5));
+    Snapshot own = client.withoutRetries().snapshot(1, Duration.ofSeconds(5));
+    assertThat(shared.token()).isNotEmpty();
+    node.script = request -> Replies.error(ErrorCode.UNAVAILABLE, "no leader");
+    assertThatThrownBy(() -> shared.listBuckets("")).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> own.listBuckets("")).isInstanceOf(UnavailableException.class);
+
+    Thread.sleep(5100);
+
+    assertThatThrownBy(() -> shared.listBuckets("")).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> own.listBuckets(""))
+        .isInstanceOfSatisfying(
+            QuarryException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.PIN_LOST));
+  }
+
+  @Test
+  void aSharedSnapshotEndsHoweverSeldomItsCallsFail() {
+    long hour = Duration.ofHours(1).toNanos();
+    PinLease lease = new PinLease(Duration.ofSeconds(5));
+    lease.onShared();
+    for (int call = 0; call < 4; call++) {
+      assertThat(lease.onUnanswered(call * hour, call * hour + 1)).isFalse();
+    }
+    assertThat(lease.onUnanswered(4 * hour, 4 * hour + 1)).isTrue();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"PIN_LOST", "UNAVAILABLE"})
   void aSummaryThatLosesItsOwnPinStartsAgain(ErrorCode loss) {
