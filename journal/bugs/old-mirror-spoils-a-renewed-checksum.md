@@ -24,3 +24,7 @@ A view keeps its earlier checksum until the log's next entry.
 ## Tests
 
 `ChecksumTest.aMirrorOfFormatFourThatHasYetToStopSpoilsNoChecksum`.
+
+## What remains
+
+In one of five upgrades after the fix, the views still had their earlier checksums some seconds after a write. The cause was not established. By reading, a mirror skips `TakeoverCheck` if the old one has committed the very index that it attempted, and then renews nothing until its next start. Until then those views have the checksum of 0.4.0, which stays valid but misses bits from 62 up.
