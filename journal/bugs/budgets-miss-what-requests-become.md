@@ -28,7 +28,7 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 | Reads that wait for the disk | `Call.hold` charges 1 KiB for a stat and 12 KiB for a list. A read whose caller has gone ends | `BatchedReadsTest` |
 | Totals of buckets | A pinned page keeps only its own buckets' notes. The shared map has a bound, past which reads do the same | `BucketUsageTest`, `FloodsTest` |
 | XML of buckets and uploads | It is held once, in pieces, and refused once it could never be sent | `XmlTest` |
-| Forwarded `previous` records | `Forwarder` reserves the worst case first | `ForwarderTest` |
+| Forwarded `previous` records | `Forwarder` reserves the worst case first. If that could never fit, the batch waits for all the room for large replies | `ForwarderTest` |
 | Pins | They reserve their settings and splits. `PrefixSplits` counts keys without keeping them | `FloodsTest` |
 | Sessions' answers | `PackedSession` takes about 5 bytes for each, and only a leader unpacks them | `PackedSessionTest` |
 | Roots of runs | `Root` keeps at most a thousandth of a run's size, and a search reads the index pages in between | `SmallHeapTest` |
@@ -39,19 +39,21 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 
 ## Cost
 
-- A listener of 64 MiB refuses a JSON batch with `returnPrevious` of over about 300 operations, however small its records are. It cannot know their size until the write has taken effect. Voters, and listeners of 256 MiB, take any batch.
+- A listener of 64 MiB forwards one large JSON batch with `returnPrevious` at a time, however small its records are, since it cannot know their size until the write has taken effect. Other such batches, and large reads, wait up to 2 s and then get `Unavailable`.
 - Opening a pin reserves 1.2 MB, so a listener of 64 MiB opens about five at a time.
 - Where parting keys are long, a lookup through the index reads up to about seven more pages, and splits are coarser.
 - A relay of 64 MiB sends heavy entries to one child at a time, and a silent child delays its siblings by up to 2 s.
 
 ## Not chosen
 
+- Refusing, as `InvalidArgument`, a batch whose worst `previous` could never fit. That was the first fix. Independent model-run testing of it objected that a listener of 64 MiB then refused every batch of over about 300 operations, even of small records, which 0.4.0 served. With the wait instead, the case's 72 batches of 1,000 records of 6 KB were all answered whole.
 - Letting the reply of `previous` overdraw the budget. The listener applies the same heavy entry at that moment, so the heap has no room.
 - Cutting each root key to the prefix that parts it from its neighbour. Names that share half of their length would still take 2% of the store.
 
 ## What remains
 
 - `import` holds every bucket's settings at once.
+- As in 0.4.0, a batch whose `previous` records exceed the whole budget for replies takes effect and loses its connection.
 - `FloodsTest` uses only the native port, one shape at a time. Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB.
 - `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.
 - A waiting read keeps its view's write buffers, which nothing charges.

@@ -27,9 +27,6 @@ public final class Forwarder implements RequestHandler {
   /** How long a write is awaited once it has been forwarded, a failover included. */
   public static final Duration TIMEOUT = Limits.HTTP_WRITE_TIME;
 
-  /** A record as JSON, which has its binary fields in base64. */
-  private static final int PREVIOUS_BYTES = Limits.FULL_RECORD_BYTES * 3 / 2;
-
   private static final Reply STOPPING = Replies.unavailable("this node is stopping");
 
   private static final Reply NO_TIME_LEFT = Replies.unavailable("the request has run out of time");
@@ -79,27 +76,19 @@ public final class Forwarder implements RequestHandler {
   /**
    * The records that a write displaces come back through this node, and cannot be refused once it
    * has taken effect. A single one is charged to the request, so that it never queues behind reads.
+   * A batch whose worst case would not fit waits until it has all the room for large replies.
    */
   private void reserveReply(Call call) {
     long bytes = call.operation().replyBytes(call.request());
-    if (bytes <= Limits.FULL_RECORD_BYTES) {
-      Reply refusal = call.hold(bytes);
-      if (refusal == null) {
-        forward(call);
-      } else {
-        call.finish(refusal);
-      }
+    if (bytes > Limits.FULL_RECORD_BYTES) {
+      call.awaitRoom(this::forward);
       return;
     }
-    long mostRecords = call.mostReplyBytes() / PREVIOUS_BYTES;
-    if (call.request().getWrite().getBatch().getOpsCount() <= mostRecords) {
-      call.awaitRoom(this::forward);
+    Reply refusal = call.hold(bytes);
+    if (refusal == null) {
+      forward(call);
     } else {
-      String limit = "this node's heap can return the previous records of " + mostRecords;
-      call.finish(
-          Replies.error(
-              ErrorCode.INVALID_ARGUMENT,
-              limit + " operations; split the batch up, or send it to a voter"));
+      call.finish(refusal);
     }
   }
 

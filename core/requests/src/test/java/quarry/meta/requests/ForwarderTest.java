@@ -96,13 +96,15 @@ class ForwarderTest {
       forwarder.handle(new HandCall(write.build(), budget.open("caller", socket), replies::add));
     }
     assertThat(forwarded).as("the first, and the single one").hasSize(2);
-    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.INVALID_ARGUMENT);
+    assertThat(replies).as("none is refused for its size").isEmpty();
 
-    for (int i = 0; i < 3; i++) {
-      forwarded.get(i).accept(Replies.ok(1));
+    forwarded.get(1).accept(Replies.ok(1));
+    for (int batch : List.of(0, 2, 3)) {
       socket.runTasks();
+      assertThat(forwarded).as("one batch at a time").hasSize(Math.max(2, batch + 1));
+      forwarded.get(batch).accept(Replies.ok(1));
     }
-    assertThat(replies).hasSize(4);
+    assertThat(replies).hasSize(4).allMatch(reply -> reply.getError() == ErrorCode.OK);
     assertThat(budget.usedBytes()).isZero();
   }
 

@@ -256,11 +256,6 @@ public abstract class Call {
     return null;
   }
 
-  /** The longest reply that its connection could be sent, were the node idle. */
-  public final long mostReplyBytes() {
-    return budget == null ? Long.MAX_VALUE : budget.replies.mostBytes();
-  }
-
   /** Returns the reply with which to end a call that has waited, or null if it should go on. */
   public final @Nullable Reply reasonToStop() {
     return isAbandoned() ? ABANDONED : objection();
