@@ -20,9 +20,12 @@ Separately, the advice left out the names that the start had been given. An oper
 
 A voter saves the names that it was given when it is verified. It saves none sooner, so an operator who changes their mind before the election has lost nothing. The advice repeats the names of the present start.
 
+The first form of this fix missed a voter whose machine had stayed up, since it is not verified again. If it had the longest log at the next power cut, nobody could win.
+Such a voter saves the names once an entry is committed beyond the log that it started with.
+
 ## Tests
 
-`CommitEvidenceTest.aProofThatWasDiscardedStopsNoLaterRollCall` and `theAdviceRepeatsTheNamesThatWereGivenSoThatFollowingItEnds`.
+`CommitEvidenceTest.aProofThatWasDiscardedStopsNoLaterRollCall`, `aVoterThatStayedVerifiedRemembersADiscardToo` and `theAdviceRepeatsTheNamesThatWereGivenSoThatFollowingItEnds`.
 
 ## Cost
 
@@ -31,3 +34,4 @@ One optional field in the `voter` file.
 ## What remains
 
 If the operator discarded nothing, because the listener was away when the voters went on, such a listener can still stop one later roll call.
+So can one whose proof was discarded before a voter was added or emptied, since voters do not pass the names on.

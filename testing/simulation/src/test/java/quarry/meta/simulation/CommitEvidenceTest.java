@@ -154,6 +154,37 @@ class CommitEvidenceTest {
     assertThat(cutPowerAndWrite(story)).isLessThan(7 * SECONDS);
   }
 
+  @Test
+  void aVoterThatStayedVerifiedRemembersADiscardToo() {
+    Story story = new Story(1, 3, 1);
+    List<Machine> voters = story.cluster.voters();
+    Machine spared = voters.getFirst();
+    Machine listener = story.cluster.machine("l1");
+    listener.kill();
+    listener.disk().restore(listenerOfALostBranch(true));
+    spared.kill();
+    voters.subList(1, 3).forEach(Machine::cutPower);
+    listener.start();
+    voters.forEach(Machine::start);
+    assertRefused(story, "Listener l1");
+    listener.kill();
+    restartDiscarding(voters, namesToDiscard(spared));
+    story.write();
+    story.world.runFor(SECONDS);
+
+    // Its log becomes the longest, so no other can win the next roll call.
+    story.askUntil(
+        voter -> voter.transferLeadership(spared.id()), () -> story.leader().equals(spared));
+    story.write();
+    voters.subList(1, 3).forEach(Machine::cutPower);
+    assertThat(story.acceptsWrite(spared)).isFalse();
+    spared.cutPower();
+    voters.forEach(voter -> voter.discardWrites(Set.of()));
+    listener.start();
+
+    assertThat(cutPowerAndWrite(story)).isLessThan(7 * SECONDS);
+  }
+
   @OnManySeeds
   void oldImagesAreRefusedForAVoterThatWasAddedSince(long seed) {
     Story story = new Story(seed, 3, 0);

@@ -44,6 +44,7 @@ final class VoterRecord {
   private final long runId;
   private final boolean vouchedBlank;
   private final Set<Watermark> discarding;
+  private final long foundIndex;
   private int configuredVotersAdded;
   private boolean configurationReadOnly;
   private List<LostEntry> laterWatermarks;
@@ -60,6 +61,7 @@ final class VoterRecord {
     this.configuredVoters = options.startupVoters().stream().map(Peer::id).toList();
     this.address = options.self().address();
     this.discarding = options.discarded();
+    this.foundIndex = log.lastIndex();
     this.store = store;
     this.random = random;
     this.runId = random.nextLong();
@@ -215,7 +217,7 @@ final class VoterRecord {
     return state.getVerified() ? watermarks.coverBeforeCommit(durableIndex, now) : durableIndex;
   }
 
-  /** Whether an operator has given up a proof: at this start, or at one that was verified. */
+  /** Whether an operator has given up a proof: at this start, or at one that had a leader. */
   boolean isDiscarded(Watermark proof) {
     return discarding.contains(proof) || state.getDiscardedList().contains(proof.toWire());
   }
@@ -330,6 +332,7 @@ final class VoterRecord {
       verify();
     } else if (state.getVerified()) {
       watermarks.refresh(now);
+      keepDiscards();
     }
   }
 
@@ -344,22 +347,36 @@ final class VoterRecord {
   private void verify() {
     LOG.info("Verified: this voter now counts toward a majority");
     laterWatermarks = List.of();
-    // The cluster has gone on without them, but their witnesses may speak again at a power cut.
-    List<LostEntry> discarded =
-        discarding.stream()
-            .sorted(Comparator.comparing(Watermark::name))
-            .map(Watermark::toWire)
-            .filter(each -> !state.getDiscardedList().contains(each))
-            .toList();
     state =
         state.toBuilder()
-            .addAllDiscarded(discarded)
+            .addAllDiscarded(unsavedDiscards())
             .setVerified(true)
             .setLost(false)
             .clearFormerStartIds()
             .clearOrigin()
             .build();
     store.save(state, this::publishIncarnation);
+  }
+
+  /** For a voter that was verified before this start. Nothing waits for the save. */
+  private void keepDiscards() {
+    if (discarding.isEmpty() || log.settledIndex() <= foundIndex) {
+      return;
+    }
+    List<LostEntry> unsaved = unsavedDiscards();
+    if (!unsaved.isEmpty()) {
+      state = state.toBuilder().addAllDiscarded(unsaved).build();
+      store.save(state, () -> {});
+    }
+  }
+
+  /** Once the cluster has gone on without them, their witnesses may speak again at a power cut. */
+  private List<LostEntry> unsavedDiscards() {
+    return discarding.stream()
+        .sorted(Comparator.comparing(Watermark::name))
+        .map(Watermark::toWire)
+        .filter(each -> !state.getDiscardedList().contains(each))
+        .toList();
   }
 
   private void startAgain(boolean verified, boolean lost) {
