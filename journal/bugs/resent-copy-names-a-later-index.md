@@ -15,5 +15,5 @@ A repeated answer has no etag, so `ObjectCopy.onCopied` stats the target. `Excha
 
 ## Fix and test
 
-The answer keeps the write's index. A refusal under an old leader likewise keeps the index of the stat that it rests on.
+The answer keeps the write's index. A refusal under an old leader still names the index at which it was logged, since its retries do.
 `S3ConditionsTest.aCopyWhoseResultLacksTheEtagNamesTheIndexOfItsWrite`.

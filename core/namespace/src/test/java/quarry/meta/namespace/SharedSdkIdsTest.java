@@ -173,6 +173,21 @@ class SharedSdkIdsTest {
     assertThat(node.write(request).getCause()).isEqualTo(Cause.REPEATED);
   }
 
+  @Test
+  void aLeaderOfTheFourthReleaseRemembersARefusalOnceItIsConfirmed() {
+    node.write(put("k", "taken"));
+    Write.Builder lock = put("k", "mine");
+    lock.getPutBuilder().setIfAbsent(true);
+    Request late = NewFields.forFourthRelease(attempt(lock, FIRST_ATTEMPT));
+
+    assertThat(NewFields.fromFourthRelease(node.write(late)).getCause()).isEqualTo(Cause.FORGOTTEN);
+    node.write(NewFields.forFourthRelease(attempt(lock, SdkAttempt.CONFIRMING_ATTEMPT)));
+    node.write(Requests.delete("k"));
+
+    assertThat(node.write(late).getCause()).isEqualTo(Cause.REPEATED);
+    assertThat(node.write(lock).getError()).as("the lock is still free").isEqualTo(ErrorCode.OK);
+  }
+
   private static Write.Builder copy() {
     return Requests.write()
         .setCopy(Copy.newBuilder().setKey(utf8("source")).setTo(utf8("k")))

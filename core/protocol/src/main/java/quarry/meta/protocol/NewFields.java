@@ -12,10 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.CallerAge;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.SdkAttempt;
 
 /**
  * Finds the fields of a request that format level 2 lacks. The fields of that level are frozen
@@ -150,9 +152,17 @@ public final class NewFields {
       return request;
     }
     Idempotency.Builder key = request.getIdempotency().toBuilder().clearAttempt().clearSortedHash();
+    boolean confirms = request.getIdempotency().getAttempt() == SdkAttempt.CONFIRMING_ATTEMPT;
     return request.toBuilder()
-        .setIdempotency(key.setTentative(IdempotencyKeys.isOfSdk(request)))
+        .setIdempotency(key.setTentative(IdempotencyKeys.isOfSdk(request) && !confirms))
         .build();
+  }
+
+  /** Marks a refusal that release 0.4.0 has not remembered, if the write was tentative. */
+  public static Reply fromFourthRelease(Reply reply) {
+    return reply.getError() == ErrorCode.PRECONDITION_FAILED && reply.getCause() == Cause.NO_CAUSE
+        ? reply.toBuilder().setCause(Cause.FORGOTTEN).build()
+        : reply;
   }
 
   /**

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.time.Instant;
+import java.util.Iterator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.WriteResult;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -61,6 +65,19 @@ class S3ConditionsTest extends S3Fixture {
 
     assertThat(copy()).isEqualTo("\"e\"");
     assertThat(node.requests.getLast().getWrite().getCopy().getIfVersion()).isEqualTo(5);
+  }
+
+  @Test
+  void aRefusalThatAnOldLeaderForgetsIsConfirmedOrUnknown() {
+    Reply forgotten = NewFields.fromFourthRelease(Replies.error(ErrorCode.PRECONDITION_FAILED, ""));
+    node.script(_ -> forgotten);
+    assertError(this::copy, 412, "PreconditionFailed");
+    assertThat(node.requests).hasSize(2);
+
+    Iterator<Reply> replies =
+        List.of(forgotten, Replies.ok(1, WriteResult.newBuilder().setEtag("e").build())).iterator();
+    node.script(_ -> replies.next());
+    assertError(this::copy, 504, "OutcomeUnknown");
   }
 
   @Test

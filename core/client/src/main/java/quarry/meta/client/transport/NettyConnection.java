@@ -160,7 +160,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   private void onReply(long id, Reply reply) {
     learn(reply.getRevocations());
     if (!failIfRevoked()) {
-      events.onReply(id, reply);
+      events.onReply(id, isFourthRelease ? NewFields.fromFourthRelease(reply) : reply);
     }
   }
 

@@ -118,13 +118,10 @@ final class OldLeaderWrite {
       case DELETE -> write.getDeleteBuilder().clearIfExists().setIfVersion(IMPOSSIBLE_VERSION);
       default -> write.getCopyBuilder().setIfVersion(IMPOSSIBLE_VERSION);
     }
-    Runnable restoreIndex = call.keepIndex();
-    call.ask(
+    call.confirmRefusal(
         asked.toBuilder().setWrite(write),
-        then,
         refusal -> {
           if (isDenialByData(refusal)) {
-            restoreIndex.run();
             throw verdict;
           }
           return false;

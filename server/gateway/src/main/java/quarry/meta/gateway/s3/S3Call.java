@@ -5,11 +5,14 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Exchange;
+import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.SdkAttempt;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 
@@ -57,12 +60,30 @@ final class S3Call {
         key == null ? asked : asked.setIdempotency(key),
         then,
         refusal -> {
+          if (key != null && refusal.getCause() == Cause.FORGOTTEN) {
+            confirmRefusal(asked, _ -> false);
+            return true;
+          }
           if (!OldLeaderWrite.canAnswer(asked.getWrite(), refusal)) {
             return false;
           }
           new OldLeaderWrite(this, asked.build(), then).start();
           return true;
         });
+  }
+
+  /**
+   * Sends a write that should fail so that the leader remembers its refusal, and no other attempt
+   * can take effect. A leader of 0.4.0 then does not say whose a success is.
+   */
+  void confirmRefusal(Request.Builder write, Predicate<Reply> onError) {
+    write.getIdempotencyBuilder().setAttempt(SdkAttempt.CONFIRMING_ATTEMPT);
+    ask(
+        write,
+        _ -> {
+          throw ReplyErrors.outcomeUnknown();
+        },
+        onError);
   }
 
   /** Returns a step that makes the answer name the index of the last reply so far, again. */
