@@ -23,7 +23,7 @@ Every step succeeded, with a valid intermediate of a company.
 **An authority is trusted only after a certificate that it signed has been validated.** `trust` signs a trial certificate for each node, with its names, and validates it up to the company's root.
 A root with name constraints goes into the path too, because Java ignores an anchor's. Certificates repeat the authority's own key identifier, and keys for RSA-PSS are refused.
 
-We did not validate at every `renew`, since that would stop a cluster that already runs under such an authority and uses no HTTPS. So a host that is added later is not checked.
+We did not validate at every `renew`, since that would stop a cluster that already runs under such an authority and uses no HTTPS. A host that is added later is checked: see [the later fix](later-host-breaks-name-constraints.md).
 
 ## Test
 

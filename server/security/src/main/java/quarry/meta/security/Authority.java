@@ -115,6 +115,7 @@ public final class Authority {
     if (name.equals(FOLDER) || !valid(name).isEmpty()) {
       throw new IllegalArgumentException("the name " + name + " is in use");
     }
+    Signer.of(own).requirePermits(holder, hosts);
     clearFolder(holder);
     KeyPair key = Certificates.newKey();
     Path folder = certify(holder, key.getPublic(), hosts, lifetime);
@@ -160,6 +161,7 @@ public final class Authority {
   /** Writes a new certificate for the same key, with any further hosts, and returns its file. */
   public Path renew(String name, List<String> moreHosts, Duration lifetime) throws IOException {
     X509Certificate old = record(requireValid(name).keyId()).certificate();
+    Signer.of(own).requirePermits(Holder.of(old), moreHosts);
     List<String> hosts = new ArrayList<>(moreHosts);
     hosts.addAll(Certificates.hosts(old));
     return certify(Holder.of(old), old.getPublicKey(), hosts, lifetime).resolve(CERTIFICATE_FILE);
@@ -175,7 +177,9 @@ public final class Authority {
     Optional<Instant> limit = limitOf(lifetime);
     for (String name : names) {
       X509Certificate old = record(requireValid(name).keyId()).certificate();
-      if (limit.isEmpty() || old.getNotAfter().toInstant().isBefore(limit.get())) {
+      if (limit.isEmpty()
+          || old.getNotAfter().toInstant().isBefore(limit.get())
+          || !isInFolder(name, old)) {
         return;
       }
     }
@@ -183,6 +187,15 @@ public final class Authority {
       throw new IllegalArgumentException(
           "no certificate can outlast the authority, which ends at %s. Run 'credentials replace-authority'"
               .formatted(limit.get()));
+    }
+  }
+
+  /** A renewal that was cut short has recorded a certificate that it never handed out. */
+  private boolean isInFolder(String name, X509Certificate recorded) {
+    try {
+      return new CredentialFolder(root.resolve(name)).certificate().equals(recorded);
+    } catch (IOException missingOrDamaged) {
+      return false;
     }
   }
 

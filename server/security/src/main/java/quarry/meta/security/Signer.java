@@ -116,13 +116,43 @@ record Signer(PrivateKey key, List<X509Certificate> chain) {
         + Certificates.pem(intermediates);
   }
 
+  /**
+   * Refuses hosts that the name constraints forbid, since HTTPS clients would then refuse the node
+   * under its other names too.
+   */
+  void requirePermits(Holder holder, List<String> hosts) throws IOException {
+    if (holder.role().isNode()
+        && !hosts.isEmpty()
+        && chain.stream().anyMatch(Signer::constrainsNames)
+        && isUsableFor(holder)) {
+      requireUsableFor(holder, hosts);
+    }
+  }
+
+  /** Earlier releases tried no authority, and a cluster without HTTPS clients can run under any. */
+  private boolean isUsableFor(Holder node) throws IOException {
+    if (chain.stream().noneMatch(Signer::isRoot)) {
+      return false;
+    }
+    try {
+      requireUsableFor(node, List.of());
+      return true;
+    } catch (IllegalArgumentException refused) {
+      return false;
+    }
+  }
+
+  private static boolean constrainsNames(X509Certificate authority) {
+    return authority.getExtensionValue(Extension.nameConstraints.getId()) != null;
+  }
+
   /** Signs a trial certificate for a node, and validates it up to the root, as HTTPS clients do. */
   void requireUsableFor(Holder node, List<String> hosts) throws IOException {
     PublicKey trialKey = Certificates.newKey().getPublic();
     List<X509Certificate> path = new ArrayList<>(parse(issue(node, trialKey, hosts, TRIAL)));
     X509Certificate root = chain.stream().filter(Signer::isRoot).findFirst().orElseThrow();
     // Java applies the constraints of a path, and not those of its anchor.
-    if (root.getExtensionValue(Extension.nameConstraints.getId()) != null) {
+    if (constrainsNames(root)) {
       path.add(root);
     }
     try {

@@ -2,6 +2,7 @@ package quarry.meta.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -80,6 +81,47 @@ class CompanyAuthorityTest {
     assertThatThrownBy(() -> authority.requireGain(List.of("voter-1"), year))
         .hasMessageContaining("replace-authority");
     authority.requireGain(List.of("voter-1", "admin"), year);
+  }
+
+  @Test
+  void aRenewalThatNeverReachedItsFolderCanBeRunAgain() throws Exception {
+    trust(CURVE, "", "");
+    change.issue(DAY);
+    Duration year = Duration.ofDays(365);
+    Path file = node.path().resolve(CredentialFolder.CERTIFICATE_FILE);
+    String before = Files.readString(file);
+    authority.renew("voter-1", List.of(), year);
+
+    Files.writeString(file, before);
+    assertThatNoException().isThrownBy(() -> authority.requireGain(List.of("voter-1"), year));
+    Files.delete(file);
+    assertThatNoException().isThrownBy(() -> authority.requireGain(List.of("voter-1"), year));
+  }
+
+  @Test
+  void aLaterHostThatBreaksItsConstraintsIsRefusedAndChangesNothing() throws Exception {
+    trust(CURVE, "", PERMIT + ",permitted;DNS:quarry-meta.internal");
+    change.issue(DAY);
+    List<String> outside = List.of("v.example.org");
+
+    assertThatThrownBy(() -> authority.renew("voter-1", outside, DAY))
+        .hasMessageContaining("v.example.org");
+    assertThatThrownBy(() -> authority.add("voter-2", Role.VOTER, outside, DAY))
+        .hasMessageContaining("v.example.org");
+
+    authority.renew("voter-1", List.of("w.example.com"), DAY);
+    authority.add("voter-2", Role.VOTER, List.of("x.example.com"), DAY);
+    openssl("verify -CAfile root.pem -untrusted ca.pem ours/voter-1/certificate.pem");
+  }
+
+  @Test
+  void anAuthorityThatWasNeverTriedStillSignsForNewHosts() throws Exception {
+    assertThatThrownBy(() -> trust(CURVE, "", PERMIT)).hasMessageContaining(Authority.ANY_NODE);
+    Signer untried = Signer.adopt(temp.resolve("chain.pem"), temp.resolve("ca.key"));
+    Holder voter = Holder.of(node.certificate());
+
+    assertThatNoException()
+        .isThrownBy(() -> untried.requirePermits(voter, List.of("v.example.org")));
   }
 
   private void trust(String key, String ofRoot, String extension) throws Exception {
