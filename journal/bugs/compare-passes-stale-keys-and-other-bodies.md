@@ -24,3 +24,8 @@ A record that is marked as having the import's time excuses no unlisted key. If 
 ## Cost
 
 None.
+
+## A mistake in the first fix
+
+It also compared bodies with the log's records, which the change stream gives without them. So an object with a body that was deleted or replaced after the inventory counted as different.
+Independent model-run testing found that before its release. A later write now explains a row by its other fields, and `CompareTest.aBodyIsCompared` shows it.

@@ -235,6 +235,9 @@ class CompareTest {
 
     assertThat(run(stored, "--bucket", bucket, "--as-of", asOf).out()).contains("1 the same");
     assertThat(run(other, "--bucket", bucket, "--as-of", asOf).err()).contains("another body");
+
+    client.delete(bucket, "a");
+    assertThat(run(stored, "--bucket", bucket, "--as-of", asOf).out()).contains("1 changed");
   }
 
   @Test

@@ -70,7 +70,13 @@ record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
 
   /** Whether the inventory lists this record, which the key has held since the inventory began. */
   boolean isExplainedBy(ObjectRecord held) {
-    return listed != null && difference(listed, held) == null;
+    if (listed == null) {
+      return false;
+    }
+    // The change stream leaves out bodies.
+    ObjectRecord row = listed.state().record();
+    ObjectRecord whole = row.hasBody() ? held.toBuilder().setBody(row.getBody()).build() : held;
+    return difference(listed, whole) == null;
   }
 
   /** Compares the fields that the inventory gives. An export gives them all. */
