@@ -42,6 +42,23 @@ In the first two steps, both builds kept up with the rates, and no request faile
 - **The last step was past the peak, not near it.** We guessed its rate from [the comparison's peak](peak-writes.md), which has another load, and guessed too high. Between 26% and 35% of the writes failed in each run, so there is no write p99.
   The step shows throughput under overload. That was 1% to 6% lower in each pair, while 0.4.0's own runs differ by 6%. The kinds of failure were not kept.
 
+## With the fixes to quorums, routing and memory
+
+The same command compared 0.4.0 with `2df9d137`, which also reserves more memory for requests and routes calls differently.
+
+| Step | | 0.4.0 | `2df9d137` | Ratio of medians |
+|---|---|---|---|---|
+| Native | Read p50, ms | 1.33, 1.15, 2.16 | 1.34, 1.30, 1.64 | 1.01 |
+| | Read p99, ms | 4.29, 3.82, 8.38 | 5.02, 5.18, 6.62 | 1.21 |
+| | Write p99, ms | 12.9, 11.5, 19.1 | 14.2, 12.2, 22.8 | 1.10 |
+| S3 | Read p99, ms | 23.2, 7.3, 43.5 | 6.8, 46.6, 12.3 | 0.53 |
+| Overload | Thousands of writes/s done | 179, 180, 144 | 182, 157, 166 | 0.93 |
+| The whole run | Processor time, s | 1,150, 1,016, 1,106 | 1,091, 1,052, 1,134 | 0.99 |
+| | Waits for the host's processors, s | 1.4, 0.5, 185 | 0.4, 85.5, 45.8 | |
+
+The host was crowded during the last three runs, so only the first pair is clean. There the read p99 rose by 17%, and the write p99 by 10%.
+No answer was wrong, and nothing failed in the first two steps. A sole voter's two extra syncs were not timed.
+
 ## Not timed
 
 JSON calls, among them writes with an idempotency key, which now do more work. TLS, the proxy, batches, the Hadoop connector, and data larger than memory.
