@@ -7,6 +7,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [An early `--as-of` hides a manifest's renames and undeletes](earlier-as-of-hides-a-manifests-undelete.md) |
+| fixed | [`import` left the upload of a very large row behind](import-leaves-its-upload-behind.md) |
+| fixed | [Old images ignore a running voter that was added since](old-images-ignore-a-voter-added-since.md) |
+| open | [A listing without times loses to a delete from while it ran](undated-row-loses-to-an-earlier-delete.md) |
 | fixed | [An ended command's put overwrote a later write](abandoned-native-write-overwrites-a-later-one.md) |
 | fixed | [An advised Delta setting lets VACUUM delete the log](advised-delta-setting-deletes-the-log.md) |
 | fixed | [A backup reports success although one of its writes failed](backup-reports-success-after-a-failed-write.md) |
@@ -100,7 +104,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An SDK's hidden retry was a new write](sdk-retry-is-a-new-write.md) |
 | fixed | [Versions repeat after all voters went back to old disks](versions-repeat-after-old-disks.md) |
 | fixed | [A copy takes the wrong source for a key with a space](copy-source-reads-a-plus-as-a-plus.md) |
-| open | [An S3 put that was refused takes effect during an upgrade](refused-put-takes-effect-in-an-upgrade.md) |
+| fixed | [An S3 put that was refused takes effect during an upgrade](refused-put-takes-effect-in-an-upgrade.md) |
 | fixed | [A bucket that is made again loses its mark of shared blobs](removed-bucket-loses-its-mark.md) |
 | open | [A tenant can have another tenant's live location announced as free](tenant-announces-a-foreign-location.md) |
 
@@ -108,6 +112,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [`compare` passes a stale imported key, and another body](compare-passes-stale-keys-and-other-bodies.md) |
+| fixed | [`import` stores `NA` as an etag, and refuses objects named like subtotals](csv-words-for-nothing-are-stored.md) |
+| open | [A gap hides the wrong bills of an old mirror](gap-hides-an-old-mirrors-wrong-bills.md) |
+| fixed | [Two brief failures end a shared snapshot that is still alive](two-brief-failures-end-a-shared-snapshot.md) |
 | fixed | [An adopted log billed, or spoiled, time that it had not served](adopted-log-bills-time-it-did-not-serve.md) |
 | fixed | [The Java client misjudges a snapshot's or a stream's position](client-reports-false-positions.md) |
 | fixed | [`compare` misjudges times, and skips empty inventories](compare-misjudges-times-and-buckets.md) |
@@ -223,6 +231,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A discarded proof stops a later roll call](discarded-proof-stops-a-later-roll-call.md) |
+| fixed | [An interrupted `credentials renew` is refused when repeated](interrupted-renewal-is-refused.md) |
+| fixed | [A host that is added later shuts HTTPS clients out of a node](later-host-breaks-name-constraints.md) |
+| fixed | [A slow configuration disk fails a sole voter's writes](slow-watermark-fails-a-sole-voters-writes.md) |
 | open | [Budgets of memory miss what requests and data grow into](budgets-miss-what-requests-become.md) |
 | fixed | [A client kept the term of a lost branch](client-keeps-a-term-of-a-lost-branch.md) |
 | narrowed | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
@@ -332,6 +344,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A mirror of 0.4.0 spoiled a renewed checksum](old-mirror-spoils-a-renewed-checksum.md) |
 | fixed | [A bad sector in an old segment stops a rescue](bad-sector-in-an-unneeded-segment-stops-the-rescue.md) |
 | fixed | [The Java client ignores its zone, and takes a distant node for silent](client-misjudges-distance.md) |
 | fixed | [Commands that ask the leader gave up during an election](command-gives-up-in-an-election.md) |
