@@ -38,8 +38,7 @@ A leader of 0.4.0 is sent the id as `tentative`, which makes it mark a repeated 
 
 - A true retry gets 504 if another writer came between, or if the write undid its own condition. So does a repeated delete during a migration. All of these got the first answer in 0.4.0.
 - After a retry under an id, its twins get 504 for up to 30 minutes, unless the effect is in place. So do all twins while the leader runs 0.4.0. A new call draws another id.
-- A proxy that sends `attempt=1` twice makes two writes, since that looks exactly like two workers.
-- A retried call stores a second row. First attempts read and store nothing more.
+- A proxy that sent `attempt=1` twice made two writes, until [a later fix](s3-retry-is-made-twice.md) narrowed the rule for first attempts.
 
 ## Tests
 

@@ -23,7 +23,7 @@ The leader adds the etag to its reply without logging it, since a longer outcome
 
 ## Cost
 
-A retried copy whose source or target has changed gets 504. A copy takes one round trip less.
+A retried copy whose source or target has changed gets 504.
 
 ## Tests
 

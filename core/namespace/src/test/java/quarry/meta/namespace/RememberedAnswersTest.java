@@ -190,7 +190,8 @@ class RememberedAnswersTest {
     Request ofSdk =
         LOCK.toBuilder()
             .setIdempotency(
-                IdempotencyKeys.ofInvocation("id", SdkAttempt.LATER_ATTEMPT, LOCK.getWrite(), ""))
+                IdempotencyKeys.ofInvocation(
+                    "id", SdkAttempt.LATER_ATTEMPT, 1, LOCK.getWrite(), ""))
             .build();
 
     assertThat(node.write(LOCK))

@@ -10,12 +10,18 @@ import static quarry.meta.namespace.Requests.utf8;
 import static quarry.meta.protocol.wire.SdkAttempt.FIRST_ATTEMPT;
 import static quarry.meta.protocol.wire.SdkAttempt.LATER_ATTEMPT;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.wire.Batch;
@@ -37,6 +43,9 @@ import quarry.meta.protocol.wire.WriteResult;
  */
 class SharedSdkIdsTest {
   private final TestNode node = TestNode.with("k", "source");
+
+  /** Each attempt is signed a second after the last. */
+  private long now;
 
   static Stream<Write.Builder> unconditionalWrites() {
     Batch.Builder deletes =
@@ -78,6 +87,83 @@ class SharedSdkIdsTest {
 
     assertUnknown(send(write, FIRST_ATTEMPT));
     assertThat(held()).isEqualTo("later");
+  }
+
+  @ParameterizedTest
+  @MethodSource("unconditionalWrites")
+  void aProxysResendChangesNothingAndHoldsUpNoLaterCall(Write.Builder write) {
+    Request resent = attempt(write, FIRST_ATTEMPT);
+    Reply first = node.write(resent);
+    assertThat(node.write(resent)).isEqualTo(first);
+
+    for (int worker = 0; worker < 2; worker++) {
+      node.write(put("k", "later"));
+      node.flushAndRestart();
+
+      assertUnknown(node.write(resent));
+      assertThat(held()).isEqualTo("later");
+      assertThat(send(write, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
+    }
+  }
+
+  @Test
+  void aResendIsNeitherDeniedItsWinNorWinsAfterItsRefusal() {
+    Request winner = attempt(putIfAbsent("lock", "same"), FIRST_ATTEMPT);
+    Request loser = attempt(putIfAbsent("lock", "same"), FIRST_ATTEMPT);
+    node.write(winner);
+    assertThat(node.write(loser).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertUnknown(node.write(winner));
+
+    node.write(delete("lock"));
+
+    assertUnknown(node.write(loser));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, FIRST_ATTEMPT",
+    "true, LATER_ATTEMPT",
+    "false, FIRST_ATTEMPT",
+    "false, LATER_ATTEMPT"
+  })
+  void aCopyIsMadeOnceThroughNodesOfTwoReleases(boolean oldFirst, SdkAttempt number) {
+    Request.Builder byOld = attempt(copy(), SdkAttempt.UNNUMBERED_ATTEMPT).toBuilder();
+    byOld.getIdempotencyBuilder().setKey(utf8("former")).setTentative(true);
+    Request.Builder byNew = attempt(copy(), number).toBuilder();
+    byNew.getIdempotencyBuilder().setFormerKey(utf8("former"));
+    Request second = (oldFirst ? byNew : byOld).build();
+
+    Reply first = node.write((oldFirst ? byOld : byNew).build());
+    assertThat(node.write(second).getBody()).isEqualTo(first.getBody());
+    node.write(put("k", "later"));
+    node.flushAndRestart();
+
+    assertUnknown(node.write(second));
+    assertThat(held()).isEqualTo("later");
+  }
+
+  /** Calls share seconds, and their attempts come in any order, any number of times. */
+  @Test
+  void noCallTakesEffectTwiceOrSucceedsWithoutAnEffect() {
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      String etag = "seed" + seed;
+      long[] signedAt = random.longs(4, 1, 4).toArray();
+      Set<Integer> applied = new HashSet<>();
+      for (int step = 0; step < 8; step++) {
+        int call = random.nextInt(signedAt.length);
+        boolean isRetry = random.nextInt(5) == 0;
+        Request.Builder sent =
+            attempt(put("k", etag), isRetry ? LATER_ATTEMPT : FIRST_ATTEMPT).toBuilder();
+        sent.getIdempotencyBuilder().setSignedAt(isRetry ? random.nextLong(1, 6) : signedAt[call]);
+        node.write(put("k", "between"));
+
+        boolean succeeded = node.write(sent.build()).getError() == ErrorCode.OK;
+
+        assertThat(held()).as(etag).isEqualTo(succeeded ? etag : "between");
+        assertThat(!succeeded || applied.add(call)).as(etag).isTrue();
+      }
+    }
   }
 
   @Test
@@ -188,15 +274,29 @@ class SharedSdkIdsTest {
     assertThat(node.write(lock).getError()).as("the lock is still free").isEqualTo(ErrorCode.OK);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/s3-retry-is-made-twice.md",
+      withExceptions = AssertionError.class)
+  void aRetryBelowTheThirdLevelSparesALaterPut() {
+    node.formatLevel = FormatLevel.SECOND;
+    send(put("k", "mine"), FIRST_ATTEMPT);
+    node.write(put("k", "later"));
+    send(put("k", "mine"), LATER_ATTEMPT);
+
+    assertThat(held()).isEqualTo("later");
+  }
+
   private static Write.Builder copy() {
     return Requests.write()
         .setCopy(Copy.newBuilder().setKey(utf8("source")).setTo(utf8("k")))
         .setTest(RecordTest.getDefaultInstance());
   }
 
-  private static Request attempt(Write.Builder write, SdkAttempt attempt) {
+  private Request attempt(Write.Builder write, SdkAttempt attempt) {
     return Requests.request(write).toBuilder()
-        .setIdempotency(IdempotencyKeys.ofInvocation("inherited", attempt, write.build(), ""))
+        .setIdempotency(
+            IdempotencyKeys.ofInvocation("inherited", attempt, ++now, write.build(), ""))
         .build();
   }
 

@@ -151,7 +151,12 @@ public final class NewFields {
     } else if (!request.hasIdempotency()) {
       return request;
     }
-    Idempotency.Builder key = request.getIdempotency().toBuilder().clearAttempt().clearSortedHash();
+    Idempotency.Builder key =
+        request.getIdempotency().toBuilder()
+            .clearAttempt()
+            .clearSortedHash()
+            .clearSignedAt()
+            .clearFormerKey();
     boolean confirms = request.getIdempotency().getAttempt() == SdkAttempt.CONFIRMING_ATTEMPT;
     return request.toBuilder()
         .setIdempotency(key.setTentative(IdempotencyKeys.isOfSdk(request) && !confirms))

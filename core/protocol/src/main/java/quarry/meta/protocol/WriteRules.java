@@ -38,6 +38,8 @@ final class WriteRules {
     require(
         bytes >= 1 && bytes <= IdempotencyKeys.MAX_BYTES,
         "An idempotency key must have from 1 to " + IdempotencyKeys.MAX_BYTES + " bytes");
+    require(
+        idempotency.getFormerKey().size() <= IdempotencyKeys.MAX_BYTES, "formerKey is too long");
   }
 
   static void write(Write write) throws InvalidRequest {

@@ -6,16 +6,21 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -34,10 +39,10 @@ class S3ConditionsTest extends S3Fixture {
         "Fri Jan  8 20:03:16 2027"
       })
   void aDateIsReadInItsOwnZone(String date) {
-    node.refuse(ErrorCode.PRECONDITION_FAILED);
+    answerWrites(_ -> Replies.error(ErrorCode.PRECONDITION_FAILED, ""));
 
     assertThat(copyIfUnmodifiedSince(date)).isEqualTo(412);
-    assertThat(node.requests.getFirst().getWrite().getTest().getModifiedBeforeMs())
+    assertThat(node.requests.getLast().getWrite().getTest().getModifiedBeforeMs())
         .isEqualTo(Instant.parse("2027-01-08T20:03:17Z").toEpochMilli());
   }
 
@@ -54,14 +59,22 @@ class S3ConditionsTest extends S3Fixture {
   }
 
   @Test
+  void aCopyThroughAnOldLeaderUsesUpItsOwnKeyAndIsMadeUnderTheFormer() {
+    answerWrites(write -> asOldLeader(write, Replies.error(ErrorCode.NO_SUCH_UPLOAD, "")));
+    copy();
+
+    Idempotency both = node.keys.getFirst();
+    assertThat(node.keys)
+        .map(Idempotency::getKey)
+        .containsExactly(both.getKey(), both.getKey(), both.getFormerKey());
+
+    answerWrites(write -> asOldLeader(write, Replies.AMBIGUOUS_RETRY));
+    assertError(this::copy, 504, "OutcomeUnknown");
+  }
+
+  @Test
   void aCopyThroughAnOldLeaderRequiresTheVersionThatWasJudged() {
-    node.script(
-        request ->
-            request.hasStat()
-                ? Replies.ok(1, EMPTY)
-                : request.getWrite().hasTest()
-                    ? Replies.error(ErrorCode.UPGRADE_REQUIRED, "")
-                    : Replies.ok(2));
+    answerWrites(write -> asOldLeader(write, Replies.error(ErrorCode.NO_SUCH_UPLOAD, "")));
 
     assertThat(copy()).isEqualTo("\"e\"");
     assertThat(node.requests.getLast().getWrite().getCopy().getIfVersion()).isEqualTo(5);
@@ -70,28 +83,25 @@ class S3ConditionsTest extends S3Fixture {
   @Test
   void aRefusalThatAnOldLeaderForgetsIsConfirmedOrUnknown() {
     Reply forgotten = NewFields.fromFourthRelease(Replies.error(ErrorCode.PRECONDITION_FAILED, ""));
-    node.script(_ -> forgotten);
+    answerWrites(_ -> forgotten);
     assertError(this::copy, 412, "PreconditionFailed");
-    assertThat(node.requests).hasSize(2);
+    assertThat(node.requests).filteredOn(Request::hasWrite).hasSize(2);
 
     Iterator<Reply> replies =
         List.of(forgotten, Replies.ok(1, WriteResult.newBuilder().setEtag("e").build())).iterator();
-    node.script(_ -> replies.next());
+    answerWrites(_ -> replies.next());
     assertError(this::copy, 504, "OutcomeUnknown");
   }
 
   @Test
-  void aCopyWhoseResultLacksTheEtagTakesItOnlyFromItsOwnVersion() {
-    node.script(
-        request ->
-            Replies.ok(
-                1, request.hasStat() ? EMPTY : WriteResult.newBuilder().setVersion(5).build()));
-    assertThat(copy()).isEqualTo("\"e\"");
+  void aCopyWhoseResultLacksTheEtagTakesItOnlyFromItsOwnVersionOrAnUnchangedSource() {
+    copyAsVersion5AndFind(1, 5);
+    assertThat(copy()).isEqualTo("\"5\"");
 
-    node.script(
-        request ->
-            Replies.ok(
-                1, request.hasStat() ? EMPTY : WriteResult.newBuilder().setVersion(4).build()));
+    copyAsVersion5AndFind(1, 6, 1);
+    assertThat(copy()).isEqualTo("\"1\"");
+
+    copyAsVersion5AndFind(1, 6, 2);
     assertError(this::copy, 504, "OutcomeUnknown");
 
     node.script(
@@ -130,6 +140,31 @@ class S3ConditionsTest extends S3Fixture {
 
     assertThat(s3.headObject(r -> r.bucket(BUCKET).key("k").partNumber(1)).eTag())
         .isEqualTo("\"newer\"");
+  }
+
+  /** Takes the versions that the stats find in turn. Each has its number as its etag. */
+  private void copyAsVersion5AndFind(Integer... versions) {
+    Iterator<ObjectRecord> found =
+        Stream.of(versions)
+            .map(each -> EMPTY.toBuilder().setVersion(each).setEtag(each.toString()).build())
+            .iterator();
+    node.script(
+        request ->
+            Replies.ok(
+                1,
+                request.hasStat() ? found.next() : WriteResult.newBuilder().setVersion(5).build()));
+  }
+
+  private void answerWrites(Function<Write, Reply> leader) {
+    node.script(
+        request -> request.hasStat() ? Replies.ok(1, EMPTY) : leader.apply(request.getWrite()));
+  }
+
+  private static Reply asOldLeader(Write write, Reply toClaim) {
+    if (write.hasTest()) {
+      return Replies.error(ErrorCode.UPGRADE_REQUIRED, "");
+    }
+    return write.hasCopy() ? Replies.ok(2) : toClaim;
   }
 
   private String copy() {

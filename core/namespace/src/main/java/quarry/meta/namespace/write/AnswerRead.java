@@ -1,9 +1,12 @@
 package quarry.meta.namespace.write;
 
+import com.google.protobuf.ByteString;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.RememberedAnswer;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.state.StoredAnswers;
+import quarry.meta.protocol.wire.Request;
 
 /**
  * The search for an earlier answer under a write's idempotency key. It goes past the row cache,
@@ -14,17 +17,30 @@ final class AnswerRead {
   final UUID id;
 
   /**
-   * A second row, which few answers have, holds what an answer's own has no room for. Under an
-   * SDK's id it says that a retry has come. Under a chosen key it has the hash of the sorted
-   * content.
+   * A second row holds what an answer's own has no room for. Under an SDK's id it has the time at
+   * which the newest call was signed, or 0 once a retry has come. Under a chosen key it has the
+   * hash of the sorted content, if that is another.
    */
   final UUID noteId;
+
+  /** The same search under the key that release 0.4.0 gives the call, if that is another. */
+  final @Nullable AnswerRead former;
 
   boolean isRead;
   StoredAnswers.@Nullable Earlier stored;
   StoredAnswers.@Nullable Earlier storedNote;
 
-  AnswerRead(UUID id) {
+  static AnswerRead of(Request request) {
+    ByteString formerKey = request.getIdempotency().getFormerKey();
+    return new AnswerRead(
+        RememberedAnswer.idOf(request),
+        formerKey.isEmpty()
+            ? null
+            : new AnswerRead(RememberedAnswer.idOf(request, formerKey), null));
+  }
+
+  private AnswerRead(UUID id, @Nullable AnswerRead former) {
+    this.former = former;
     this.id = id;
     this.noteId = new UUID(id.getMostSignificantBits(), ~id.getLeastSignificantBits());
   }
@@ -32,6 +48,9 @@ final class AnswerRead {
   void load(NamespaceView view) {
     stored = StoredAnswers.find(view, id);
     storedNote = stored == null ? null : StoredAnswers.find(view, noteId);
+    if (former != null) {
+      former.load(view);
+    }
     isRead = true;
   }
 }

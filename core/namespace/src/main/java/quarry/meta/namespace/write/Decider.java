@@ -163,7 +163,7 @@ final class Decider {
     // The twin may yet retry, and must not be told that its write was refused.
     boolean hidesSuccess =
         !decision.succeeds() && ofTwin != null && ofTwin.outcome().error() == ErrorCode.OK;
-    AnswerRead toRemember = goesOn || hidesSuccess ? null : attempt.answerRead;
+    AnswerRead toRemember = goesOn ? null : attempt.answerRead;
     if (toRemember != null && (outcome.error() != ErrorCode.OK || !txn.footprint().freesData())) {
       answers.requireRoom();
     }
@@ -174,7 +174,10 @@ final class Decider {
       sessions.remember(id, request.getSender(), answer, draft);
     }
     if (toRemember != null) {
-      answers.remember(toRemember, request.getIdempotency(), answer, draft);
+      if (!hidesSuccess) {
+        answers.remember(toRemember, request.getIdempotency(), answer, draft);
+      }
+      answers.note(toRemember, request.getIdempotency(), draft);
     }
     Draft.Result result = decision.reply(attempt, answer);
     if (!request.getWrite().getReturnPrevious() || outcome.error() != ErrorCode.OK) {

@@ -22,10 +22,13 @@ import quarry.meta.protocol.wire.SdkAttempt;
  * concurrent attempts need no lock: whichever is decided first, the others see it.
  */
 final class LeaderAnswers {
-  /** About 4 MB. Deletes must work on a full disk, and their callers also delete missing keys. */
+  /** About 8 MB. Deletes must work on a full disk, and their callers also delete missing keys. */
   private static final int SPARE_ANSWERS_PER_GENERATION = 100_000;
 
   private static final Outcome NO_OUTCOME = Outcome.refused(ErrorCode.OUTCOME_UNKNOWN);
+
+  /** In place of a time of signing, in the note under an SDK's id. */
+  private static final long RETRIED = 0;
 
   private record Pending(long draft, Earlier row) {}
 
@@ -55,8 +58,14 @@ final class LeaderAnswers {
     }
   }
 
-  /** Returns the newest answer under the key, or null if there is none. */
+  /** Returns the newest answer under the key, or null. Of two keys' answers, a success counts. */
   @Nullable LoggedOutcome find(AnswerRead read, Idempotency key) throws WriteRefusal {
+    LoggedOutcome own = findOwn(read, key);
+    LoggedOutcome former = read.former == null ? null : findOwn(read.former, key);
+    return former == null || (own != null && own.outcome().error() == ErrorCode.OK) ? own : former;
+  }
+
+  private @Nullable LoggedOutcome findOwn(AnswerRead read, Idempotency key) throws WriteRefusal {
     Earlier earlier = newest(read.id, read.stored);
     if (earlier == null) {
       return null;
@@ -73,18 +82,22 @@ final class LeaderAnswers {
   }
 
   /**
-   * Whether no answer under this SDK's id can belong to the attempt's own call. Once a retry has
-   * come, a first attempt may be its late original.
+   * Whether no answer under this SDK's id can belong to the attempt's own call. A first attempt may
+   * be a proxy's resend, unless it was signed later than all before it. Once a retry has come, it
+   * may be that retry's late original.
    */
   boolean isNewCall(AnswerRead read, Idempotency key) {
-    return key.getAttempt() == SdkAttempt.FIRST_ATTEMPT && noteOf(read) == null;
+    long newestCall = newestCall(read);
+    return (newest(read.id, read.stored) == null
+            || (newestCall != RETRIED && noteFor(key) > newestCall))
+        && (read.former == null || isNewCall(read.former, key));
   }
 
   /** Call it before an SDK's attempt is judged by an earlier answer. */
   void noteIfRetry(AnswerRead read, Idempotency key, Draft draft) throws WriteRefusal {
-    if (mayBeSdksRetry(key) && noteOf(read) == null) {
+    if (noteFor(key) == RETRIED && newestCall(read) != RETRIED) {
       requireRoom();
-      addNote(read, key, draft);
+      note(read, key, draft);
     }
   }
 
@@ -100,9 +113,20 @@ final class LeaderAnswers {
   }
 
   void remember(AnswerRead read, Idempotency key, LoggedOutcome answer, Draft draft) {
-    add(read.id, new Earlier(key.getContentHash(), answer), draft);
-    if (mayBeSdksRetry(key) || key.getSortedHash() != 0) {
-      addNote(read, key, draft);
+    Earlier row = new Earlier(key.getContentHash(), answer);
+    add(read.id, row, draft);
+    if (read.former != null) {
+      add(read.former.id, row, draft);
+    }
+  }
+
+  /** Keeps what later attempts must know of this one, besides its answer. */
+  void note(AnswerRead read, Idempotency key, Draft draft) {
+    if (key.getContentHash() == 0 || key.getSortedHash() != 0) {
+      add(read.noteId, new Earlier(noteFor(key), new LoggedOutcome(0, NO_OUTCOME, 0)), draft);
+    }
+    if (read.former != null) {
+      note(read.former, key, draft);
     }
   }
 
@@ -114,9 +138,18 @@ final class LeaderAnswers {
     }
   }
 
-  /** A node of 0.4.0 numbers no attempt. */
-  private static boolean mayBeSdksRetry(Idempotency key) {
-    return key.getContentHash() == 0 && key.getAttempt() != SdkAttempt.FIRST_ATTEMPT;
+  /** A node of 0.4.0 numbers no attempt, so each may be a retry. */
+  private static long noteFor(Idempotency key) {
+    if (key.getContentHash() != 0) {
+      return key.getSortedHash();
+    }
+    return key.getAttempt() == SdkAttempt.FIRST_ATTEMPT ? key.getSignedAt() : RETRIED;
+  }
+
+  /** A leader of 0.4.0 left no notes, so its answers may be retries'. */
+  private long newestCall(AnswerRead read) {
+    Earlier note = noteOf(read);
+    return note == null ? RETRIED : note.contentHash();
   }
 
   private @Nullable Earlier noteOf(AnswerRead read) {
@@ -126,10 +159,6 @@ final class LeaderAnswers {
   private @Nullable Earlier newest(UUID id, @Nullable Earlier stored) {
     Pending unretired = pending.get(id);
     return unretired == null ? stored : unretired.row();
-  }
-
-  private void addNote(AnswerRead read, Idempotency key, Draft draft) {
-    add(read.noteId, new Earlier(key.getSortedHash(), new LoggedOutcome(0, NO_OUTCOME, 0)), draft);
   }
 
   private void add(UUID id, Earlier row, Draft draft) {

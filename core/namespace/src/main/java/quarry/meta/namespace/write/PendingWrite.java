@@ -2,7 +2,6 @@ package quarry.meta.namespace.write;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.RememberedAnswer;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -38,7 +37,7 @@ public final class PendingWrite {
     this.done = done;
     this.bytes = op.bytes(request);
     if (request.hasIdempotency()) {
-      answerRead = new AnswerRead(RememberedAnswer.idOf(request));
+      answerRead = AnswerRead.of(request);
     }
     op.declare(reads);
     int changed = 0;

@@ -4,11 +4,16 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.Copy;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.RecordTest;
 import quarry.meta.protocol.wire.Request;
@@ -21,11 +26,14 @@ final class ObjectCopy {
   private final S3Call call;
   private final S3Request request;
   private final Copy asked;
+  private final RecordTest test;
 
   ObjectCopy(S3Call call) {
     this.call = call;
     this.request = call.request();
     this.asked = parse(request);
+    // Sharing a blob would shut out a collector that knows nothing of copies.
+    this.test = ReadConditions.OF_COPY_SOURCE.forWrite(request).setHoldsData(true).build();
   }
 
   private static Copy parse(S3Request request) {
@@ -70,38 +78,86 @@ final class ObjectCopy {
     return source;
   }
 
+  /**
+   * The leader judges the source. This stat only finds the etag that the copy is likely to have.
+   */
   void start() {
-    // Sharing a blob would shut out a collector that knows nothing of copies.
-    RecordTest.Builder test = ReadConditions.OF_COPY_SOURCE.forWrite(request).setHoldsData(true);
-    Write.Builder write =
-        Write.newBuilder().setBucket(request.bucket()).setCopy(asked).setTest(test);
-    call.write(
-        write,
-        SdkCalls.identify(request, write.build(), ""),
-        body -> onCopied(WriteResult.parseFrom(body)));
+    call.ask(
+        stat(asked.getFromBucket(), asked.getKey()),
+        body -> copy(ObjectRecord.parseFrom(body)),
+        refusal -> {
+          if (refusal.getError() != ErrorCode.NO_SUCH_KEY
+              && refusal.getError() != ErrorCode.NO_SUCH_BUCKET) {
+            return false;
+          }
+          copy(null);
+          return true;
+        });
   }
 
-  /** The result has no etag if this node had to send the write again. */
-  private void onCopied(WriteResult result) {
+  private void copy(@Nullable ObjectRecord source) {
+    Write untested = Write.newBuilder().setBucket(request.bucket()).setCopy(asked).build();
+    Write.Builder write = untested.toBuilder().setTest(test);
+    Idempotency key = SdkCalls.identify(call, write.build(), "");
+    Idempotency former =
+        source == null ? null : SdkCalls.identify(call, untested, source.getEtag());
+    if (key != null && former != null) {
+      key = key.toBuilder().setFormerKey(former.getKey()).build();
+    }
+    call.write(write, key, body -> onCopied(WriteResult.parseFrom(body), source));
+  }
+
+  /**
+   * The result has no etag if this node had to send the write again. The target has it until it is
+   * replaced, and so does a source that is the same as before the copy.
+   */
+  private void onCopied(WriteResult result, @Nullable ObjectRecord source) {
     if (result.hasEtag()) {
       respond(result, result.getEtag());
       return;
     }
     Runnable restoreIndex = call.keepIndex();
-    call.ask(
-        Request.newBuilder()
-            .setStat(Stat.newBuilder().setBucket(request.bucket()).setKey(request.key())),
-        body -> {
-          ObjectRecord target = ObjectRecord.parseFrom(body);
-          if (target.getVersion() != result.getVersion()) {
-            throw ReplyErrors.outcomeUnknown();
-          }
+    Consumer<String> finish =
+        etag -> {
           restoreIndex.run();
-          respond(result, target.getEtag());
+          respond(result, etag);
+        };
+    Runnable giveUp =
+        () -> {
+          throw ReplyErrors.outcomeUnknown();
+        };
+    Runnable trySource =
+        source == null
+            ? giveUp
+            : () ->
+                findEtag(
+                    stat(asked.getFromBucket(), asked.getKey()),
+                    source.getVersion(),
+                    finish,
+                    giveUp);
+    findEtag(stat(request.bucket(), request.key()), result.getVersion(), finish, trySource);
+  }
+
+  private void findEtag(
+      Request.Builder stat, long version, Consumer<String> then, Runnable otherwise) {
+    call.ask(
+        stat,
+        body -> {
+          ObjectRecord found = ObjectRecord.parseFrom(body);
+          if (found.getVersion() == version) {
+            then.accept(found.getEtag());
+          } else {
+            otherwise.run();
+          }
         },
         _ -> {
-          throw ReplyErrors.outcomeUnknown();
+          otherwise.run();
+          return true;
         });
+  }
+
+  private static Request.Builder stat(String bucket, ByteString key) {
+    return Request.newBuilder().setStat(Stat.newBuilder().setBucket(bucket).setKey(key));
   }
 
   private void respond(WriteResult result, String etag) {

@@ -43,6 +43,42 @@ final class OldLeaderWrite {
   }
 
   void start() {
+    if (asked.getIdempotency().getFormerKey().isEmpty()) {
+      beginRound();
+    } else {
+      claimKey();
+    }
+  }
+
+  /**
+   * This leader takes one key for a write, and its own release looks for a copy under the former.
+   * That key changes with the source, so the other is first used up by a write that cannot succeed.
+   */
+  private void claimKey() {
+    Write.Builder claim = Write.newBuilder().setBucket(asked.getWrite().getBucket());
+    claim.getAbortUploadBuilder().setKey(call.request().key()).setUploadId(IMPOSSIBLE_VERSION);
+    call.ask(
+        asked.toBuilder()
+            .setWrite(claim)
+            .setIdempotency(asked.getIdempotency().toBuilder().clearFormerKey()),
+        _ -> {
+          throw ReplyErrors.outcomeUnknown();
+        },
+        refusal -> {
+          if (refusal.getError() != ErrorCode.NO_SUCH_UPLOAD
+              && refusal.getError() != ErrorCode.UPGRADE_REQUIRED) {
+            return false;
+          }
+          Request.Builder copy = asked.toBuilder();
+          copy.getIdempotencyBuilder()
+              .setKey(asked.getIdempotency().getFormerKey())
+              .clearFormerKey();
+          new OldLeaderWrite(call, copy.build(), then).start();
+          return true;
+        });
+  }
+
+  private void beginRound() {
     if (++rounds > MAX_ROUNDS) {
       throw new Refusal(
           409, "ConditionalRequestConflict", "other writes kept changing the object; try again");
@@ -99,7 +135,7 @@ final class OldLeaderWrite {
           if (refusal.getError() != ErrorCode.PRECONDITION_FAILED) {
             return false;
           }
-          start();
+          beginRound();
           return true;
         });
   }
@@ -123,6 +159,9 @@ final class OldLeaderWrite {
         refusal -> {
           if (isDenialByData(refusal)) {
             throw verdict;
+          } else if (refusal.getError() == ErrorCode.NO_SUCH_UPLOAD) {
+            // An earlier attempt has claimed the key, and may have gone on to copy.
+            throw ReplyErrors.outcomeUnknown();
           }
           return false;
         });

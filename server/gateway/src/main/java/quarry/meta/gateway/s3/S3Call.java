@@ -27,16 +27,23 @@ final class S3Call {
 
   private final Exchange exchange;
   private final S3Request request;
+  private final Signature signature;
   private final CommonHeaders commonHeaders;
 
-  S3Call(Exchange exchange, S3Request request, CommonHeaders commonHeaders) {
+  S3Call(Exchange exchange, S3Request request, Signature signature, CommonHeaders commonHeaders) {
     this.exchange = exchange;
     this.request = request;
+    this.signature = signature;
     this.commonHeaders = commonHeaders;
   }
 
   S3Request request() {
     return request;
+  }
+
+  /** In seconds since 1970, by the caller's clock. */
+  long signedAt() {
+    return signature.epochSecond();
   }
 
   /** Asks the node. An error ends the call. */

@@ -54,7 +54,7 @@ public final class S3FrontEnd implements FrontEnd {
         request.operation()::tooLarge,
         body ->
             run(
-                new S3Call(exchange, request, commonHeaders),
+                new S3Call(exchange, request, signature, commonHeaders),
                 RequestBody.open(request, body, signature, checker, signer.key())));
   }
 

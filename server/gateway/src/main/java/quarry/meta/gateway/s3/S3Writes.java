@@ -132,7 +132,7 @@ final class S3Writes {
     // Release 0.4.0 derives the same key, so it covers the other conditions only as the header.
     Idempotency key =
         SdkCalls.identify(
-            request,
+            call,
             write.setBucket(request.bucket()).build(),
             request.getOrEmpty(RequestField.IF_MATCH));
     if (ifMatch != null && etag == null) {

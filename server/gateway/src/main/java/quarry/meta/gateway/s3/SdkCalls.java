@@ -19,12 +19,17 @@ final class SdkCalls {
    * Derives a key from what is asked, since each attempt has a signature and date of its own.
    * Returns null if the request has no id.
    */
-  static @Nullable Idempotency identify(S3Request request, Write write, String condition) {
+  static @Nullable Idempotency identify(S3Call call, Write write, String condition) {
+    S3Request request = call.request();
     String id = request.getOrEmpty(RequestField.INVOCATION_ID);
     return id.isEmpty()
         ? null
         : IdempotencyKeys.ofInvocation(
-            id, attempt(request.getOrEmpty(RequestField.SDK_REQUEST)), write, condition);
+            id,
+            attempt(request.getOrEmpty(RequestField.SDK_REQUEST)),
+            call.signedAt(),
+            write,
+            condition);
   }
 
   static SdkAttempt attempt(String header) {

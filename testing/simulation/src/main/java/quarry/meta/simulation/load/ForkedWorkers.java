@@ -54,27 +54,29 @@ final class ForkedWorkers {
   void start() {
     for (int worker = 0; worker < WORKERS; worker++) {
       int call = worker;
-      world.after(delay(), () -> call(call));
+      long delay = delay();
+      world.after(delay, () -> call(call, 1 + delay / World.SECONDS));
     }
   }
 
-  private void call(int call) {
+  private void call(int call, long signedAt) {
     checker.onBegun(call);
     if (dice.chance(0.8)) {
-      world.after(dice.chance(0.3) ? delay() : 0, () -> attempt(call, SdkAttempt.FIRST_ATTEMPT));
+      world.after(
+          dice.chance(0.3) ? delay() : 0, () -> attempt(call, SdkAttempt.FIRST_ATTEMPT, signedAt));
     }
     if (dice.chance(0.4)) {
-      world.after(delay(), () -> attempt(call, SdkAttempt.LATER_ATTEMPT));
+      world.after(delay(), () -> attempt(call, SdkAttempt.LATER_ATTEMPT, signedAt));
     }
   }
 
-  private void attempt(int call, SdkAttempt number) {
+  private void attempt(int call, SdkAttempt number, long signedAt) {
     Node node = http.anyFront();
     if (node != null) {
       Request.Builder request =
           Request.newBuilder()
               .setWrite(write)
-              .setIdempotency(IdempotencyKeys.ofInvocation(id, number, write, ""));
+              .setIdempotency(IdempotencyKeys.ofInvocation(id, number, signedAt, write, ""));
       http.forward(node, request.build(), reply -> onReply(call, reply));
     }
   }
