@@ -1115,6 +1115,7 @@ components:
         version: {$ref: "#/components/schemas/Count"}
         uploadId: {type: string}
         partCount: {$ref: "#/components/schemas/Count"}
+        bodyOmitted: {type: boolean, description: This previous record had an inline body}
     UploadName:
       type: object
       required: [key, uploadId]

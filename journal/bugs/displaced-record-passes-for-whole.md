@@ -1,7 +1,7 @@
 # A displaced record without its body passes for whole
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the write path
 - **Cases:** testing/cases/core/displaced-record-passes-for-whole
 
@@ -13,3 +13,18 @@ A Java program deleted an inline object with `writeReturningPrevious`. The recor
 ## Cause
 
 `Records.withoutBody` clears the flag that says that there is a body, and the log keeps only that form. Nothing later can tell that a body was left out.
+
+## Fix
+
+The leader has the whole old record when it decides, and sets `body_omitted` in the reply. For retries it logs one empty span for each such record, which older releases pass over.
+`isPartial()` is then true, and `body()` and `PutOp.of` throw. Nodes refuse the record too, so an older client, which keeps the field without knowing it, cannot put it back either.
+
+Setting `partial` was rejected: an older client would throw at `location()`, which every collector calls. So was guessing from a small size and no location, which would mark every small imported record.
+
+## Cost
+
+One more field in the protocol, and a few bytes in the log. A leader of 0.4.0 marks nothing. Nor is the change stream's `before` marked, which the manual says never has a body.
+
+## Tests
+
+`DisplacedBodiesTest`, and `WritingTest.aDisplacedRecordThatLacksItsBodyIsPartial`.

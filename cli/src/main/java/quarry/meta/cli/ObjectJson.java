@@ -55,7 +55,7 @@ final class ObjectJson {
             .put("storageClass", object.storageClass())
             .put("modifiedMs", object.modified().toEpochMilli())
             .put("version", object.version());
-    if (object.isPartial()) {
+    if (object.record().getPartial()) {
       return json;
     }
     if (!object.location().isEmpty()) {
@@ -73,6 +73,9 @@ final class ObjectJson {
     if (object.record().getUploadId() != 0) {
       json.put("uploadId", Long.toString(object.record().getUploadId()))
           .put("partCount", object.partCount());
+    }
+    if (object.record().getBodyOmitted()) {
+      return json.put("bodyOmitted", true);
     }
     object.body().ifPresent(body -> json.put("body", body.toByteArray()));
     return json;

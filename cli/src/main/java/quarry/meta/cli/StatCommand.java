@@ -68,7 +68,9 @@ final class StatCommand extends ClientCommand {
     if (!object.attributes().isEmpty()) {
       table.row("attributes", object.attributes().size() + " bytes");
     }
-    object.body().ifPresent(body -> table.row("body", "inline"));
+    if (object.record().hasBody() || object.record().getBodyOmitted()) {
+      table.row("body", "inline");
+    }
     return table;
   }
 }

@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A write that happened, and the records that it replaced or deleted, less any inline bodies. */
+/**
+ * A write that happened, and the records that it replaced or deleted, less any inline bodies. A
+ * record that had one is {@linkplain ObjectInfo#isPartial partial}.
+ */
 public final class Displaced {
   private final Receipt receipt;
   private final @Nullable List<Optional<ObjectInfo>> records;

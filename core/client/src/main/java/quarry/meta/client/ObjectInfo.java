@@ -14,7 +14,8 @@ import quarry.meta.protocol.wire.StatResult;
 
 /**
  * An object's metadata. A plain listing leaves out the location, content type, user metadata and
- * body, and asking a {@linkplain #isPartial partial} record for one of them throws.
+ * body, and asking a {@linkplain #isPartial partial} record for one of them throws. A {@link
+ * Displaced} record lacks only its body.
  *
  * @param record the wire form, whose own key may be empty
  */
@@ -22,6 +23,9 @@ public record ObjectInfo(String key, ObjectRecord record) {
   static final String PARTIAL =
       "The listing left out this object's location, content type, metadata or body;"
           + " stat it, or list with fullRecords()";
+  static final String BODY_OMITTED =
+      "The write's reply left out this object's inline body;"
+          + " stat the object before you replace or delete it";
 
   /** Wraps a record that carries its key, as those of a scan do. */
   public static ObjectInfo of(ObjectRecord record) {
@@ -43,7 +47,7 @@ public record ObjectInfo(String key, ObjectRecord record) {
 
   /** Whether the object has a location, content type, user metadata or body that was left out. */
   public boolean isPartial() {
-    return record.getPartial();
+    return record.getPartial() || record.getBodyOmitted();
   }
 
   public long size() {
@@ -95,11 +99,14 @@ public record ObjectInfo(String key, ObjectRecord record) {
 
   /** The object's data, if it is stored inline. */
   public Optional<ByteString> body() {
+    if (record.getBodyOmitted()) {
+      throw new IllegalStateException(BODY_OMITTED);
+    }
     return whole().hasBody() ? Optional.of(record.getBody()) : Optional.empty();
   }
 
   private ObjectRecord whole() {
-    if (isPartial()) {
+    if (record.getPartial()) {
       throw new IllegalStateException(PARTIAL);
     }
     return record;

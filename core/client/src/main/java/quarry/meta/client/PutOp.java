@@ -38,6 +38,8 @@ public final class PutOp implements Op {
   public static PutOp of(ObjectRecord record) {
     if (record.getPartial()) {
       throw new IllegalArgumentException(ObjectInfo.PARTIAL);
+    } else if (record.getBodyOmitted()) {
+      throw new IllegalArgumentException(ObjectInfo.BODY_OMITTED);
     }
     return new PutOp(Put.newBuilder().setRecord(record));
   }

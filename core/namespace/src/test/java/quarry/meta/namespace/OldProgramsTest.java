@@ -33,6 +33,8 @@ class OldProgramsTest {
 
   static Stream<FieldDescriptor> newFields() {
     return ObjectRecord.getDescriptor().getFields().stream()
+        .filter(
+            field -> field.getNumber() != ObjectRecord.BODY_OMITTED_FIELD_NUMBER) // Never stored.
         .filter(field -> field.getNumber() > LAST_OLD_FIELD);
   }
 

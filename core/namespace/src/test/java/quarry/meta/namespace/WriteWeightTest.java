@@ -67,7 +67,7 @@ class WriteWeightTest {
     Reply reply = node.write(batch(0, 1000, i -> delete("a", i)).setReturnPrevious(true));
 
     assertThat(Requests.body(reply, WriteResult.parser()).getPrevious(999).getRecord())
-        .isEqualTo(stored.toBuilder().clearBody().build());
+        .isEqualTo(stored.toBuilder().clearBody().setBodyOmitted(true).build());
     assertThat(node.namespace.totals().objects()).isZero();
   }
 

@@ -113,6 +113,10 @@ final class FieldRules {
         !record.getPartial(),
         "The record comes from a listing, which left out its location, content type, metadata or"
             + " body; stat it, or list with fullRecords");
+    require(
+        !record.getBodyOmitted(),
+        "The record comes from a write's reply, which left out its inline body; stat the object"
+            + " before you replace or delete it");
     require(record.getSize() >= 0, "size must be from 0 to 2^63 - 1");
     label("etag", record.getEtag(), Limits.ETAG_BYTES);
     label("storageClass", record.getStorageClass(), Limits.STORAGE_CLASS_BYTES);

@@ -62,6 +62,25 @@ class WritingTest {
   }
 
   @Test
+  void aDisplacedRecordThatLacksItsBodyIsPartial() throws Exception {
+    for (String key : List.of("java", "json", "command")) {
+      client.put(bucket, PutOp.of(key, 3, "e").body(new byte[3]));
+    }
+
+    ObjectInfo old =
+        client.writeReturningPrevious(bucket, DeleteOp.of("java")).previous().orElseThrow();
+
+    assertThat(old.isPartial()).isTrue();
+    assertThat(old.location()).isEmpty();
+    assertThatIllegalStateException().isThrownBy(old::body);
+    assertThatIllegalArgumentException().isThrownBy(() -> PutOp.of(old.record()));
+    JsonNode reply = post("delete", "'key':'json','returnPrevious':true");
+    assertThat(reply.at("/previous/bodyOmitted").asBoolean()).isTrue();
+    assertThat(cli.ok("rm", bucket + "/command", "--return-previous", "--json").out())
+        .contains("bodyOmitted");
+  }
+
+  @Test
   void aBatchRenamesAndTellsWhatItDisplaced() {
     client.batch(bucket, List.of(located("tmp", "new"), located("part", "old")));
 

@@ -49,6 +49,8 @@ class ExportFileTest {
 
   static Stream<FieldDescriptor> newFields() {
     return ObjectRecord.getDescriptor().getFields().stream()
+        .filter(
+            field -> field.getNumber() != ObjectRecord.BODY_OMITTED_FIELD_NUMBER) // Never stored.
         .filter(field -> field.getNumber() > ObjectRecord.PARTIAL_FIELD_NUMBER);
   }
 

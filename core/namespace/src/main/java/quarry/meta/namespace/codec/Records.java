@@ -229,8 +229,12 @@ public final class Records {
     return UnsafeByteOperations.unsafeWrap(stored, in.skip(length), length);
   }
 
+  public static boolean hasBody(byte[] stored) {
+    return (stored[0] & HAS_BODY) != 0;
+  }
+
   public static byte[] withoutBody(byte[] stored) {
-    if ((stored[0] & HAS_BODY) == 0) {
+    if (!hasBody(stored)) {
       return stored;
     }
     byte[] cut = Arrays.copyOf(stored, lengthWithoutBody(stored));

@@ -115,6 +115,22 @@ final class BufferedTransaction implements Transaction {
     return true;
   }
 
+  /**
+   * Returns the positions of the changes whose old records have bodies, which the log leaves out.
+   */
+  BitSet displacedBodies() {
+    BitSet positions = new BitSet();
+    for (int i = 0; i < changes.size(); i++) {
+      byte[] before = changes.get(i).before();
+      positions.set(
+          i,
+          before != null
+              && changes.get(i).key().bytes()[0] == Keys.OBJECT
+              && Records.hasBody(before));
+    }
+    return positions;
+  }
+
   /** Adds the changes to the open draft, and returns how many effects that gained. */
   int commit(Request request) {
     // Beginning an entry can change other settings, so only this write's changes are carried over.

@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -184,9 +185,11 @@ final class Decider {
       return result;
     }
     List<Effect> own = List.copyOf(draft.effects().subList(firstEffect, draft.effects().size()));
-    DisplacedRecords.markEffects(attempt, firstEffect, own.size(), draft);
+    BitSet hadBody = txn.displacedBodies();
+    DisplacedRecords.markEffects(attempt, firstEffect, own.size(), hadBody, draft);
     return index ->
-        DisplacedRecords.with(result.at(index).build(), request.getWrite(), own).toBuilder();
+        DisplacedRecords.with(result.at(index).build(), request.getWrite(), own, hadBody)
+            .toBuilder();
   }
 
   /** Has the write decide against the stored data. Its changes stay buffered. */

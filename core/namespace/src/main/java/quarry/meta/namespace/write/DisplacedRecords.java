@@ -1,6 +1,7 @@
 package quarry.meta.namespace.write;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.StatResult;
@@ -41,28 +43,43 @@ public final class DisplacedRecords {
   public static Reply recover(Request request, Reply reply, Payload payload) {
     WriteId id = request.getWriteId();
     UUID answerId = request.hasIdempotency() ? RememberedAnswer.idOf(request) : null;
-    for (PayloadExtension.Span span : payload.extension().spans()) {
-      if ((span.session() == id.getSession() && span.sequence() == id.getSequence())
-          || new UUID(span.session(), span.sequence()).equals(answerId)) {
-        int first = span.firstEffect();
-        return with(
-            reply, request.getWrite(), payload.effects().subList(first, first + span.effects()));
-      }
+    List<PayloadExtension.Span> spans =
+        payload.extension().spans().stream()
+            .filter(
+                span ->
+                    (span.session() == id.getSession() && span.sequence() == id.getSequence())
+                        || new UUID(span.session(), span.sequence()).equals(answerId))
+            .toList();
+    if (spans.isEmpty()) {
+      return reply;
     }
-    return reply;
+    int first = spans.getFirst().firstEffect();
+    BitSet hadBody = new BitSet();
+    spans.stream()
+        .skip(1)
+        .filter(span -> span.effects() == 0)
+        .forEach(span -> hadBody.set(span.firstEffect() - first));
+    List<Effect> own = payload.effects().subList(first, first + spans.getFirst().effects());
+    return with(reply, request.getWrite(), own, hadBody);
   }
 
-  /** Logs where a write's effects lie, under an id that each of its retries has. */
-  static void markEffects(PendingWrite attempt, int first, int count, Draft draft) {
-    if (attempt.answerRead != null) {
-      UUID id = attempt.answerRead.id;
-      draft.add(
-          new PayloadExtension.Span(
-              id.getMostSignificantBits(), id.getLeastSignificantBits(), first, count));
-    } else if (attempt.request.hasWriteId()) {
-      WriteId id = attempt.request.getWriteId();
-      draft.add(new PayloadExtension.Span(id.getSession(), id.getSequence(), first, count));
+  /**
+   * Logs where a write's effects lie, under an id that each of its retries has. An empty span
+   * follows for each old record that had a body. Releases up to 0.4.0 read only an id's first span.
+   */
+  static void markEffects(PendingWrite attempt, int first, int count, BitSet hadBody, Draft draft) {
+    if (attempt.answerRead == null && !attempt.request.hasWriteId()) {
+      return;
     }
+    WriteId writeId = attempt.request.getWriteId();
+    UUID id =
+        attempt.answerRead != null
+            ? attempt.answerRead.id
+            : new UUID(writeId.getSession(), writeId.getSequence());
+    long high = id.getMostSignificantBits();
+    long low = id.getLeastSignificantBits();
+    draft.add(new PayloadExtension.Span(high, low, first, count));
+    hadBody.stream().forEach(at -> draft.add(new PayloadExtension.Span(high, low, first + at, 0)));
   }
 
   static Reply gone(Reply reply) {
@@ -71,22 +88,25 @@ public final class DisplacedRecords {
         : reply;
   }
 
-  /** Takes a successful reply. */
-  static Reply with(Reply reply, Write write, List<Effect> effects) {
+  /** Takes a successful reply, and the positions of the effects whose old records had bodies. */
+  static Reply with(Reply reply, Write write, List<Effect> effects, BitSet hadBody) {
     // The later effect counts, so an object that is renamed onto itself displaces nothing.
-    Map<RowKey, Effect> byKey = new HashMap<>();
-    effects.forEach(effect -> byKey.put(effect.key(), effect));
+    Map<RowKey, Integer> positions = new HashMap<>();
+    for (int i = 0; i < effects.size(); i++) {
+      positions.put(effects.get(i).key(), i);
+    }
     ByteWriter body = new ByteWriter(256);
     body.raw(result(reply).toBuilder().clearPreviousGone().build().toByteString());
     // In wire form, since parsed metadata takes twenty times its size.
     for (BatchOp op : Writes.operations(write)) {
-      Effect effect =
-          byKey.get(new RowKey(Keys.object(Writes.bucket(write, op), Writes.target(op))));
-      byte[] before = effect == null || keepsData(write, op) ? null : effect.before();
+      Integer at =
+          positions.get(new RowKey(Keys.object(Writes.bucket(write, op), Writes.target(op))));
+      byte[] before = at == null || keepsData(write, op) ? null : effects.get(at).before();
       int previous = body.beginMessage(WriteResult.PREVIOUS_FIELD_NUMBER);
-      if (before != null) {
+      if (at != null && before != null) {
         int record = body.beginMessage(StatResult.RECORD_FIELD_NUMBER);
         Records.writeFields(before, before.length, true, body);
+        body.varintField(ObjectRecord.BODY_OMITTED_FIELD_NUMBER, hadBody.get(at) ? 1 : 0);
         body.endMessage(record);
       }
       body.endMessage(previous);

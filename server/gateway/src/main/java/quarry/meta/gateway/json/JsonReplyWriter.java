@@ -324,6 +324,8 @@ final class JsonReplyWriter {
     }
     if (record.hasBody()) {
       out.writeBinaryField("body", record.getBody().toByteArray());
+    } else if (record.getBodyOmitted()) {
+      out.writeBooleanField("bodyOmitted", true);
     }
     out.writeEndObject();
   }
