@@ -207,7 +207,7 @@ public final class Clients {
 
   private void uploadAndMove() {
     long size = serial.incrementAndGet();
-    String key = "uploads/" + size;
+    String key = "uploads/" + name + "/" + size;
     String value = "whole:" + (size + 5);
     List<Part> parts =
         List.of(

@@ -34,8 +34,9 @@ def class_path(launcher):
 class Run:
     def __init__(self, options):
         self.options = options
-        self.level = 2 if options.upgrade_from else 3
-        self.cluster = Cluster(options.upgrade_from or options.quarry, options.java_options, options.memory)
+        first = options.upgrade_from or options.quarry
+        self.level = 2 if "0.3.0" in subprocess.check_output([first, "--version"], text=True) else 3
+        self.cluster = Cluster(first, options.java_options, options.memory)
         self.random = random.Random(options.seed)
         self.events, self.loops, self.java = [], [], []
         self.stopping = threading.Event()
@@ -88,7 +89,8 @@ class Run:
             self.repeat(self.client(JsonClient, "json").step, 0.03)
             self.repeat(self.client(S3Client, "s3").write, 0.2)
             self.repeat(self.client(S3Client, "s3").read, 0.2)
-        if self.level == 3:
+        # The proxy leaves HEADs to Quarry while listeners run an older release, and there is no Quarry here.
+        if not self.options.upgrade_from:
             self.start_proxy()
 
     def start_proxy(self):
@@ -207,8 +209,8 @@ class Run:
             node = leader if leader in old else old[0]
             old.remove(node)
             cluster.launchers[node] = self.options.quarry
-            # As the runbook says, a voter leaves the load balancer first. A listener needs no such help.
-            if node in VOTERS and not with_faults:
+            # As the runbook says, a voter of 0.3.0 leaves the load balancer first.
+            if self.level == 2 and node in VOTERS and not with_faults:
                 cluster.withdrawn = {VOTERS[node]}
                 time.sleep(2)
             self.hurt("stop", node)
@@ -218,7 +220,7 @@ class Run:
                 self.hurt(kind, *kept if kind == "old" else (cluster.leader(), self.listener()))
         cluster.launcher = self.options.quarry
         self.note(cluster.cli("upgrade").strip())
-        # No uploads follow, since they would rightly stop the change stream of 0.3.0's client.
+        # After 0.3.0 no uploads follow, since they would rightly stop its client's change stream.
         self.start_proxy()
 
     def run(self):
@@ -279,7 +281,7 @@ def main():
     parser.add_argument(
         "--quarry", type=path, default=HERE.parents[1] / "quarry-meta", help="a built launcher"
     )
-    parser.add_argument("--upgrade-from", type=path, help="the launcher of 0.3.0")
+    parser.add_argument("--upgrade-from", type=path, help="the launcher of 0.3.0 or later")
     parser.add_argument("--writes", type=int, default=1000, help="a second, for each Java client")
     parser.add_argument("--reads", type=int, default=1000, help="likewise")
     parser.add_argument("--location-bytes", type=int, default=16)

@@ -1,6 +1,7 @@
 """Makes SeaweedFS act as Quarry does: it records each write in quarry-meta before it answers.
 
 The arguments are its own port and the HTTP ports of nodes. Run it in the site's folder.
+Tests with faults name several nodes. With one, every write must succeed at its first try.
 """
 
 import http.client
@@ -76,11 +77,15 @@ def write(operation, bucket, key, fields):
     body = json.dumps({"bucket": bucket, "key": key, **fields})
     headers = {"Authorization": "Bearer " + TOKEN, "Content-Type": "application/json",
                "Idempotency-Key": str(uuid.uuid4())}
+    if len(NODE_PORTS) == 1:
+        reply, text = call(NODE_PORTS[0], "POST", "/v1/" + operation, body, headers)
+        assert reply.status == 200, text
+        return
     deadline = time.monotonic() + 120
     while time.monotonic() < deadline:
         with suppress(OSError, http.client.HTTPException):
             reply, text = call(NODE_PORTS[0], "POST", "/v1/" + operation, body, headers, timeout=2)
-            if reply.status < 500:
+            if reply.status not in (503, 504):
                 assert reply.status == 200, text
                 return
         NODE_PORTS.append(NODE_PORTS.pop(0))

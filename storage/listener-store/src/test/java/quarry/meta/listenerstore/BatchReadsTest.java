@@ -43,6 +43,8 @@ import quarry.meta.protocol.wire.PageForm;
 
 /** Compares the batch reader with the plain one over a model of the rows. */
 class BatchReadsTest {
+  private static final int ROOMY = 64 << 20;
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("store.seeds", 16));
   }
@@ -50,8 +52,18 @@ class BatchReadsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyAnswerIsTheModelsAndOnlyASmallPoolOrManyDeletesDeferAny(int seed) {
+    assertThat(checkedAnswers(seed, seed % 4 != 0 ? ROOMY : 700 << 10)).isGreaterThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 8, 12})
+  void aTinyPoolDefersMoreAndIsAsRight(int seed) {
+    assertThat(checkedAnswers(seed, 200 << 10)).isGreaterThan(500);
+  }
+
+  private int checkedAnswers(int seed, int poolBytes) {
     RandomGenerator random = new SplittableRandom(seed);
-    boolean isRoomy = seed % 4 != 0;
+    boolean isRoomy = poolBytes == ROOMY;
     StoreLimits limits =
         new StoreLimits(
             1 << random.nextInt(12, 17),
@@ -59,7 +71,7 @@ class BatchReadsTest {
             random.nextInt(3) == 0 ? random.nextInt(2, 40) : Integer.MAX_VALUE,
             isRoomy ? Integer.MAX_VALUE : 4,
             0);
-    PagePool pool = new PagePool(isRoomy ? 64 << 20 : 700 << 10);
+    PagePool pool = new PagePool(poolBytes);
     BatchReader reader = new TestLoop(pool, random).batches();
     ObjectChanges objects = new ObjectChanges(random);
     int answered = 0;
@@ -86,7 +98,7 @@ class BatchReadsTest {
         }
       }
     }
-    assertThat(answered).isGreaterThan(1000);
+    return answered;
   }
 
   @ParameterizedTest

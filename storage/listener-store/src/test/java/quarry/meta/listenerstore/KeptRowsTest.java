@@ -84,7 +84,7 @@ class KeptRowsTest {
     for (int flush = 0; flush < 4; flush++) {
       long before = pool.pagesRead().sum();
       int first = flush;
-      store.write(IntStream.range(0, 100).mapToObj(i -> row(1000 * i + first)).toList());
+      store.write(IntStream.range(0, 200).mapToObj(i -> row(500 * i + first)).toList());
       store.flush();
       pages += pool.pagesRead().sum() - before;
     }

@@ -65,10 +65,14 @@ class OnCallTest {
                 .formatted(token, body.length());
         slow.getOutputStream().write(head.getBytes(UTF_8));
 
+        var atNode = client.at(cluster.address(node));
+        // The notice lasts for 2 s, so the handshake comes before it.
+        assertThat(atNode.stat("data", "late").exists()).isFalse();
+
         cluster.process(node).destroy();
 
         await().until(() -> cluster.get(node, "/readyz", token).statusCode() == 503);
-        assertThat(client.at(cluster.address(node)).stat("data", "late").exists()).isFalse();
+        assertThat(atNode.stat("data", "late").exists()).isFalse();
         await().until(discovered, count -> count == (role.equals("listener") ? 0 : 1));
         await().until(() -> isClosed(port));
         assertThat(isClosed(port - 1)).as("the native port, which a write may need").isFalse();

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
@@ -63,15 +64,16 @@ class SmallClientTest {
     }
   }
 
-  @Test
-  void itWaitsForNodesThatAreBusyWithHandshakesAndDialsNoOthers() {
+  @ParameterizedTest
+  @CsvSource({"1400, 1400", "3900, 100", "100, 3800"})
+  void itWaitsForNodesThatAreBusyWithHandshakesAndDialsNoOthers(int seedsMs, int listenersMs) {
     cluster = seededWith("v1", "v2", "v3");
     cluster.nodes.values().forEach(node -> node.paused = true);
     Result read = cluster.start(STAT);
     List<Node> seeds = List.copyOf(connected());
-    greetAfterQueueing(seeds, 1400);
+    greetAfterQueueing(seeds, seedsMs);
     List<Node> listeners = connected().stream().filter(node -> !seeds.contains(node)).toList();
-    greetAfterQueueing(listeners, 1400);
+    greetAfterQueueing(listeners, listenersMs);
 
     assertThat(cluster.finish(read).from).startsWith("l");
     assertThat(cluster.nodes.values().stream().mapToInt(node -> node.dials).sum()).isEqualTo(4);
@@ -117,9 +119,10 @@ class SmallClientTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"killed", "paused", "refusing"})
-  void otherListenersTakeOverFromBothOfItsOwn(String fault) {
-    readFor(31);
+  @CsvSource({"killed, 3", "killed, 31", "paused, 3", "paused, 31", "refusing, 3", "refusing, 31"})
+  void otherListenersTakeOverFromBothOfItsOwn(String fault, int age) {
+    readFor(age);
+    int seedDials = cluster.node("v1").dials;
     for (Node node : connected()) {
       switch (fault) {
         case "killed" -> node.kill();
@@ -128,21 +131,25 @@ class SmallClientTest {
       }
     }
     assertThat(readFor(10)).allMatch(read -> read.from.startsWith("l") && read.tookMs < 200);
+    assertThat(cluster.node("v1").dials).isEqualTo(seedDials);
+    readFor(31 - age); // The seeds' connections last for 30 s.
     assertThat(cluster.node("v1").connections).isEmpty();
   }
 
-  @Test
-  void laterReadsAvoidTwoListenersThatAnswerOnlyPings() {
-    readFor(31);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 31})
+  void laterReadsAvoidTwoListenersThatAnswerOnlyPings(int age) {
+    readFor(age);
     connected().forEach(node -> node.script = request -> null);
     cluster.start(STAT);
     cluster.run(100);
     assertThat(readFor(10)).allMatch(read -> read.from.startsWith("l") && read.tookMs < 200);
   }
 
-  @Test
-  void followersTakeOverSoonWhenEveryListenerFallsSilent() {
-    readFor(31);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 31})
+  void followersTakeOverSoonWhenEveryListenerFallsSilent(int age) {
+    readFor(age);
     cluster.nodes.values().forEach(node -> node.paused = node.name.startsWith("l"));
     assertThat(readFor(30)).allMatch(read -> read.code() == OK && read.tookMs < 300);
   }

@@ -11,7 +11,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -139,14 +141,15 @@ class RunTest {
     new Loader(dataset, false, sessions(frozen::answer), _ -> {}).loadOrAwait(Plan.Shard.ONLY);
     load();
     maxStalenessMs = boundMs;
-    long start = System.nanoTime();
-    // It thaws a second into the run, which first waits for the bound.
-    long thaw = start + (boundMs + 1000) * 1_000_000L;
+    // It thaws a second after its first answer, however late the run starts.
+    AtomicLong first = new AtomicLong();
+    LongPredicate isFrozenAt =
+        now -> now - first.updateAndGet(at -> at == 0 ? now : at) < 1_000_000_000L;
 
     Result result =
         run(
             request ->
-                request.getMaxStalenessMs() == boundMs && System.nanoTime() - thaw < 0
+                request.getMaxStalenessMs() == boundMs && isFrozenAt.test(System.nanoTime())
                     ? frozen.answer(request)
                     : model.answer(request));
 

@@ -1,0 +1,26 @@
+# Tests that had been eased, or could fail by chance
+
+**Problem.** A model-run reading of the commits between 0.3.0 and 0.4.0 found eleven tests, fixtures and recorders that had been eased, and eight tests that could fail by chance.
+Each could hide a fault. This is what became of them.
+
+## Eased
+
+| Test | What it hid | Now |
+|---|---|---|
+| The recorder allowed any failed call under faults | Writes that were refused while only listeners were down | Both rigs fail if a write fails then. The bug is fixed |
+| The recorder took every voter out of the load balancer before an upgrade | A broken drain | Only voters of 0.3.0 are taken out. An upgrade from 0.4.0 had no failed call in 484,866 |
+| `recorder.py` retried every 5xx for two minutes | A healthy node that fails a write | With one node, as in the tests without faults, it never retries. It never retries a 500 |
+| `KeptRowsTest` flushed 100 rows, down from 200 | Nothing | It passes with 200 again |
+| `BatchReadsTest`'s small pool grew from 200 to 700 KiB | At 200 KiB, one seed answers 886 reads without deferring, where the test wanted over 1,000. Every answer is right | 200 KiB is a further case, which wants over 500. The 700 KiB case is unchanged |
+| `SmallClientTest` waited 1.4 s for handshakes, and failed over only after 31 s | Nothing | It also waits just under 4 s, and fails over after 3 s. A young client still has its seeds' connections, so the test now counts dials of the leader too |
+
+The first upgrade from 0.4.0 showed 16 violations and three failed calls, and all were the recorder's own. Its two Java clients had never both made uploads, and used the same keys.
+Its proxy has no store behind it, so it answered 503 to the HEADs that it rightly keeps from listeners of 0.4.0. It now starts after the upgrade, as it does from 0.3.0.
+
+## Could fail by chance
+
+| Test | Now |
+|---|---|
+| The fault runs of CI drew random seeds | The seed follows from the commit, and a failure prints it with the nodes' last lines |
+| `RunTest` thawed its replica by a time taken before the run | The time counts from the replica's first answer |
+| `OnCallTest` made a handshake within a node's notice of 2 s | The handshake comes before the signal. The poll and the stat must still fit in the notice |
