@@ -1,3 +1,5 @@
+import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.Scanner;
@@ -19,7 +21,7 @@ public class Exists {
         () -> {
           try {
             while (true) {
-              missing.addAndGet(fs.exists(new Path("/t/" + current.get())) ? 0 : 1);
+              missing.addAndGet(isFound(fs, new Path("/t/" + current.get())) ? 0 : 1);
               calls.incrementAndGet();
             }
           } catch (Exception e) {
@@ -39,5 +41,18 @@ public class Exists {
     }
     System.out.println(calls + " " + missing);
     System.exit(0);
+  }
+
+  /** With -Dlist=true, it asks by a listing. */
+  static boolean isFound(FileSystem fs, Path path) throws IOException {
+    if (!Boolean.getBoolean("list")) {
+      return fs.exists(path);
+    }
+    try {
+      fs.listStatus(path);
+      return true;
+    } catch (FileNotFoundException e) {
+      return false;
+    }
   }
 }
