@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.listenerstore.io.MemoryFolder;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
@@ -115,6 +118,46 @@ class OldFormatTest {
         .hasSize(keys)
         .isEqualTo(rowsOf(open(folder)));
     assertThat(Manifest.read(deep, Manifest.NAME).runs()).hasSizeGreaterThan(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/upgrade-stops-a-cluster-or-listener.md",
+      withExceptions = AssertionError.class)
+  void aStoreOfHexadecimalPathsDoesNotGrowByItsConversion() {
+    MemoryFolder folder = new MemoryFolder();
+    MemoryFolder paths = new MemoryFolder();
+    RunStore.create(folder);
+    try (RunStore store = open(folder)) {
+      store.write(
+          Stream.generate(this::hexadecimalPath)
+              .limit(2000)
+              .map(key -> new Row(key, new byte[1], Prior.ABSENT))
+              .toList());
+      store.flush();
+    }
+    try (RunStore store = RunStore.openReadOnly(folder)) {
+      store.exportOldFormat(paths, () -> true);
+    }
+    long before = bytesOf(paths);
+
+    RunStore.open(paths, new PagePool(1 << 16), StoreLimits.DEFAULT, random::nextLong).close();
+
+    assertThat(bytesOf(paths)).isLessThan(before + before / 20);
+  }
+
+  private byte[] hexadecimalPath() {
+    StringJoiner path = new StringJoiner("/");
+    for (int name = 0; name < 6; name++) {
+      byte[] bytes = new byte[16 * random.nextInt(1, 6)];
+      random.nextBytes(bytes);
+      path.add(HexFormat.of().formatHex(bytes));
+    }
+    return path.toString().getBytes(UTF_8);
+  }
+
+  private static long bytesOf(MemoryFolder folder) {
+    return RunStore.describe(folder).stream().mapToLong(FileInfo::size).sum();
   }
 
   @Test

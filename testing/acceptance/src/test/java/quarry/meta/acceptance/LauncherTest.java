@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -123,6 +124,36 @@ class LauncherTest {
     assertThat(output().lines().filter(line -> line.matches(" *bool AOT\\w+Caching .*")))
         .isNotEmpty()
         .allMatch(line -> line.matches(".*= false .*command line.*"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDamagedArchiveOfClassesChangesNoResult(int zeroedHalf) throws Exception {
+    Path script = install();
+    List<String> launcher = List.of(script.toString());
+    assertThat(exitCode(start(launcher, "stat"))).isEqualTo(2);
+    String usage = output();
+    Path archive = script.resolveSibling("lib/commands.jsa");
+    byte[] bytes = Files.readAllBytes(archive);
+    int half = bytes.length / 2;
+    Arrays.fill(bytes, zeroedHalf * half, (zeroedHalf + 1) * half, (byte) 0);
+    Files.delete(archive);
+    Files.write(archive, bytes);
+
+    assertThat(exitCode(start(launcher, "stat"))).isEqualTo(2);
+    assertThat(output()).isEqualTo(usage);
+  }
+
+  @Test
+  void norDoesLackOfRoomForIt() throws Exception {
+    install();
+    Files.createDirectory(dir.resolve("small"));
+    String steps =
+        "mount -t tmpfs -o size=2m none small && cp -a release/. small && small/quarry-meta stat";
+
+    assertThat(exitCode(start(List.of("unshare", "--map-root-user", "--mount", "sh", "-c", steps))))
+        .isEqualTo(2);
+    assertThat(output().lines()).hasSize(2).anyMatch(line -> line.contains("BUCKET/KEY"));
   }
 
   /** Lays out a release that has never run, and returns its script. */
