@@ -41,6 +41,10 @@ Each short read dated the rest of the body anew. Now the times for which the nod
 The sum starts again at each response, which draws a reset from a caller that has closed, so a full pipeline gathers none. Waits of up to 0.2 s are left out, so a slow body gathers none either.
 Dating a request from its first byte is simpler, but would refuse every slow body. On real processes the batch overwrote in 3 of 4 rounds before, and in none of 4 after.
 
+The fourth form still let each prompt response start the time anew. A write at the end of a long pipeline was then begun however long it had lain in the node, though its caller might have given up on it.
+Now no response counts, as in HTTP/2. That knowingly brings back the 503s of a very deep pipeline, since a refusal loses nothing. The test that required the old rule gave way to
+`aPipelinedWriteIsAsOldAsItsRequest` and `aShortPipelineThatIsKeptFullNeverGrowsOld`. Letting only writes' responses count would have passed both old tests, and left the bug.
+
 A request that is held on the way looks the same as a fresh one. For that a caller can send `x-quarry-deadline`. S3's `x-amz-date` cannot serve, since it may be 15 minutes off.
 
 ## Tests
@@ -51,13 +55,13 @@ A request that is held on the way looks the same as a fresh one. For that a call
 
 One system call for each HTTP write and connection, and ten timers a second on each loop that has served HTTP. A write may have 0.1 s less than its 5 s. A caller that shuts its side of the connection straight after sending, and so never got a reply, may no longer get its write.
 A write that comes late in a long pause, on a connection from before it, gets 503 though it is fresh. Nodes no longer start on unsupported systems that have no epoll.
-After a gap of 4 s a pipelining writer must reconnect and send its unanswered requests again. That includes a gap that it causes itself, by not reading responses.
+After a gap or a backlog of 4 s a pipelining writer must reconnect and send its unanswered requests again. That includes a gap that it causes itself, by not reading responses.
 A long write gets 503 too, pipelined or not, if the node stalls for 4 s in all while it arrives.
 
 ## What remains
 
-A leader of 0.1.0 ignored the bound, but [cannot run beside 0.4.0](../old-releases.md). A caller that gives up on a pipelined write, but stays connected and is still being answered, looks the same as one that waits for it (`aPipelinedWriteIsAsOldAsItsRequest`, expected to fail).
-So does one whose close waits behind its requests, until a response draws a reset. That can take a gap of just under 4 s, which is why the manual has it wait 10 s, not 5 s.
+A leader of 0.1.0 ignored the bound, but [cannot run beside 0.4.0](../old-releases.md).
+A write that still waits in its caller's kernel, with the close behind it, can look fresh until a response draws a reset. That can take a gap of just under 4 s, which is why the manual has it wait 10 s, not 5 s.
 Ending connections at gaps of 1 s would keep 5 s, but would end healthy pipelines of slow requests. It was not tried.
 
 Stalls of under 0.2 s each count as time that a body needs to cross the network, which the manual adds to those 10 s.

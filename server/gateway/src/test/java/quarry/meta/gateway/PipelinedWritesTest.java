@@ -2,7 +2,6 @@ package quarry.meta.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static quarry.meta.gateway.ScriptedNode.sleep;
 
 import io.netty.channel.ChannelHandlerContext;
@@ -24,7 +23,8 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 
@@ -39,20 +39,6 @@ class PipelinedWritesTest extends JsonFixture {
   @AfterEach
   void hangUp() throws IOException {
     caller.close();
-  }
-
-  @Test
-  void aWaitBehindPromptAnswersIsNoPartOfAWritesTime() throws IOException {
-    node.script(
-        _ -> {
-          sleep(Limits.HTTP_WRITE_TIME.dividedBy(50));
-          return Replies.ok(1);
-        });
-
-    ScriptedNode.raw(endpoint, delete("keep-alive").repeat(54) + delete("close"));
-
-    assertThat(node.ageNanos).hasSize(55);
-    assertThat(node.ageNanos.getLast()).isLessThan(Limits.HTTP_WRITE_TIME.toNanos());
   }
 
   /** The caller's kernel hands over what it has held only as the node makes room. */
@@ -194,21 +180,49 @@ class PipelinedWritesTest extends JsonFixture {
     assertThat(responses.split("HTTP/1.1 ")).as("two responses").hasSize(3);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/abandoned-put-overwrites-later-write.md",
-      withExceptions = AssertionError.class)
-  void aPipelinedWriteIsAsOldAsItsRequest() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"stat", "delete"})
+  void aPipelinedWriteIsAsOldAsItsRequest(String ahead) throws IOException {
+    Duration each = Limits.HTTP_WRITE_TIME.dividedBy(50);
     node.script(
         _ -> {
-          sleep(Limits.HTTP_WRITE_TIME.dividedBy(50));
+          sleep(each);
           return Replies.ok(1);
         });
 
-    ScriptedNode.raw(endpoint, STAT.repeat(54) + delete("close"));
+    String responses =
+        ScriptedNode.raw(endpoint, request(ahead, "keep-alive").repeat(54) + delete("close"));
 
-    assumeThat(node.ageNanos).hasSize(1);
-    assertThat(node.ageNanos.getFirst()).isGreaterThan(Limits.HTTP_WRITE_TIME.toNanos());
+    assertThat(node.requests).hasSizeLessThan(55);
+    assertThat(responses.substring(responses.lastIndexOf("HTTP/1.1")))
+        .startsWith("HTTP/1.1 503")
+        .contains("waited too long");
+    for (int i = 0; i < node.ageNanos.size(); i++) {
+      assertThat(node.ageNanos.get(i)).isGreaterThanOrEqualTo(i * each.toNanos());
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aShortPipelineThatIsKeptFullNeverGrowsOld() throws IOException {
+    int depth = 3;
+    int all = 110;
+    node.script(
+        _ -> {
+          int sent = node.requests.size() + depth;
+          if (sent <= all) {
+            write(delete(sent < all ? "keep-alive" : "close"));
+          }
+          sleep(Limits.HTTP_WRITE_TIME.dividedBy(100));
+          return Replies.ok(1);
+        });
+
+    connect(endpoint);
+    write(delete("keep-alive").repeat(depth));
+
+    assertThat(readUntilClosed()).doesNotContain("HTTP/1.1 503");
+    assertThat(node.ageNanos).hasSize(all);
+    assertThat(node.ageNanos.getLast()).isLessThan(Limits.HTTP_WRITE_TIME.toNanos());
   }
 
   /** Each read makes room for the next piece, which then waits through a pause of the node. */

@@ -15,16 +15,12 @@ import quarry.meta.protocol.Limits;
 /**
  * How much of a write's {@link Limits#HTTP_WRITE_TIME} has gone. It runs from the earliest time at
  * which the request can have reached this machine, since a paused node reads it long after its
- * caller has moved on. For a pipelined request it runs from the response before, as long as
- * responses come promptly.
+ * caller has moved on. A wait behind other requests counts too.
  *
  * <p>What does not fit the socket waits in the caller's kernel, and its close waits behind that.
  * Such bytes arrive looking fresh. So once a request has waited long, no date on its connection is
  * trusted until the connection has been quiet. Its waits add up, since each read between two pauses
  * lets in more such bytes.
- *
- * <p>In HTTP/2 no response counts. A stream does not wait for the streams before it, and a response
- * draws nothing from a caller that has given up on one stream but keeps the connection.
  *
  * <p>It comes before TLS in one connection's pipeline. Event loop only.
  */
@@ -54,13 +50,9 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   private long undecodedAfter;
 
   private long responseAt;
-  private long promptResponseAt;
 
   /** For how long the node has left bytes unread, since the last response or quiet. */
   private long stalledNanos;
-
-  /** When the latest request's time began, or earlier if the stalls were longer in all. */
-  private long waitingSince;
 
   private boolean fellBehind;
 
@@ -74,8 +66,6 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
     unreadAfter = activeAt - MILLISECONDS.toNanos(queuedMs);
     undecodedAfter = unreadAfter;
     responseAt = unreadAfter;
-    promptResponseAt = unreadAfter;
-    waitingSince = unreadAfter;
     countStall(unreadAfter);
   }
 
@@ -111,17 +101,12 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
    * Call for each part of a request. Returns when the request's time began, if this is its last.
    */
   long onDecoded() {
-    long startedAt = later(undecodedAfter, promptResponseAt);
-    waitingSince = earlier(startedAt, System.nanoTime() - stalledNanos);
-    fellBehind |= !isPrompt();
-    return startedAt;
+    fellBehind |= Math.max(System.nanoTime() - undecodedAfter, stalledNanos) >= PROMPT_NANOS;
+    return undecodedAfter;
   }
 
   /** Takes a time from before the response was written, since the caller may have it at once. */
   void onResponded(long sentAfter) {
-    if (isPrompt()) {
-      promptResponseAt = sentAfter;
-    }
     // A response draws a reset from a caller that has closed.
     responseAt = sentAfter;
     stalledNanos = 0;
@@ -130,10 +115,6 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   /** Whether requests on this connection may be of any age. */
   boolean fellBehind() {
     return fellBehind;
-  }
-
-  private boolean isPrompt() {
-    return System.nanoTime() - waitingSince < PROMPT_NANOS;
   }
 
   private void countStall(long since) {
@@ -167,10 +148,6 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
 
   private static long later(long one, long other) {
     return one - other > 0 ? one : other;
-  }
-
-  private static long earlier(long one, long other) {
-    return one - other < 0 ? one : other;
   }
 
   private static long nanosUntilDeadline(HttpRequest head) {
