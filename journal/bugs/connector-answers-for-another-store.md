@@ -1,7 +1,7 @@
 # The connector answers for another store's bucket
 
 - **Kind:** wrong answer
-- **State:** narrowed; seeds in Spark's defaults need the new setting
+- **State:** narrowed; seeds that are in no local file need the new setting
 - **Found by:** independent model-run testing of analytics jobs
 - **Cases:** `engines/other-stores-bucket-is-listed-from-quarry`, `leads/job-for-another-store-is-answered-from-quarry`
 
@@ -17,7 +17,8 @@ Nothing tied the seeds to an endpoint. The connector only compared the endpoint 
 
 `fs.s3a.quarry.endpoint` names the endpoint of the seeds. Its default is the endpoint that was set beside them.
 
-Requiring it was rejected: every job of 0.4.0 would have fallen back to S3A, and silently lost its listings of one moment. So a site with its seeds in `spark-defaults.conf` must add the setting, since Spark merges that file with a job's own endpoint.
+Requiring it was rejected: every job of 0.4.0 would have fallen back to S3A, and silently lost its listings of one moment.
+Spark merges `spark-defaults.conf` with a job's own endpoint, so the connector reads that file too (`SparkDefaultsTest`).
 
 ## Cost
 
@@ -31,3 +32,8 @@ One more setting.
 
 Independent model-run testing of it found another way (jobs-bucket-endpoint-is-listed-from-quarry). `core-site.xml` had a bucket's seeds, and a job set that bucket's endpoint to another store.
 `Settings` took the job's endpoint without asking where the seeds were set. It now looks at the site's files first.
+
+## What remains
+
+Seeds may reach a process only in the job's merged settings, as on an executor without Spark's file. Nothing then says which endpoint they were set beside. testing/cases/proxy/sparks-seeds-answer-for-a-jobs-endpoint shows it.
+Comparing a sample of keys with the store was rejected, since the usual other store holds a copy.

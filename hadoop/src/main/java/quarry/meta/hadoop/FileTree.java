@@ -26,12 +26,14 @@ import quarry.meta.protocol.PathKeys;
  */
 final class FileTree {
   private final Session session;
+  private final Snapshots snapshots;
   private final Statuses statuses;
   private final Retries retries;
   private final View newest;
 
-  FileTree(Session session, Statuses statuses, Retries retries) {
+  FileTree(Session session, Snapshots snapshots, Statuses statuses, Retries retries) {
     this.session = session;
+    this.snapshots = snapshots;
     this.statuses = statuses;
     this.retries = retries;
     this.newest = new View.Newest(session.async(), statuses);
@@ -91,7 +93,7 @@ final class FileTree {
                   if (glob.isPlainPath()) {
                     return glob.matches(newest);
                   }
-                  try (PinnedView pinned = new PinnedView(session, statuses, "", 1)) {
+                  try (PinnedView pinned = snapshots.open(session, statuses, "", 1)) {
                     return glob.matches(pinned);
                   }
                 })
@@ -145,7 +147,7 @@ final class FileTree {
   }
 
   private Scan scan(Path path, boolean recursive) throws IOException {
-    return new Scan(session, statuses, retries, path, recursive);
+    return new Scan(session, snapshots, statuses, retries, path, recursive);
   }
 
   private static ContentSummary summaryOf(long bytes, long files, long directories) {

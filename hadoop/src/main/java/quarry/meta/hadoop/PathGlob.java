@@ -77,7 +77,8 @@ final class PathGlob {
             .map(in -> view.statuses().query(in + level.start()).delimiter("/").startAfter(in))
             .toList();
     List<Entry> children = new ArrayList<>();
-    ReadAhead pages = new ReadAhead(view, queries, level::matchesLastName, DIRECTORIES_AHEAD, 2);
+    ReadAhead pages =
+        new ReadAhead(view, queries, level::matchesLastName, DIRECTORIES_AHEAD, 2, () -> {});
     while (pages.hasNext()) {
       pages.next().stream().filter(wanted).forEach(children::add);
     }

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
@@ -21,10 +22,20 @@ final class ReadAhead {
   private final Iterator<ListQuery> waiting;
   private final Predicate<String> wantedKeys;
   private final int depth;
+  private final Runnable onFetched;
+  private final AtomicInteger unfinishedQueries;
   private final Queue<Chain> started = new ArrayDeque<>();
 
+  /** Runs {@code onFetched} once every page has come, though it may not have been read. */
   ReadAhead(
-      View view, List<ListQuery> queries, Predicate<String> wantedKeys, int width, int depth) {
+      View view,
+      List<ListQuery> queries,
+      Predicate<String> wantedKeys,
+      int width,
+      int depth,
+      Runnable onFetched) {
+    this.onFetched = onFetched;
+    this.unfinishedQueries = new AtomicInteger(queries.size());
     this.view = view;
     this.waiting = queries.iterator();
     this.wantedKeys = wantedKeys;
@@ -86,7 +97,12 @@ final class ReadAhead {
     private void convertNewest() {
       pages.add(
           newest.thenApplyAsync(
-              page -> new Page(view.statuses().entries(page, wantedKeys), !page.hasMore()),
+              page -> {
+                if (!page.hasMore() && unfinishedQueries.decrementAndGet() == 0) {
+                  onFetched.run();
+                }
+                return new Page(view.statuses().entries(page, wantedKeys), !page.hasMore());
+              },
               Workers.STATUSES));
     }
   }

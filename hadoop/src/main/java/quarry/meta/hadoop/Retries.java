@@ -31,7 +31,9 @@ record Retries(Duration limit) {
       } catch (QuarryException e) {
         long now = System.nanoTime();
         firstFailure = isFirst ? now : firstFailure;
-        boolean mayPass = e.code() == ErrorCode.UNAVAILABLE || e.code() == ErrorCode.PIN_LOST;
+        boolean mayPass =
+            (e.code() == ErrorCode.UNAVAILABLE && !e.isUnknownAuthority())
+                || e.code() == ErrorCode.PIN_LOST;
         if (!mayPass || Duration.ofNanos(now - firstFailure).compareTo(limit) >= 0) {
           throw e;
         }

@@ -35,7 +35,9 @@ final class Routing implements AutoCloseable {
     this.client = SharedClient.acquire(settings);
     this.session = client.newSession().requiringCompleteBuckets();
     this.bucket = fs.getBucket();
-    this.tree = new FileTree(session, new Statuses(fs), new Retries(settings.retryFor()));
+    this.tree =
+        new FileTree(
+            session, client.snapshots(), new Statuses(fs), new Retries(settings.retryFor()));
     logNative();
   }
 
@@ -58,15 +60,23 @@ final class Routing implements AutoCloseable {
             INVALID_BUCKET_NAME,
             UPGRADE_REQUIRED,
             ACCESS_DENIED,
-            WRONG_CLUSTER -> {
-          if (!refused.getAndSet(true)) {
-            logPlainS3a(bucket, String.valueOf(e.getMessage()));
-          }
-        }
+            WRONG_CLUSTER ->
+            onRefused(e);
         case KEY_TOO_LONG -> {} // No object has this path. S3A says so in the store's own way.
-        default -> throw Retries.failure(path, e);
+        default -> {
+          if (!e.isUnknownAuthority()) {
+            throw Retries.failure(path, e);
+          }
+          onRefused(e);
+        }
       }
       return plainS3a.apply();
+    }
+  }
+
+  private void onRefused(QuarryException refusal) {
+    if (!refused.getAndSet(true)) {
+      logPlainS3a(bucket, String.valueOf(refusal.getMessage()));
     }
   }
 

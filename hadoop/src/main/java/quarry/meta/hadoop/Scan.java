@@ -29,9 +29,10 @@ final class Scan implements AutoCloseable {
   private static final int RANGES_AHEAD = 4;
   private static final int PAGES_AHEAD = 8;
 
-  private record Pinned(ReadAhead pages, Cleaner.Cleanable release) {}
+  private record Pinned(PinnedView view, ReadAhead pages, Cleaner.Cleanable release) {}
 
   private final Session session;
+  private final Snapshots snapshots;
   private final Statuses statuses;
   private final Retries retries;
   private final Path directory;
@@ -43,9 +44,16 @@ final class Scan implements AutoCloseable {
   private boolean hasMorePages = true;
 
   /** Reads the first page. A listing that fits in it needs no snapshot. */
-  Scan(Session session, Statuses statuses, Retries retries, Path directory, boolean recursive)
+  Scan(
+      Session session,
+      Snapshots snapshots,
+      Statuses statuses,
+      Retries retries,
+      Path directory,
+      boolean recursive)
       throws IOException {
     this.session = session;
+    this.snapshots = snapshots;
     this.statuses = statuses;
     this.retries = retries;
     this.directory = directory;
@@ -60,6 +68,9 @@ final class Scan implements AutoCloseable {
 
   /** Returns null at the end. After a failure, it may be called again. */
   @Nullable Entry next() throws IOException {
+    if (pinned != null) {
+      pinned.view().touch();
+    }
     while (!page.hasNext() && hasMorePages) {
       page = retries.run(this::nextPage).iterator();
     }
@@ -90,12 +101,14 @@ final class Scan implements AutoCloseable {
 
   /** Hadoop's callers drop listings without closing them, so the collector also ends the pin. */
   private Pinned pin() {
-    PinnedView view = new PinnedView(session, statuses, prefix, recursive ? RANGES : 1);
+    PinnedView view = snapshots.open(session, statuses, prefix, recursive ? RANGES : 1);
     Cleaner.Cleanable release = CLEANER.register(this, view::close);
     List<ListQuery> queries =
         recursive ? view.ranges().stream().map(query()::within).toList() : List.of(query());
     return new Pinned(
-        new ReadAhead(view, queries, key -> true, RANGES_AHEAD, PAGES_AHEAD), release);
+        view,
+        new ReadAhead(view, queries, key -> true, RANGES_AHEAD, PAGES_AHEAD, view::close),
+        release);
   }
 
   /** Returns the rest of the page on which the entries that were already returned end. */

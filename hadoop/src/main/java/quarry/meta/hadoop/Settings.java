@@ -56,13 +56,15 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
 
   /**
    * The endpoint whose store the seeds describe, or null if that is unknown. Unless it is named, it
-   * is the one that was set beside them: for the bucket, in Hadoop's files, or by the job.
+   * is the one that was set beside them: for the bucket, in the site's files, or by the job.
    */
-  private static @Nullable String endpointOfSeeds(Configuration conf, String ofBucket) {
+  private static @Nullable String endpointOfSeeds(Configuration conf, String ofBucket)
+      throws IOException {
     if (isSet(conf, SEEDS_ENDPOINT)) {
       return conf.getTrimmed(SEEDS_ENDPOINT);
     }
     Configuration site = new Configuration();
+    SparkDefaults.read(System.getenv()).forEach(site::set);
     String ownSeeds = ofBucket + ".quarry.seeds";
     String ownEndpoint = ofBucket + ".endpoint";
     if (isSet(site, ownSeeds) && site.get(ownSeeds).equals(conf.get(ownSeeds))) {

@@ -13,6 +13,7 @@ final class SharedClient {
 
   private final Settings settings;
   private final QuarryClient client;
+  private final Snapshots snapshots = new Snapshots();
   private int users;
 
   private SharedClient(Settings settings) throws IOException {
@@ -39,6 +40,10 @@ final class SharedClient {
 
   Session newSession() {
     return client.newSession();
+  }
+
+  Snapshots snapshots() {
+    return snapshots;
   }
 
   void release() {

@@ -1,5 +1,6 @@
 package quarry.meta.client;
 
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -20,7 +21,7 @@ public sealed class QuarryException extends RuntimeException
     this(code, message, index, Cause.NO_CAUSE);
   }
 
-  private QuarryException(ErrorCode code, String message, long index, Cause reason) {
+  QuarryException(ErrorCode code, String message, long index, Cause reason) {
     super(message);
     this.reason = reason;
     this.code = code;
@@ -32,7 +33,7 @@ public sealed class QuarryException extends RuntimeException
     ErrorCode code = reply.getError();
     String message = reply.getMessage().isEmpty() ? code.name() : reply.getMessage();
     return switch (code) {
-      case UNAVAILABLE -> new UnavailableException(message);
+      case UNAVAILABLE -> new UnavailableException(message, reply.getCause());
       case OUTCOME_UNKNOWN -> new OutcomeUnknownException(message);
       default -> new QuarryException(code, message, reply.getIndex(), reply.getCause());
     };
@@ -60,6 +61,20 @@ public sealed class QuarryException extends RuntimeException
   /** Whether a call got INVALID_ARGUMENT because it lacks {@link Session#withObjectModel}. */
   public boolean needsObjectModel() {
     return reason == Cause.NEEDS_OBJECT_MODEL;
+  }
+
+  /**
+   * Whether a call got UNAVAILABLE because every seed and voter showed a certificate from an
+   * authority that this client does not trust, as after a restore.
+   */
+  public boolean isUnknownAuthority() {
+    return reason == Cause.UNKNOWN_AUTHORITY;
+  }
+
+  /** Whether a snapshot got UNAVAILABLE because its node allows this credential no more. */
+  public boolean isOutOfSnapshots() {
+    return code == ErrorCode.UNAVAILABLE
+        && String.valueOf(getMessage()).contains(Replies.NO_ROOM_FOR_PIN.getMessage());
   }
 
   /** An event loop's stack says nothing, and is costly to record. Blocking calls add their own. */

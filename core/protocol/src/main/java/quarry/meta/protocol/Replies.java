@@ -18,6 +18,10 @@ public final class Replies {
           .setCause(Cause.REPEATED)
           .build();
 
+  /** Clients know this refusal by its words, which older nodes use too. */
+  public static final Reply NO_ROOM_FOR_PIN =
+      overloaded("this node already holds as many pins as it allows this caller");
+
   private Replies() {}
 
   public static Reply ok(long index) {

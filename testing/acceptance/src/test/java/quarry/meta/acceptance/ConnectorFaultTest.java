@@ -3,8 +3,13 @@ package quarry.meta.acceptance;
 import static org.apache.hadoop.util.functional.RemoteIterators.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Session;
+import quarry.meta.client.UnavailableException;
 
 /** Each of the connector's listings is of one moment, while keys move and nodes die. */
 @Tag("slow")
@@ -139,6 +146,65 @@ class ConnectorFaultTest {
     cluster.start("voter-1", Build.NEW);
     cluster.start("voter-2", Build.NEW);
     assertThat(patient.get()).isEqualTo(KEYS);
+  }
+
+  @Test
+  void idleListingsMakeRoomForNewOnesAndCanStillGoOn() throws IOException {
+    cluster.kill("listener");
+    Path folder = new Path("/t/d=0");
+    // Holding them keeps the garbage collector from ending their snapshots.
+    List<RemoteIterator<LocatedFileStatus>> idle = new ArrayList<>();
+    try (QuarryClient otherJob = cluster.client("jobs")) {
+      for (int i = 0; i < 8; i++) {
+        idle.add(files.listFiles(folder, false));
+      }
+      for (String voter : List.of("voter-1", "voter-2", "voter-3")) {
+        takeEverySnapshot(otherJob.at(cluster.address(voter)).withoutRetries());
+      }
+
+      assertThat(files.listStatusIterator(folder).hasNext()).isTrue();
+      assertThat(take(idle.getFirst(), Integer.MAX_VALUE)).isEqualTo(KEYS.subList(0, 20_000));
+    }
+  }
+
+  @Test
+  void s3aAnswersWhenEveryNodeHasAnotherAuthoritysCertificate(@TempDir java.nio.file.Path dir)
+      throws IOException {
+    Cli.PLAIN.ok("init", dir.resolve("old"), "--voters", cluster.seeds(), "--host", "127.0.0.1");
+    HttpServer store =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    store.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Length", "7");
+          exchange.getResponseHeaders().add("Last-Modified", "Fri, 08 Jan 2027 20:03:16 GMT");
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    store.start();
+    settings.set("fs.s3a.endpoint", "http://127.0.0.1:" + store.getAddress().getPort());
+    settings.set("fs.s3a.quarry.credentials", dir.resolve("old/admin").toString());
+
+    try (S3AFileSystem job = HadoopFiles.open(BUCKET, settings)) {
+      assertThat(job.getFileStatus(new Path("/only-in-the-store")).getLen()).isEqualTo(7);
+    } finally {
+      store.stop(0);
+    }
+  }
+
+  private static void takeEverySnapshot(Session node) {
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () -> {
+              try {
+                node.snapshot(1, Duration.ofMinutes(10));
+                return false;
+              } catch (UnavailableException e) {
+                return e.isOutOfSnapshots();
+              }
+            });
   }
 
   private static List<String> take(RemoteIterator<LocatedFileStatus> listing, int most)

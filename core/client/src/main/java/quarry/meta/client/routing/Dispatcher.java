@@ -38,6 +38,7 @@ public final class Dispatcher {
   private final ClusterIdentity identity;
   private final InFlight inFlight = new InFlight();
   private final ForeignNodes foreign = new ForeignNodes();
+  private final ForeignNodes untrusted = new ForeignNodes();
   private final Remotes remotes;
   private final Hedging hedging;
   private final Router router;
@@ -359,14 +360,22 @@ public final class Dispatcher {
       call.lastProblem = why;
       router.hold(call);
     } else {
-      call.finish(ReplyOutcome.giveUp(call, why), "");
+      call.finish(withCause(call, ReplyOutcome.giveUp(call, why)), "");
     }
+  }
+
+  /** Anybody can show a certificate, so this is never {@code WRONG_CLUSTER}. */
+  private Reply withCause(Call call, Reply failure) {
+    return !call.mayHappen() && untrusted.areAll(router.discovery.seedsAndVoters(), call)
+        ? failure.toBuilder().setCause(Cause.UNKNOWN_AUTHORITY).build()
+        : failure;
   }
 
   private final class LinkEvents implements Link.Observer {
     @Override
     public void onOpen(Link link, String clusterId) {
       readClock();
+      untrusted.remove(link.remote.address);
       if (!identity.admit(clusterId)) {
         link.close("it belongs to cluster " + clusterId + ", not " + identity.wanted());
         onForeign(link.remote.address, clusterId);
@@ -428,6 +437,9 @@ public final class Dispatcher {
       readClock();
       Remote remote = link.remote;
       remote.onClosed(link, reason, now);
+      if (reason.startsWith(Network.UNKNOWN_AUTHORITY)) {
+        untrusted.add(remote.address, "", now);
+      }
       if (link.owesReplies()) {
         inFlight.sentBy(now, each -> each.link.equals(link)).forEach(each -> lose(each, reason));
       }

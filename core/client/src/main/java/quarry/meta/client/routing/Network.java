@@ -12,6 +12,9 @@ public interface Network {
   /** Why a connection to a revoked node ends. */
   String REVOKED_NODE = "that node's credential has been revoked";
 
+  /** Why one ends whose node's certificate is from no authority that this client trusts. */
+  String UNKNOWN_AUTHORITY = "its certificate is from another authority";
+
   /** Starts to connect and greet. */
   Connection open(String address, Events events);
 

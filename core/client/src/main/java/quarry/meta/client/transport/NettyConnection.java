@@ -11,6 +11,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.CertPathBuilderException;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.CertPathValidatorException.BasicReason;
+import java.security.cert.PKIXReason;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -292,14 +296,24 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
 
   private void fail(Throwable cause) {
     Throwable root = cause;
+    boolean isUntrusted = false;
     while (root.getCause() != null) {
       root = root.getCause();
+      isUntrusted |= hasNoTrustedSigner(root);
     }
     String what = Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
     if (!welcomed && root instanceof TooLongFrameException) {
       what = "this is not a node's native port, or it needs credentials";
     }
-    fail(what);
+    fail(isUntrusted ? Network.UNKNOWN_AUTHORITY + ": " + what : what);
+  }
+
+  /** An authority may have the name of a trusted one, and then only the signature fails. */
+  private static boolean hasNoTrustedSigner(Throwable failure) {
+    return failure instanceof CertPathBuilderException
+        || (failure instanceof CertPathValidatorException invalid
+            && (invalid.getReason().equals(PKIXReason.NO_TRUST_ANCHOR)
+                || invalid.getReason().equals(BasicReason.INVALID_SIGNATURE)));
   }
 
   private void fail(String reason) {

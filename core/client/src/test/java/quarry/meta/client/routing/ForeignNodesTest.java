@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -49,6 +50,20 @@ class ForeignNodesTest {
 
     assertThat(read.code()).isEqualTo(UNAVAILABLE);
     assertThat(Objects.requireNonNull(read.reply).getMessage()).contains("two");
+  }
+
+  @Test
+  void anotherAuthorityIsReportedOnlyIfItIsAtEveryAddressAndNeverAsAnotherCluster() {
+    for (String name : List.of("l1", "v1", "v2", "v3")) {
+      cluster.node(name).kill();
+    }
+    for (String name : List.of("l1", "v1", "v2", "v3")) {
+      cluster.node(name).failure = Network.UNKNOWN_AUTHORITY;
+
+      assertThat(QuarryException.of(Objects.requireNonNull(cluster.call(READ).reply)))
+          .returns(UNAVAILABLE, QuarryException::code)
+          .returns(name.equals("v3"), QuarryException::isUnknownAuthority);
+    }
   }
 
   @Test

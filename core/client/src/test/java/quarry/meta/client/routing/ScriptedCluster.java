@@ -33,6 +33,9 @@ final class ScriptedCluster implements Network {
     boolean paused;
     boolean dead;
 
+    /** Why no connection is made while it is dead. */
+    String failure = "connection refused";
+
     /** Whether directories name it, if it is a listener. */
     boolean listed = true;
 
@@ -297,7 +300,7 @@ final class ScriptedCluster implements Network {
     Node node = node(reached.getOrDefault(address, address));
     node.dials++;
     if (node.dead) {
-      deliveries.add(() -> events.onClosed("connection refused"));
+      deliveries.add(() -> events.onClosed(node.failure));
     } else {
       node.connections.add(events);
       if (node.queues) {

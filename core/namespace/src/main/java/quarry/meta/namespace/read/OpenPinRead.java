@@ -16,9 +16,6 @@ import quarry.meta.protocol.wire.Request;
 /** Pins the lasting view that it is run on, on a worker. */
 record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Read {
   /** A client answers this cause by trying other listeners, and never a voter. */
-  private static final Reply NO_ROOM =
-      Replies.overloaded("this node already holds as many pins as it allows this caller");
-
   @Override
   public Reply attempt(ReadContext context) {
     NamespaceView view = context.view();
@@ -31,7 +28,7 @@ record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Re
     long leaseMs = Integer.toUnsignedLong(asked.getLeaseMs());
     long id = pins.open(view, leaseMs, request.getCallerKeyId(), limited);
     if (id == 0) {
-      return NO_ROOM;
+      return Replies.NO_ROOM_FOR_PIN;
     } else if (asked.getObjectModel()) {
       pins.allowObjectModel(id);
     }
