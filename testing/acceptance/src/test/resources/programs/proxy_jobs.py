@@ -70,9 +70,19 @@ def await_store():
     await_answerers({"store"}, lambda: s3.put_object(Bucket=BUCKET, Key="top", Body=b"x" * 5000))
 
 
+def head_of_nothing(s3, bucket):
+    """A read that listeners answer in any complete bucket."""
+    try:
+        return s3.head_object(Bucket=bucket, Key="nothing")
+    except ClientError as error:
+        if error.response["ResponseMetadata"]["HTTPStatusCode"] != 404:
+            raise
+        return error.response
+
+
 def await_listeners(bucket, style="path"):
     s3 = client(s3={"addressing_style": style}, retries={"total_max_attempts": 1})
-    await_answerers({"listener-1", "listener-2"}, lambda: s3.head_bucket(Bucket=bucket))
+    await_answerers({"listener-1", "listener-2"}, lambda: head_of_nothing(s3, bucket))
 
 
 def commit_twice(bucket):
@@ -156,9 +166,10 @@ def routes(style):
     fetch("list_objects_v2", "from a browser",
           urllib.request.Request(listing, headers={"Origin": "https://app.test"}))
     call("head_bucket")
-    call("head_bucket", "which only the store can judge", Bucket="other")
-    call("head_bucket", "unknown key", unknown)
-    call("list_objects_v2", Prefix="a&acl", Delimiter="/", StartAfter="a", MaxKeys=5, FetchOwner=True)
+    call("head_object", "which only the store can judge", Bucket="other", Key="whole")
+    call("head_object", "unknown key", unknown, Key="whole")
+    call("list_objects_v2", Prefix="a&acl", Delimiter="/", StartAfter="a", MaxKeys=5, FetchOwner=False)
+    call("list_objects_v2", "with owners", FetchOwner=True)
     call("list_objects", Marker="a")
     call("list_object_versions", KeyMarker="a")
     call("list_buckets")
@@ -295,7 +306,7 @@ def follow_dns():
         addresses[:] = [f"127.0.1.{number}" for number in numbers]
         seen, deadline = [], time.monotonic() + 30
         while seen != [f"listener-{number}" for number in numbers] and time.monotonic() < deadline:
-            seen = sorted({answerer(headers(s3.head_bucket(Bucket=BUCKET))) for _ in range(20)})
+            seen = sorted({answerer(headers(head_of_nothing(s3, BUCKET))) for _ in range(20)})
         print(" ".join(addresses) + ":", *seen)
 
 

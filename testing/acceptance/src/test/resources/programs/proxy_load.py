@@ -17,7 +17,8 @@ from proxy_jobs import BUCKET, DOMAIN, PORT, PROXY, client
 TLS = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 TLS.check_hostname = False
 TLS.verify_mode = ssl.CERT_NONE
-URL = client(signature_version="s3v4").generate_presigned_url("head_bucket", {"Bucket": BUCKET})
+OBJECT = {"Bucket": BUCKET, "Key": "whole"}
+URL = client(signature_version="s3v4").generate_presigned_url("head_object", OBJECT)
 REQUEST = f"HEAD {URL.removeprefix(PROXY)} HTTP/1.1\r\nHost: {DOMAIN}:{PORT}\r\n\r\n".encode()
 
 poller = select.epoll()

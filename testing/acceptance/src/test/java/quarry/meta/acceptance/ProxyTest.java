@@ -87,10 +87,11 @@ class ProxyTest {
             head_object, presigned: listener 200
             list_objects_v2, presigned: listener 200
             list_objects_v2, from a browser: store 200
-            head_bucket: listener 200
-            head_bucket, which only the store can judge: store 404
-            head_bucket, unknown key: store 403
+            head_bucket: store 200
+            head_object, which only the store can judge: store 404
+            head_object, unknown key: store 403
             list_objects_v2: listener 200
+            list_objects_v2, with owners: store 200
             list_objects: store 200
             list_object_versions: store 200
             list_buckets: store 200
