@@ -1,7 +1,7 @@
 # A tenant can have another tenant's live location announced as free
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of security
 
 ## How it showed
@@ -13,19 +13,10 @@ This repeats on a real cluster with TLS. If the first bucket counts blobs too, n
 
 A location is opaque, and the leader indexes only those of buckets that count. So it cannot tell this put from a put of a new blob without reading every record of the cluster.
 
-## Fixes that were considered
+## Fix
 
-None was built.
+A blob that a tenant brought or dropped is announced only once the leader has proof that no uncounted record or part holds it. [The decision](../tenants-locations.md) has the options, the cost and the limits.
 
-| Option | Why not |
-|---|---|
-| Count the locations of every bucket | This would close it. It needs a new format level, since a leader of 0.4.0 would not keep the counts, and a survey of all records, during which no blob could be freed |
-| Refuse a tenant's new location, or withhold its `frees`, while any bucket does not count | It stops or leaks every honest tenant's writes in such a cluster |
-| Require a tenant's locations to begin with its bucket's name | It refuses the locations of every existing data layer |
-| Let only an operator turn on `countBlobs` | It breaks programs, and changes nothing for a tenant that has such a bucket. A collector that frees `before.location` is misled in the same way without any count |
+## Tests
 
-[The manual](../../docs/operations/credentials.md#tenants) now says how to be safe, which is no fix.
-
-## Test
-
-`SharedBlobsTest.aTenantCannotHaveTheLocationOfAnotherBucketAnnouncedAsFree` is expected to fail.
+`TenantsBlobsTest`, `SharedBlobsTest.aTenantCannotHaveTheLocationOfAnotherBucketAnnouncedAsFree`, and over TLS `TenantsLocationsTest`.

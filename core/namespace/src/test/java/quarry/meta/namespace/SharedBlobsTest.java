@@ -16,7 +16,6 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.store.Row;
@@ -187,9 +186,6 @@ class SharedBlobsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/tenant-announces-a-foreign-location.md",
-      withExceptions = AssertionError.class)
   void aTenantCannotHaveTheLocationOfAnotherBucketAnnouncedAsFree() {
     node.write(put("theirs", "L").setBucket(PLAIN));
     for (Write.Builder write : List.of(put("a", "L"), delete("a"))) {

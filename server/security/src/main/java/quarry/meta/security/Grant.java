@@ -51,8 +51,8 @@ public record Grant(String name, Role role, String keyId, List<String> buckets, 
         // A node of release 0.3.0 leaves out the id of the first set of adopted keys.
         write.setCallerSecret(AdoptedKeys.FIRST_ID);
       }
-      if (isLimited() && request.getWrite().hasDeleteBucket()) {
-        // Only the leader knows whether the bucket has an owner or a quota.
+      if (isLimited()) {
+        // Only the leader knows whether a bucket has an owner or a quota, or a blob another holder.
         write.clearCallerBuckets().addAllCallerBuckets(buckets);
       }
       return write.build();

@@ -23,6 +23,19 @@ public final class BlobRows {
     return new ByteWriter(Long.BYTES).varint(holders).toArray();
   }
 
+  /** A last byte says that a tenant brought the location. Release 0.4.0 ignores it. */
+  public static byte[] encodeCount(long holders, boolean isFromTenant) {
+    return isFromTenant
+        ? new ByteWriter(Long.BYTES).varint(holders).u8(1).toArray()
+        : encodeCount(holders);
+  }
+
+  public static boolean isFromTenant(byte[] count) {
+    ByteReader in = new ByteReader(count);
+    in.varint();
+    return in.remaining() > 0;
+  }
+
   /** A blob without a row has no holder. */
   public static long decodeCount(byte @Nullable [] value) {
     return value == null ? 0 : new ByteReader(value).varint();

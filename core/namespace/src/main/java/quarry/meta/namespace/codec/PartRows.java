@@ -94,6 +94,11 @@ public final class PartRows {
     }
   }
 
+  /** Empty unless the part has a location that is not counted. */
+  public static ByteString uncountedLocation(byte[] value) {
+    return value[0] == 0 ? decode(value).getLocation() : ByteString.EMPTY;
+  }
+
   /** Empty unless the part has a location that is counted. */
   public static ByteString countedLocation(byte[] value) {
     return value[0] == 0 ? ByteString.EMPTY : decode(value).getLocation();

@@ -19,6 +19,8 @@ import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.UploadRows;
+import quarry.meta.namespace.write.WithheldBlobs.Verdict;
+import quarry.meta.protocol.wire.Part;
 
 /**
  * Works out what one write does to shared blobs and parts. It goes by the rows that the write
@@ -33,6 +35,8 @@ final class BlobCounts {
   }
 
   private final List<Effect> changes;
+  private final boolean isByTenant;
+  private final WithheldBlobs withheld;
   private final Map<ByteString, Tally> locations = new LinkedHashMap<>();
   private final Map<Long, Tally> partSets = new LinkedHashMap<>();
 
@@ -40,16 +44,26 @@ final class BlobCounts {
   private final BitSet shared = new BitSet();
   private final Map<Integer, List<ByteString>> freed = new HashMap<>();
 
-  private BlobCounts(List<Effect> changes) {
-    this.changes = changes;
+  /** The locations that cannot be announced yet, by bucket. */
+  private final Map<ByteString, List<ByteString>> unproven = new LinkedHashMap<>();
+
+  private int withheldBytes;
+
+  BlobCounts(List<Effect> changes, boolean isByTenant, WithheldBlobs withheld) {
+    this.changes = List.copyOf(changes);
+    this.isByTenant = isByTenant;
+    this.withheld = withheld;
   }
 
   /** Adds the new counts to the transaction. The accounts must have admitted its changes. */
-  static BlobCounts of(List<Effect> changes, BucketAccounts accounts, Transaction txn) {
-    BlobCounts counts = new BlobCounts(List.copyOf(changes));
-    counts.tally(accounts);
-    counts.write(txn);
-    return counts;
+  void count(BucketAccounts accounts, Transaction txn) {
+    tally(accounts);
+    write(txn);
+    unproven.forEach((bucket, blobs) -> withhold(bucket, blobs, txn));
+  }
+
+  int withheldBytes() {
+    return withheldBytes;
   }
 
   boolean isShared(int change) {
@@ -129,13 +143,46 @@ final class BlobCounts {
 
   private void writeCount(ByteString location, Tally tally, Transaction txn) {
     RowKey row = BlobRows.countKey(location);
-    long holders = BlobRows.decodeCount(txn.get(row)) + tally.gained;
+    byte[] count = txn.get(row);
+    long holders = BlobRows.decodeCount(count) + tally.gained;
+    boolean isFromTenant = count == null ? isByTenant : BlobRows.isFromTenant(count);
     if (holders > 0) {
-      txn.put(row, BlobRows.encodeCount(holders));
+      txn.put(row, BlobRows.encodeCount(holders, isFromTenant));
     } else if (holders == 0) {
-      txn.delete(row);
-      freed.computeIfAbsent(announcer(tally.lastDrop), _ -> new ArrayList<>()).add(location);
+      // A count that release 0.4.0 wrote does not say who brought the location.
+      Verdict verdict = isFromTenant || isByTenant ? withheld.verdictOn(location) : Verdict.FREE;
+      if (verdict == Verdict.UNKNOWN) {
+        txn.put(row, BlobRows.encodeCount(1, true));
+      } else {
+        txn.delete(row);
+      }
+      announce(location, announcer(tally.lastDrop), verdict);
     }
+  }
+
+  private void announce(ByteString location, int change, Verdict verdict) {
+    switch (verdict) {
+      case FREE -> freed.computeIfAbsent(change, _ -> new ArrayList<>()).add(location);
+      case UNKNOWN -> {
+        ByteString bucket = Keys.bucketOf(changes.get(change).key().bytes());
+        unproven.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(location);
+      }
+      case HELD -> {} // The other bucket's collector frees it, when its record there goes.
+    }
+  }
+
+  /** Keeps the blobs in parts of no object, which are announced as they are removed. */
+  private void withhold(ByteString bucket, List<ByteString> blobs, Transaction txn) {
+    long id = txn.newVersion();
+    int number = 0;
+    for (ByteString location : blobs) {
+      RowKey row = PartRows.key(id, ++number);
+      byte[] part =
+          PartRows.encode(Part.newBuilder().setNumber(number).setLocation(location).build(), true);
+      txn.insert(row, part);
+      withheldBytes += row.bytes().length + part.length;
+    }
+    txn.insert(UploadRows.withheldKey(bucket, id), PartRows.Removal.ofAll());
   }
 
   private void writePartSet(long id, Tally tally, Transaction txn) {

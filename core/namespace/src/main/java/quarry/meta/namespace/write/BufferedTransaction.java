@@ -40,6 +40,7 @@ final class BufferedTransaction implements Transaction {
   private final LeaderSettings decidedSettings;
   private final LeaderSessions sessions;
   private final BucketAccounts accounts;
+  private final WithheldBlobs withheld;
 
   /** Their old values are whole, unlike those in the log. */
   private final List<Effect> changes = new ArrayList<>(2);
@@ -68,6 +69,7 @@ final class BufferedTransaction implements Transaction {
     this.decidedSettings = decided.settings();
     this.sessions = decided.sessions();
     this.accounts = decided.accounts();
+    this.withheld = decided.withheld();
     this.reads = reads;
     for (RowRead row : reads.rows()) {
       row.current = pending.current(row.key, row.stored);
@@ -88,7 +90,9 @@ final class BufferedTransaction implements Transaction {
     if (!footprint.mayShareBlobs()) {
       return;
     }
-    blobs = BlobCounts.of(changes, accounts, this);
+    blobs = new BlobCounts(changes, request.getCallerBucketsCount() > 0, withheld);
+    blobs.count(accounts, this);
+    footprint.excuse(blobs.withheldBytes());
     footprint.addWeight(blobs.freedBytes());
     Write write = request.getWrite();
     if (write.getReturnPrevious() && !write.getObjectModel() && blobs.firstShared() >= 0) {

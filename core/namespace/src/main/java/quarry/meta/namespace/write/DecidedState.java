@@ -7,4 +7,5 @@ record DecidedState(
     LeaderSettings settings,
     LeaderSessions sessions,
     LeaderAnswers answers,
-    BucketAccounts accounts) {}
+    BucketAccounts accounts,
+    WithheldBlobs withheld) {}

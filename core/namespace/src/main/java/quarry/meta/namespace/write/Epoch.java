@@ -27,6 +27,7 @@ public final class Epoch {
   private final ClassSurvey survey;
   private final UsageSurvey usageSurvey;
   private final PartRemover parts;
+  private final WithheldBlobs withheld;
   private final BucketAccounts accounts;
   private final OldRecordBytes old;
   private final PendingRows pending = new PendingRows();
@@ -81,12 +82,13 @@ public final class Epoch {
             },
             accounts::closeEntry);
     this.usageSurvey = new UsageSurvey(state, host, drafts, accounts, uncounted, this::submit);
-    this.parts = new PartRemover(state, host, this::submit);
+    this.withheld = new WithheldBlobs(state, host, limits, accounts);
+    this.parts = new PartRemover(state, host, withheld, this::submit);
     this.decider =
         new Decider(
             host,
             deadlines,
-            new DecidedState(drafts, pending, settings, sessions, answers, accounts),
+            new DecidedState(drafts, pending, settings, sessions, answers, accounts, withheld),
             old,
             effect -> {
               buckets.onChanged(effect.key());
@@ -94,6 +96,7 @@ public final class Epoch {
               accounts.onDecided(effect, drafts.open());
               survey.onDecided(effect, drafts.open());
               parts.onDecided(effect, drafts.open());
+              withheld.onDecided(effect, drafts.open());
             });
     this.undecided = new UndecidedWrites(state, host, old, pending, buckets, scans, this::decide);
   }

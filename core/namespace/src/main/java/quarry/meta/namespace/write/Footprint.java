@@ -47,6 +47,13 @@ final class Footprint {
     weight += effectWeight;
   }
 
+  /**
+   * Takes back the growth of rows that are only notes to free more, so that a full disk has them.
+   */
+  void excuse(int bytes) {
+    growthBytes -= bytes;
+  }
+
   void noteSharing() {
     mayShareBlobs = true;
   }

@@ -37,6 +37,7 @@ final class PartRemover {
 
   private final AppliedState state;
   private final PipelineHost host;
+  private final WithheldBlobs withheld;
   private final Consumer<PendingWrite> pipeline;
 
   /** Removals that wait for their next step, and those whose step is under way. */
@@ -51,9 +52,14 @@ final class PartRemover {
 
   private boolean isSearching;
 
-  PartRemover(AppliedState state, PipelineHost host, Consumer<PendingWrite> pipeline) {
+  PartRemover(
+      AppliedState state,
+      PipelineHost host,
+      WithheldBlobs withheld,
+      Consumer<PendingWrite> pipeline) {
     this.state = state;
     this.host = host;
+    this.withheld = withheld;
     this.pipeline = pipeline;
     boolean mayHaveAny =
         Feature.UPLOADS.isOnAt(host.formatLevel())
@@ -67,6 +73,8 @@ final class PartRemover {
       return;
     } else if (effect.after() == null) {
       due.remove(effect.key());
+    } else if (effect.before() == null && UploadRows.isWithheld(effect.key().bytes())) {
+      withheld.onWithheld();
     } else if (due.size() < MAX_KNOWN) {
       due.add(effect.key());
     } else {
@@ -75,6 +83,7 @@ final class PartRemover {
   }
 
   void poll() {
+    withheld.poll(due::add);
     if (!due.isEmpty()) {
       due.stream()
           .filter(row -> !running.contains(row))
@@ -93,6 +102,7 @@ final class PartRemover {
   /** On a reading thread. */
   private void search() {
     List<RowKey> found = new ArrayList<>();
+    boolean hasWithheld = false;
     try (NamespaceView view = state.views().acquire()) {
       if (view == null) {
         return;
@@ -100,9 +110,17 @@ final class PartRemover {
       try (StoreCursor rows =
           view.rows().cursor(RowKind.PART_REMOVAL.first(), RowKind.PART_REMOVAL.end())) {
         while (found.size() < MAX_KNOWN && rows.next()) {
-          found.add(new RowKey(rows.copyKey()));
+          byte[] key = rows.copyKey();
+          if (UploadRows.isWithheld(key)) {
+            hasWithheld = true;
+          } else {
+            found.add(new RowKey(key));
+          }
         }
       }
+    }
+    if (hasWithheld) {
+      host.runOnPipeline(withheld::onWithheld);
     }
     host.runOnPipeline(
         () -> {

@@ -67,6 +67,16 @@ public record WriteLimits(
     return heldBytes / 2;
   }
 
+  /** Of each of the two filters that {@link WithheldBlobs} may have. */
+  long locationFilterBytes() {
+    return heldBytes / 4;
+  }
+
+  /** How many withheld locations one pass looks for. Each takes about 200 bytes. */
+  int withheldPerPass() {
+    return Math.toIntExact(Math.max(1, heldBytes / 1024));
+  }
+
   /** Of the records that held writes have read. Each is copied twice more, into the entry. */
   long oldRecordBytes() {
     return heldBytes / 2;
