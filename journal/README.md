@@ -116,6 +116,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [logged-credentials](logged-credentials.md) | Revocations and secrets' fingerprints go in the log | Yes |
 | [on-call](on-call.md) | Sampling to find the busiest callers, and replacing the authority in three steps | Yes |
 | [tenants](tenants.md) | A credential carries its own limit to buckets | Yes |
+| [tenants-locations](tenants-locations.md) | A tenant's blob is announced only on proof that no uncounted bucket holds it | Yes |
 
 ## Ledgerview
 

@@ -22,14 +22,18 @@ It also refuses a put with no data that has the size and etag of a multipart obj
 Moving the parts to the new key was rejected: an equal size and etag are a hint, and no proof. Looking up the new location's count would be cheaper than reading parts, but says nothing of buckets that count no blobs.
 Refusing an old program's stat would break reads that the manual allows.
 
+For a put and a delete in two calls, `SplitMoves` has voters remember an older caller's put that names no data. While that record stands, the same credential cannot drop the last object of parts with its size and etag.
+Refusing the put itself would need an index of objects by etag, and records without data are allowed.
+
 ## Cost
 
 A batch that puts locations into one bucket may drop at most 10,000 parts in others, unless the buckets count blobs. Every batch looks at each old record's flags once more.
 
 ## What remains
 
-A put and a delete in two calls are not recognised as a move, so the new record lacks the parts and attributes. See [old programs](old-programs-drop-what-they-cannot-see.md).
+A move in two calls still loses the parts if it deletes first, takes over 15 minutes, changes credentials, or goes to a bucket that is not marked `objectModel`. Noting puts in every bucket would add a row to each JSON put without a location.
+The new record also lacks the attributes. See [old programs](old-programs-drop-what-they-cannot-see.md).
 
 ## Tests
 
-`BlobMovesTest` tries every pair of kinds of bucket, of record and of dropping.
+`BlobMovesTest` tries every pair of kinds of bucket, of record and of dropping. `SplitMovesTest` has the move in two calls, and its `partsOutlastAMoveIntoABucketThatSharesNoBlobs` is expected to fail.

@@ -15,6 +15,7 @@ import quarry.meta.client.CompleteOp;
 import quarry.meta.client.CopyOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.RenameOp;
 import quarry.meta.client.Upload;
 import quarry.meta.protocol.wire.Part;
@@ -186,7 +187,15 @@ final class UndoHistory {
       client.uploads().putPart(upload, part);
       client.uploads().complete(upload, CompleteOp.of(blob, List.of(part)));
     } else {
-      client.put(key.bucket, PutOp.of(key.name, 1, blob).location(location));
+      try {
+        client.put(key.bucket, PutOp.of(key.name, 1, blob).location(location));
+      } catch (QuarryException e) {
+        if (!String.valueOf(e.getMessage()).contains("announced as free")) {
+          throw e;
+        }
+        write(key, blob, true); // A blob that has left the counts can return only as a part.
+        return;
+      }
     }
     store(key, blob);
   }

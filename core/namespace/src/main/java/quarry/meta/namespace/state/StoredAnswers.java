@@ -1,11 +1,14 @@
 package quarry.meta.namespace.state;
 
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteReader;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RememberedAnswer;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
@@ -31,6 +34,15 @@ public final class StoredAnswers {
       }
     }
     return null;
+  }
+
+  /** Returns where an unexpired row with this id can lie. A new one goes under the first key. */
+  public static List<RowKey> keys(Settings settings, UUID id) {
+    AnswerClock clock = AnswerClock.of(settings);
+    return LongStream.rangeClosed(clock.oldestLiveGeneration(), clock.generation())
+        .mapToObj(generation -> new RowKey(key(generation, id)))
+        .toList()
+        .reversed();
   }
 
   /** Takes the index of the answer's entry, which the leader did not know when it decided. */

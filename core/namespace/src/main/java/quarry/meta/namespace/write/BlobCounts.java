@@ -32,6 +32,9 @@ final class BlobCounts {
   private static final class Tally {
     long gained;
     int lastDrop;
+
+    /** Known once the counts are written. */
+    long holders;
   }
 
   private final List<Effect> changes;
@@ -49,17 +52,38 @@ final class BlobCounts {
 
   private int withheldBytes;
 
-  BlobCounts(List<Effect> changes, boolean isByTenant, WithheldBlobs withheld) {
+  /** The accounts must have admitted the changes. */
+  BlobCounts(
+      List<Effect> changes, BucketAccounts accounts, boolean isByTenant, WithheldBlobs withheld) {
     this.changes = List.copyOf(changes);
     this.isByTenant = isByTenant;
     this.withheld = withheld;
+    tally(accounts);
   }
 
-  /** Adds the new counts to the transaction. The accounts must have admitted its changes. */
-  void count(BucketAccounts accounts, Transaction txn) {
-    tally(accounts);
-    write(txn);
+  /** Adds the new counts to the transaction. The other rows are read in the same round. */
+  void count(Transaction txn, List<RowKey> otherRows) {
+    write(txn, otherRows);
     unproven.forEach((bucket, blobs) -> withhold(bucket, blobs, txn));
+  }
+
+  boolean gainsHolders(ByteString location) {
+    Tally tally = locations.get(location);
+    return tally != null && tally.gained > 0;
+  }
+
+  boolean hadNoHolder(ByteString location) {
+    Tally tally = locations.get(location);
+    return tally != null && tally.holders == tally.gained;
+  }
+
+  boolean losesLastHolder(long uploadId) {
+    Tally tally = partSets.get(uploadId);
+    return tally != null && tally.holders == 0;
+  }
+
+  List<ByteString> freed() {
+    return freed.values().stream().flatMap(List::stream).toList();
   }
 
   int withheldBytes() {
@@ -75,7 +99,7 @@ final class BlobCounts {
   }
 
   int freedBytes() {
-    return freed.values().stream().flatMap(List::stream).mapToInt(ByteString::size).sum();
+    return freed().stream().mapToInt(ByteString::size).sum();
   }
 
   /** Returns the position of the first change to a record that may share its blob, or -1. */
@@ -126,7 +150,7 @@ final class BlobCounts {
   }
 
   /** Below zero a count was lost, and a leak is then the lesser harm. */
-  private void write(Transaction txn) {
+  private void write(Transaction txn, List<RowKey> otherRows) {
     List<RowKey> rows =
         new ArrayList<>(locations.keySet().stream().map(BlobRows::countKey).toList());
     partSets.forEach(
@@ -136,6 +160,7 @@ final class BlobCounts {
             rows.add(removalOf(id, tally));
           }
         });
+    rows.addAll(otherRows);
     txn.load(rows);
     locations.forEach((location, tally) -> writeCount(location, tally, txn));
     partSets.forEach((id, tally) -> writePartSet(id, tally, txn));
@@ -145,6 +170,7 @@ final class BlobCounts {
     RowKey row = BlobRows.countKey(location);
     byte[] count = txn.get(row);
     long holders = BlobRows.decodeCount(count) + tally.gained;
+    tally.holders = holders;
     boolean isFromTenant = count == null ? isByTenant : BlobRows.isFromTenant(count);
     if (holders > 0) {
       txn.put(row, BlobRows.encodeCount(holders, isFromTenant));
@@ -189,6 +215,7 @@ final class BlobCounts {
     RowKey row = PartRows.PartSet.key(id);
     PartRows.PartSet parts = PartRows.PartSet.decode(txn.get(row));
     long holders = parts.holders() + tally.gained;
+    tally.holders = holders;
     if (holders > 0) {
       txn.put(row, new PartRows.PartSet(holders, parts.used()).encode());
     } else if (holders == 0) {

@@ -16,6 +16,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.RowScope;
 import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.state.Settings;
@@ -90,8 +91,10 @@ final class BufferedTransaction implements Transaction {
     if (!footprint.mayShareBlobs()) {
       return;
     }
-    blobs = new BlobCounts(changes, request.getCallerBucketsCount() > 0, withheld);
-    blobs.count(accounts, this);
+    blobs = new BlobCounts(changes, accounts, request.getCallerBucketsCount() > 0, withheld);
+    SplitMoves splitMoves = new SplitMoves(request, changes, blobs);
+    blobs.count(this, splitMoves.rows(this));
+    splitMoves.check(this);
     footprint.excuse(blobs.withheldBytes());
     footprint.addWeight(blobs.freedBytes());
     Write write = request.getWrite();
@@ -106,7 +109,8 @@ final class BufferedTransaction implements Transaction {
     for (Effect change : changes) {
       byte[] before = change.before();
       byte[] after = change.after();
-      if (TombstoneRows.absentKeyIn(change.key()) != null) {
+      if (TombstoneRows.absentKeyIn(change.key()) != null
+          || change.key().kind() == RowKind.ANSWER) {
         continue;
       }
       if (before == null

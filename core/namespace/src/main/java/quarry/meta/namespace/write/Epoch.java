@@ -97,6 +97,7 @@ public final class Epoch {
               survey.onDecided(effect, drafts.open());
               parts.onDecided(effect, drafts.open());
               withheld.onDecided(effect, drafts.open());
+              answers.onDecided(effect, drafts.open());
             });
     this.undecided = new UndecidedWrites(state, host, old, pending, buckets, scans, this::decide);
   }

@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RememberedAnswer;
+import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.namespace.state.StoredAnswers.Earlier;
@@ -127,6 +129,16 @@ final class LeaderAnswers {
     }
     if (read.former != null) {
       note(read.former, key, draft);
+    }
+  }
+
+  /**
+   * Must see every effect that is decided, so that the clock runs until each {@link RecentFact}
+   * expires.
+   */
+  void onDecided(Effect effect, Draft draft) {
+    if (effect.key().kind() == RowKind.ANSWER) {
+      setClock(clock.withNewAnswer(), draft);
     }
   }
 
