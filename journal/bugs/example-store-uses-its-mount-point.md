@@ -50,7 +50,11 @@ The mark now names the bucket and the cluster. A collector that was given anothe
 
 `notEvenWhileTheBucketIsEmpty` now passes, with `norBeforeTheFirstWrite` and `anotherBucketsFolderIsNeitherWrittenNorSwept`.
 
+## The third fix
+
+`init` marked a mount point if it was called there. It now refuses a folder that holds none of the objects' blobs. A mount point on which 0.2.0 had written one live blob passed for the folder.
+An unmarked folder must now hold all of the first 1,000 blobs. The empty marks of 0.3.0 no longer endanger another bucket's blobs, since a sweep takes only its own prefixes. `ObjectStoreMishapsTest` has all three.
+
 ## What remains
 
-`init` believes its caller, so it marks a mount point if it is called there. The empty marks of 0.3.0 are accepted, and name no bucket until `init` is called.
-A mount point on which 0.2.0 has already written live blobs passes for the folder. A volume that returns between a delete and its look for the mark leaks that blob; that was only read.
+Where the bucket has no blob outside the mount point, nothing tells that from a store's real folder, so `init` believes its caller. A volume that returns between a delete and its look for the mark leaks that blob; that was only read.

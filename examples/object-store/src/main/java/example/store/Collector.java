@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -161,7 +162,10 @@ public final class Collector {
   private Cursor sweep() throws IOException {
     metadata.readIndex();
     Cursor start = metadata.cursor();
-    Set<String> dead = blobs.list(folder.ownPrefix());
+    Set<String> dead = new HashSet<>();
+    for (String prefix : folder.sweptPrefixes()) {
+      dead.addAll(blobs.list(prefix));
+    }
     try (Snapshot snapshot = metadata.snapshot()) {
       Uploads uploads = snapshot.uploads();
       snapshot

@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -75,6 +76,7 @@ public final class ObjectStore {
       } catch (NoSuchFileException missing) {
         // The object may have been replaced, and its blobs collected, since it was found.
         long version = object.get().getRecord().getVersion();
+        metadata.withMaxStaleness(Duration.ZERO).readIndex(); // A stale read would miss that.
         object = find(key);
         if (object.isPresent() && object.get().getRecord().getVersion() == version) {
           throw missing;

@@ -322,6 +322,72 @@ class ObjectStoreMishapsTest {
   }
 
   @Test
+  void aSweepTakesTheBlobsOfAnEarlierClusterOnceInitHasAdoptedThem() throws Exception {
+    store.put("kept", DATA);
+    store.put("dead", DATA);
+    store.delete("dead");
+    Path export = dir.resolve("export.jsonl");
+    Cli.PLAIN.ok("export", export, "--seeds", String.join(",", cluster.describe().addresses()));
+    ClusterSpec spec = new ClusterSpec(dir.resolve("next")).voters(1).listeners(0);
+    LocalCluster next = LocalCluster.start(spec.withoutLedgerview().small());
+    try {
+      new Cli(dir.resolve("next")).ok("import", export, "--state-dir", dir, "--blobs-kept");
+      client.close();
+      client = QuarryClient.builder(next.describe().addresses()).build();
+      leaveOnlyBlobs();
+      startCollector();
+      awaitCollector();
+      stopCollector();
+      assertThat(files()).filteredOn(name -> name.startsWith("blob-")).hasSize(2);
+
+      store = new ObjectStore(client, bucket, blobs);
+      store.init();
+      Files.delete(dir.resolve("cursor"));
+      startCollector();
+      awaitCollector();
+
+      assertThat(files()).filteredOn(name -> name.startsWith("blob-")).hasSize(1);
+      assertThat(store.get("kept")).hasValue(DATA);
+    } finally {
+      next.discard();
+    }
+  }
+
+  @Test
+  void initRefusesTheMountPointOfABucketWithObjects() throws IOException {
+    store.put("old", DATA);
+    unmount();
+
+    assertThatIOException().isThrownBy(store::init).withMessageContaining("mount its volume");
+    assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void aBlobThatAnOldReleaseWroteOnTheMountPointDoesNotProveIt() throws IOException {
+    store.put("old", DATA);
+    unmount();
+    Files.write(blobs.resolve("blob-astray"), DATA);
+    client.put(
+        bucket, PutOp.of("astray", DATA.length, "e").location("blob-astray".getBytes(UTF_8)));
+
+    assertThatIOException().isThrownBy(() -> store.put("k", DATA));
+  }
+
+  @Test
+  void aMarkThatNamesNoBucketLetsNoOtherBucketSweepTheFolder() throws IOException {
+    String other = bucket + "-other";
+    client.createBucket(other);
+    Files.writeString(blobs.resolve(".object-store"), "");
+    ObjectStore owner = new ObjectStore(client, other, blobs);
+    owner.put("k", DATA);
+
+    startCollector();
+    awaitCollector();
+
+    assertThat(owner.get("k")).hasValue(DATA);
+  }
+
+  @Test
   void anObjectIsReadWholeOrNotAtAll() throws IOException {
     client.put(bucket, PutOp.of("inline", DATA.length, "e").body(DATA));
     client.put(bucket, PutOp.of("no data", DATA.length, "e"));

@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import javax.net.ServerSocketFactory;
 import javax.net.ssl.SSLContext;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
@@ -23,11 +26,19 @@ import quarry.meta.protocol.wire.WriteResult;
 final class PosingNode implements AutoCloseable {
   private final ServerSocket port;
   private final String clusterId;
+  private final Function<Request, Optional<Reply>> reads;
   private final AtomicInteger confirmed = new AtomicInteger();
 
   PosingNode(SSLContext tls, String clusterId) throws IOException {
-    this.port =
-        tls.getServerSocketFactory().createServerSocket(0, 16, InetAddress.getLoopbackAddress());
+    this(tls.getServerSocketFactory(), clusterId, _ -> Optional.empty());
+  }
+
+  /** Takes the replies to any reads that it serves. */
+  PosingNode(
+      ServerSocketFactory sockets, String clusterId, Function<Request, Optional<Reply>> reads)
+      throws IOException {
+    this.port = sockets.createServerSocket(0, 16, InetAddress.getLoopbackAddress());
+    this.reads = reads;
     this.clusterId = clusterId;
     Thread.ofPlatform().daemon().start(this::accept);
   }
@@ -67,7 +78,8 @@ final class PosingNode implements AutoCloseable {
               .build());
       while (true) {
         Request request = Request.parseFrom(in.readNBytes(in.readInt()));
-        send(out, answer(request).toBuilder().setId(request.getId()).build());
+        Reply reply = reads.apply(request).orElseGet(() -> answer(request));
+        send(out, reply.toBuilder().setId(request.getId()).build());
       }
     } catch (IOException hungUp) {
       // The client has had enough.
