@@ -712,6 +712,8 @@ paths:
             schema:
               allOf:
                 - $ref: "#/components/schemas/Any"
+              properties:
+                wereRight: {type: boolean}
             example: {}
       responses:
         "200": {$ref: "#/components/responses/Done"}

@@ -199,8 +199,18 @@ public final class ClusterAdmin {
    * Records keep the times that they have.
    */
   public String resetTime() {
-    return send(Admin.newBuilder().setResetTime(ResetTime.getDefaultInstance()).build())
-        .getMessage();
+    return resetTime(false);
+  }
+
+  /**
+   * As {@link #resetTime()}.
+   *
+   * @param wereRight the clocks were right throughout, so provisional periods become exact even
+   *     after several jumps or restarts. It is refused if the clocks are seen to have gone back
+   */
+  public String resetTime(boolean wereRight) {
+    ResetTime.Builder reset = ResetTime.newBuilder().setWereRight(wereRight);
+    return send(Admin.newBuilder().setResetTime(reset).build()).getMessage();
   }
 
   private void change(Admin.Builder action, Predicate<NodeStatus> isShown) {

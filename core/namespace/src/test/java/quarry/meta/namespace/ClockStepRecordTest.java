@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.write.op.ResetTimeOp;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.FormatLevel;
@@ -52,6 +54,7 @@ class ClockStepRecordTest {
     node.wallMillis += 2 * STEP_MS;
     node.flushAndRestart();
     node.write(Requests.put("key", "later"));
+    node.run(new ResetTimeOp());
     assertThat(ClockHistory.in(node.namespace.settings()::get).doubts()).isEmpty();
 
     node.wallMillis -= STEP_MS;
@@ -72,6 +75,75 @@ class ClockStepRecordTest {
     node.write(Requests.put("key", "fresh"));
 
     assertThat(ClockHistory.in(node.namespace.settings()::get).doubts()).isEmpty();
+  }
+
+  @Test
+  void anOrdinaryRestartNeedsNoConfirmation() {
+    restartAfter(TimeStep.RESTART_MS);
+
+    assertThat(history().doubts()).isEmpty();
+  }
+
+  @Test
+  void aLongerOneThatNobodyMeasuredIsInDoubtUntilItIsConfirmed() {
+    long beforeMs = node.wallMillis;
+    restartAfter(STEP_MS);
+    assertThat(history().doubts()).singleElement().matches(doubt -> doubt.covers(beforeMs));
+
+    assertThat(node.run(new ResetTimeOp()).getMessage()).contains("Confirmed", "outage");
+    assertThat(history().doubts()).isEmpty();
+  }
+
+  @Test
+  void stepsThatCancelDoNotConfirmIt() {
+    restartAfter(STEP_MS);
+    step(STEP_MS);
+    step(-STEP_MS);
+
+    assertThat(history().open()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheOperatorsWordClearsSeveralJumpsAndRestarts(boolean wereRight) {
+    step(STEP_MS);
+    restartAfter(STEP_MS);
+    step(STEP_MS);
+
+    node.run(new ResetTimeOp(wereRight));
+
+    assertThat(history().open()).isNull();
+    assertThat(history().doubts()).hasSize(wereRight ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatWordIsRefusedAfterAStepBack(boolean isWaitedOut) {
+    restartAfter(2 * STEP_MS);
+    step(-STEP_MS);
+    if (isWaitedOut) {
+      node.nanos += Duration.ofMillis(STEP_MS).toNanos();
+      step(STEP_MS);
+    }
+    ClockHistory before = history();
+
+    assertThat(node.run(new ResetTimeOp(true)).getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(history()).isEqualTo(before);
+  }
+
+  private void step(long millis) {
+    node.wallMillis += millis;
+    node.write(Requests.put("key", "later"));
+  }
+
+  private void restartAfter(long millis) {
+    node.wallMillis += millis;
+    node.flushAndRestart();
+    node.write(Requests.put("key", "later"));
+  }
+
+  private ClockHistory history() {
+    return ClockHistory.in(node.namespace.settings()::get);
   }
 
   private void assertStepIsRecorded() {

@@ -9,7 +9,8 @@ import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.SettingChange;
 
 /**
- * A span of the log's time in which most voters' clocks may have been wrong, because they stepped.
+ * A span of the log's time in which most voters' clocks may have been wrong, because they stepped or
+ * nobody watched them.
  * The cluster keeps all such spans in one setting, which billing and the archive go by.
  *
  * @param toMs where the span ends, or while it is open the earliest time at which it can end
@@ -50,8 +51,17 @@ public record ClockDoubt(
     return timeMs >= fromMs && (isOpen || timeMs < toMs);
   }
 
+  /** Whether pauses and outages alone can have caused it. */
+  public boolean mayBeHarmless() {
+    return netMs >= -TimeStep.TOLERANCE_MS && fromMs == firstStepMs;
+  }
+
   /** Says what the clocks did, for people. */
   public String steps() {
+    if (Math.abs(netMs) <= TimeStep.TOLERANCE_MS) {
+      return "the log's time went from %s to %s in an outage that no voter could measure"
+          .formatted(Instant.ofEpochMilli(firstStepMs), Instant.ofEpochMilli(clockMs));
+    }
     return "most voters' clocks stepped %s by %,d s at %s"
         .formatted(
             netMs > 0 ? "forward" : "back",

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * ClockDoubt}s. Immutable.
  *
  * @param restarts the jumps of the log's time that no leader watched, as when every voter was
- *     restarted. They put nothing in doubt, unless the clocks later step back further than they
+ *     restarted. A short one puts nothing in doubt, unless the clocks later step back further than they
  *     were seen to go forward. The position of each is the time at which that doubt would begin
  */
 public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
@@ -69,8 +69,11 @@ public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
     long fromMs = Math.min(firstStepMs, aheadSinceMs(clockMs, -netMs));
     // If one step forward proves right, the machines were paused, and no entry has a wrong time.
     long toMs = open == null && stepMs > 0 ? fromMs : Math.max(logMs, clockMs);
-    return withLast(
-        new ClockDoubt(fromMs, toMs, Math.abs(netMs) > TOLERANCE_MS, firstStepMs, netMs, clockMs));
+    // Steps that cancel say nothing of what the clocks did in a long restart.
+    boolean isOpen =
+        Math.abs(netMs) > TOLERANCE_MS
+            || restarts.stream().anyMatch(r -> r.isLong() && r.fromMs() >= firstStepMs);
+    return withLast(new ClockDoubt(fromMs, toMs, isOpen, firstStepMs, netMs, clockMs));
   }
 
   /** Since when the clocks may have been so far ahead, though nobody saw them step. */
@@ -91,6 +94,9 @@ public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
       return next.cutAt(clockMs);
     }
     TimeStep gap = new TimeStep(logMs, logMs, clockMs);
+    if (open == null && gap.isLong()) {
+      next = withLast(new ClockDoubt(logMs, logMs, true, logMs, 0, clockMs));
+    }
     return gap.isJump() ? next.withRestart(gap) : next;
   }
 
@@ -104,6 +110,12 @@ public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
     return withLast(open.withSpan(open.fromMs(), open.toMs(), false))
         .withRestart(new TimeStep(open.fromMs(), clockMs - Math.max(0, open.netMs()), clockMs))
         .cutAt(clockMs);
+  }
+
+  /** An operator says that the clocks were right throughout the open doubt. */
+  public ClockHistory vouchedFor() {
+    ClockDoubt open = open();
+    return open == null ? this : withLast(open.withSpan(open.fromMs(), open.fromMs(), true));
   }
 
   private ClockHistory cutAt(long timeMs) {

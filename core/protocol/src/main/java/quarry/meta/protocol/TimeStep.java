@@ -18,12 +18,20 @@ public record TimeStep(long position, long fromMs, long toMs) {
   /** How long before a reset any jump is taken to have perhaps been the clocks' own. */
   public static final long DOUBT_MS = Duration.ofDays(31).toMillis();
 
+  /** An ordinary restart takes no longer, so nobody is asked to confirm a jump of this length. */
+  public static final long RESTART_MS = Duration.ofMinutes(3).toMillis();
+
   public boolean isReset() {
     return toMs < fromMs;
   }
 
   public boolean isJump() {
     return toMs - fromMs > TOLERANCE_MS;
+  }
+
+  /** Whether it is a jump that counts as an outage only if a clock or an operator vouches. */
+  public boolean isLong() {
+    return toMs - fromMs > RESTART_MS;
   }
 
   /** Whether it is a reset which shows that the clocks were wrong before it. */

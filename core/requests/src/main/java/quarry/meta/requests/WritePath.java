@@ -99,8 +99,8 @@ public final class WritePath {
   }
 
   /** As {@link #write}, to set the log's time back to the voters' clocks. */
-  public void resetTime(String callerKeyId, Consumer<Reply> done) {
-    submit(callerKeyId, new ResetTimeOp(), done);
+  public void resetTime(String callerKeyId, boolean wereRight, Consumer<Reply> done) {
+    submit(callerKeyId, new ResetTimeOp(wereRight), done);
   }
 
   /** As {@link #write}, for the cluster's settings. Answers once the change is committed. */

@@ -34,6 +34,8 @@ import quarry.meta.server.request.WriteThreads;
 import quarry.meta.server.space.SpaceWatch;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.CurrentNamespace;
+import quarry.meta.storage.ClockFile;
+import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.LogRetention;
 import quarry.meta.storage.ReplicaStorage;
@@ -145,6 +147,7 @@ final class ReplicaHost {
     LoadWatch loadWatch =
         openParts.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
     if (voter != null) {
+      openParts.keep(new ClockRecorder(voter.clocks(), new ClockFile(new Disk(), sizing.storage())));
       Consumer<Boolean> tell = voter::setCpuContended;
       loadWatch.watchContention(contended -> core.execute(() -> tell.accept(contended)));
       PacketLoss.watch(peers, core, voter::setLoss);

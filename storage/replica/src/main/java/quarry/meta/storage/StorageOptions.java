@@ -71,6 +71,10 @@ public record StorageOptions(
     return fileName(clusterId, nodeId) + ".mark";
   }
 
+  Path clockFile() {
+    return markFolder.resolve(fileName(clusterId, nodeId) + ".clock");
+  }
+
   private static String fileName(String clusterId, String nodeId) {
     return clusterId.replaceAll("[^\\w.-]", "_") + "." + nodeId;
   }

@@ -129,10 +129,10 @@ class ClockStepsTest {
   }
 
   @Test
-  void clocksThatCameUpWrongAreInDoubtFromThenOnceTheyAreSet() {
+  void clocksThatCameUpWrongAreInDoubtFromThen() {
     long beforeMs = nowMs();
     restartAll(HOUR_MS);
-    assertThat(doubts()).isEmpty();
+    assertOneDoubt(beforeMs, true);
     run(10);
 
     step(-HOUR_MS);

@@ -86,7 +86,7 @@ class LogTimeTest {
     assertThat(problem(story)).contains("stuck", "reset-time");
 
     List<Reply> replies = new ArrayList<>();
-    node(story.leader()).writePath().resetTime("", replies::add);
+    node(story.leader()).writePath().resetTime("", false, replies::add);
     story.await(() -> !replies.isEmpty());
 
     assertThat(replies.getFirst().getError()).isEqualTo(ErrorCode.OK);

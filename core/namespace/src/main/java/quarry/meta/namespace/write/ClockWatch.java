@@ -121,6 +121,7 @@ final class ClockWatch {
     ClockReference reference = host.clockReference();
     ClockHistory history = history();
     if (reference != null
+        && lastEntryMs != 0
         && reference.baselineMs() == history.baselineMs()
         && lastEntryMs - reference.entryMs()
             <= MAX_REFERENCE_LAG_MS + Math.max(0, history.openStepsMs())) {

@@ -36,7 +36,7 @@ public final class LoggedAdmin {
           writes.changeSettings(caller, KnownClasses.add(admin.getAddStorageClass()), done);
       case REMOVE_STORAGE_CLASS ->
           writes.changeSettings(caller, KnownClasses.remove(admin.getRemoveStorageClass()), done);
-      case RESET_TIME -> writes.resetTime(caller, done);
+      case RESET_TIME -> writes.resetTime(caller, admin.getResetTime().getWereRight(), done);
       default -> {
         return false;
       }
@@ -61,9 +61,14 @@ public final class LoggedAdmin {
     if (open == null) {
       return problem;
     }
+    String choice =
+        open.mayBeHarmless() && open.fromMs() < open.toMs()
+            ? " More jumps or restarts have followed, so that marks these periods as wrong for"
+                + " good. If the clocks were right all the time, add --were-right."
+            : "";
     return ("%s Billing periods from %s on are provisional: %s. Check those clocks. Once they are"
-            + " right, run 'quarry-meta reset-time'.")
-        .formatted(problem, Instant.ofEpochMilli(open.fromMs()), open.steps())
+            + " right, run 'quarry-meta reset-time'.%s")
+        .formatted(problem, Instant.ofEpochMilli(open.fromMs()), open.steps(), choice)
         .strip();
   }
 }

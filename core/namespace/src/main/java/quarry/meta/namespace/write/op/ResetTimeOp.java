@@ -24,6 +24,17 @@ public final class ResetTimeOp implements WriteOp {
   /** An operator's request has no id, so it is never answered without being decided. */
   private String message = "";
 
+  private final boolean wereRight;
+
+  public ResetTimeOp() {
+    this(false);
+  }
+
+  /** With {@code wereRight}, the operator also vouches for all the time that is in open doubt. */
+  public ResetTimeOp(boolean wereRight) {
+    this.wereRight = wereRight;
+  }
+
   @Override
   public Outcome decide(Transaction txn) throws WriteRefusal {
     // This begins an entry, and so logs a step that the clocks have only just made.
@@ -34,6 +45,13 @@ public final class ResetTimeOp implements WriteOp {
           ErrorCode.INVALID_ARGUMENT, "no majority of voters agrees on the time; set their clocks");
     }
     long toMs = agreed.getAsLong();
+    ClockDoubt open = ClockHistory.in(txn.settings()::get).open();
+    if (wereRight
+        && (fromMs - toMs > TimeStep.TOLERANCE_MS || (open != null && !open.mayBeHarmless()))) {
+      throw new WriteRefusal(
+          ErrorCode.INVALID_ARGUMENT,
+          "the clocks have gone back, so they were not always right; leave out --were-right");
+    }
     List<String> done = new ArrayList<>();
     if (fromMs > toMs) {
       String name = TimeReset.nameOf(txn.settings().under(TimeReset.PREFIX).size() + 1);
@@ -48,7 +66,7 @@ public final class ResetTimeOp implements WriteOp {
     return new Outcome(ErrorCode.OK, fromMs, toMs);
   }
 
-  private static void confirm(Transaction txn, long logMs, long clockMs, List<String> done) {
+  private void confirm(Transaction txn, long logMs, long clockMs, List<String> done) {
     ClockHistory logged = ClockHistory.in(txn.settings()::get);
     long unloggedMs = clockMs - logged.lastClockMs(logMs);
     ClockHistory history =
@@ -57,7 +75,7 @@ public final class ResetTimeOp implements WriteOp {
     if (open != null) {
       done.add("Confirmed the time %s, after %s".formatted(ofEpochMilli(clockMs), open.steps()));
     }
-    ClockHistory confirmed = history.confirmed(clockMs);
+    ClockHistory confirmed = (wereRight ? history.vouchedFor() : history).confirmed(clockMs);
     if (!confirmed.equals(logged)) {
       txn.setSettings(txn.settings().withAll(confirmed.settings()));
     }
