@@ -110,6 +110,9 @@ final class FakeCluster implements Source {
   /** Whether pins are silent about doubts, as those of release 0.3.0 are. */
   boolean pinsHideDoubts;
 
+  /** What pins tell besides the log's state. */
+  final Pin.Builder inPins = Pin.newBuilder();
+
   /** The longest billing period that a test uses, if it uses several. */
   volatile long otherLengthMs;
 
@@ -346,6 +349,7 @@ final class FakeCluster implements Source {
               .putAllSettings(pinnedSettings())
               .setEstimatedObjects(states.get((int) applied).size())
               .setCursor(cursor(applied))
+              .mergeFrom(inPins.build())
               .build());
     }
     if (request.hasListBuckets()) {

@@ -25,6 +25,7 @@ import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.protocol.TimeReset;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -225,12 +226,41 @@ class WrongClocksTest extends OnEachEngine {
     assertThat(exact("usage_periods")).containsExactly(0, 100);
   }
 
-  /** That leader logs no step, so an upgraded node reports the jump as an outage. */
+  /** That leader logs no step. The next one logs until when that was so. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneUnderALeaderOfTheOldRelease(boolean isMirroredFirst) throws Exception {
+    tick(520, 600);
+    if (isMirroredFirst) {
+      mirror();
+    }
+    cluster.inPins.setUnwatchedTime(new UnwatchedTime(0, millis(600)).encode());
+    at(601);
+    mirror();
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+
+    cluster.inPins.setUnwatchedTime(new UnwatchedTime(millis(602), millis(602)).encode());
+    at(602);
+    mirror();
+    assertThat(exact("usage_periods")).containsExactly(0, 100, 200, 300, 400, 500);
+  }
+
+  @Test
+  void anOutageAfterThatReleaseNeedsNoConfirmation() throws Exception {
+    tick(255, 310);
+    cluster.inPins.setUnwatchedTime(new UnwatchedTime(0, millis(250)).encode());
+    at(600);
+    mirror();
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100, 200, 300, 400, 500);
+  }
+
+  /** Nothing then records until when release 0.3.0 led. */
   @Test
   @ExpectedToFail(
       value = "journal/bugs/exact-bills-after-wrong-clocks.md",
       withExceptions = AssertionError.class)
-  void norDoesOneUnderALeaderOfTheOldRelease() throws Exception {
+  void norDoesOneInAClusterThatTheNextReleaseTookToLevelThree() throws Exception {
     tick(520, 600);
     mirror();
 
@@ -430,6 +460,23 @@ class WrongClocksTest extends OnEachEngine {
     rig.pollUnchecked(300, start());
 
     assertThat(exact("usage_periods")).containsExactly(0, 100, 200, 300, 400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFilledGapCountsAsAJumpOnlyIfItHeldOne(boolean holdsOne) throws Exception {
+    mirror();
+    tick(holdsOne ? 280 : 255, 340);
+    missUpTo(345);
+    cluster.regain(0);
+    rig.pollUnchecked(300, start());
+    tick(350, 540);
+    at(720);
+    at(545);
+    mirror();
+
+    assertThat(exact("usage_periods"))
+        .isEqualTo(holdsOne ? List.of(0, 100) : List.of(0, 100, 200, 300, 400));
   }
 
   @Test

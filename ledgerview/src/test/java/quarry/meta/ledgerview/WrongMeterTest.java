@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
@@ -85,6 +86,25 @@ class WrongMeterTest extends OnEachEngine {
                     + " CAST(byte_ms AS bigint) = 1000"));
     assertThat(rig.query("SELECT owner, byte_ms FROM owner_usage_periods WHERE period = 10"))
         .containsExactly("acme|1000");
+  }
+
+  /** Cursors have an era from format level 3, before which there are no uploads or owners. */
+  @ParameterizedTest
+  @CsvSource({"3, 7, 0", "3, 0, 1", "4, 7, 1"})
+  void aGapSpoilsEarlierPeriodsOnlyIfTheirMirrorMayHaveSkippedSomething(
+      int format, long era, int complete) throws Exception {
+    Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = " + format);
+    cluster.inPins.getCursorBuilder().setEra(era);
+    cluster.writeRandom(4);
+    cluster.compact();
+
+    try (MirrorProcess mirror = new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))) {
+      rig.pollUnchecked(300, mirror.withMeter(new PeriodLength(1000), null));
+      cluster.writeRandom(10);
+      rig.pollUnchecked(100, mirror);
+    }
+
+    assertThat(rig.query(PERIODS)).contains("1|" + complete, "2|" + complete, "8|1");
   }
 
   @Test

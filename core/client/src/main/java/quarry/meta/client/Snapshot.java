@@ -163,6 +163,14 @@ public final class Snapshot implements AutoCloseable {
     return pin.hasOldReset() ? Optional.of(pin.getOldReset()) : Optional.empty();
   }
 
+  /**
+   * The span in which release 0.3.0 may have let a jump of the clocks pass, as the cluster stores
+   * it. Absent if it stores none, if the node is older than 0.5.0, or if {@link #isLimited}.
+   */
+  public Optional<ByteString> unwatchedTime() {
+    return pin.hasUnwatchedTime() ? Optional.of(pin.getUnwatchedTime()) : Optional.empty();
+  }
+
   public ListPage list(ListQuery query) {
     return new Session(scope).list(query.pinned(pin.getPinId()));
   }

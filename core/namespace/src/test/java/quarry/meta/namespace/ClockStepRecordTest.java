@@ -10,7 +10,11 @@ import quarry.meta.namespace.write.op.ResetTimeOp;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.OpenPin;
+import quarry.meta.protocol.wire.Pin;
+import quarry.meta.protocol.wire.Request;
 
 /** The entry that records a step of the clocks may be begun by a write to other settings. */
 class ClockStepRecordTest {
@@ -75,6 +79,26 @@ class ClockStepRecordTest {
     node.write(Requests.put("key", "fresh"));
 
     assertThat(ClockHistory.in(node.namespace.settings()::get).doubts()).isEmpty();
+  }
+
+  @Test
+  void theTimeBeforeANewLeaderBelowLevelThreeIsUnwatchedUntilItIsConfirmed() {
+    restartAfter(1000);
+    assertThat(pinnedUnwatchedTime().isEmpty()).isTrue();
+
+    long lastMs = node.wallMillis;
+    node.formatLevel = FormatLevel.SECOND;
+    restartAfter(1000);
+    assertThat(pinnedUnwatchedTime()).isEqualTo(new UnwatchedTime(0, lastMs));
+
+    node.formatLevel = FormatLevel.THIRD;
+    node.run(new ResetTimeOp());
+    assertThat(pinnedUnwatchedTime().isEmpty()).isTrue();
+  }
+
+  private UnwatchedTime pinnedUnwatchedTime() {
+    Request open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance()).build();
+    return UnwatchedTime.decode(Requests.body(node.read(open), Pin.parser()).getUnwatchedTime());
   }
 
   @Test

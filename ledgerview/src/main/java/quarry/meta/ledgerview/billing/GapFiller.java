@@ -12,6 +12,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.follow.History;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
+import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
 
@@ -282,6 +283,10 @@ final class GapFiller {
     /** The period of the first timed entry after the gap is the last that the gap touched. */
     private boolean isPastGap;
 
+    // The time that has passed in the gap without a jump, and that of the first entry after it.
+    private long passedMs;
+    private long gapEndMs;
+
     Replay(Gap gap) {
       this.gap = gap;
       this.meter = new Meter(gap.meter(), gap.meter().state().length());
@@ -322,8 +327,23 @@ final class GapFiller {
     }
 
     private @Nullable ChangeEntry peek() {
-      held = held != null ? held : feed.next();
+      if (held == null) {
+        held = feed.next();
+        if (held != null && !isPastGap) {
+          notePassageTo(held.getTimeMs());
+        }
+      }
       return held;
+    }
+
+    private void notePassageTo(long timeMs) {
+      long lastMs = meter.lastEntryMs();
+      if (lastMs > 0
+          && meter.state().phase() == MeterState.Phase.MEASURING
+          && !new TimeStep(0, lastMs, timeMs).isJump()) {
+        passedMs += timeMs - lastMs;
+      }
+      gapEndMs = timeMs;
     }
 
     private long takeOver(long nowMs, long meterIndex) {
@@ -357,6 +377,7 @@ final class GapFiller {
     }
 
     private long finish(long timeMs) {
+      store.shortenJump(gapEndMs, passedMs);
       events.warned(
           "the entries after index %d were found, and have been measured up to %s"
               .formatted(gap.index(), Instant.ofEpochMilli(timeMs)));

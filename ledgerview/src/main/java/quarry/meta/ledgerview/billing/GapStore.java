@@ -48,6 +48,12 @@ public interface GapStore {
    */
   void split(Gap later, @Nullable Gap earlier);
 
+  /**
+   * A gap is recorded as a jump of the log's time. This takes off the time that a replay has found
+   * to have passed, if the jump's end is the given one.
+   */
+  default void shortenJump(long endMs, long passedMs) {}
+
   /** For a gap whose entries are of no use. */
   void forget(Gap gap);
 

@@ -15,6 +15,7 @@ import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.Pin;
 
@@ -55,9 +56,11 @@ final class MeterUpdater {
   /** The meter waits while the cluster is asked for its resets and doubts. */
   private SourceReader.@Nullable Call<Pin> settings;
 
+  private boolean mayHaveSkipped = true;
   private boolean mayLackResets;
   private long nextSettingsMs = Long.MIN_VALUE;
   private @Nullable List<ClockDoubt> lastHeardDoubts;
+  private @Nullable UnwatchedTime unwatched;
 
   // Since the last commit.
   private @Nullable Gap gap;
@@ -66,6 +69,7 @@ final class MeterUpdater {
   /** Where the time jumped, until a node of 0.4.0 has told whether the clocks stepped. */
   private @Nullable Long unexplainedJumpMs;
 
+  private boolean hasHeardUnwatched;
   private long closedComplete;
   private long closedIncomplete;
   private boolean isBehindReset;
@@ -252,6 +256,7 @@ final class MeterUpdater {
             steps,
             doubts,
             unexplainedJumpMs,
+            hasHeardUnwatched || !steps.isEmpty() ? unwatched : null,
             gap);
     wrote(store.commit(version, commit), committed.index());
     events.committed(before, committed, changes, oldestEntryMs);
@@ -262,6 +267,7 @@ final class MeterUpdater {
     // The store's doubts now differ from the cluster's, so the next answer must replace them.
     lastHeardDoubts = unexplainedJumpMs == null ? lastHeardDoubts : null;
     unexplainedJumpMs = null;
+    hasHeardUnwatched = false;
     closedComplete = 0;
     closedIncomplete = 0;
     isBehindReset = false;
@@ -337,6 +343,11 @@ final class MeterUpdater {
       if (pin.hasOldReset() || logged.containsKey(ClockDoubt.SETTING)) {
         hear(ClockDoubt.in(logged));
       }
+      if (pin.hasUnwatchedTime()) {
+        unwatched = UnwatchedTime.decode(pin.getUnwatchedTime());
+        hasHeardUnwatched = true;
+      }
+      judgeOldMirror(pin);
       mayLackResets = false;
       settings = null;
     } catch (QuarryException e) {
@@ -346,6 +357,24 @@ final class MeterUpdater {
         askForSettings();
         throw e;
       }
+    }
+  }
+
+  /** After a gap the meter has new totals, so no {@link TotalsCheck} can show what it had skipped. */
+  private void judgeOldMirror(Pin pin) {
+    mayHaveSkipped = mayHaveSkipped && store.mayHaveSkipped();
+    if (!mayHaveSkipped) {
+      return;
+    }
+    if (pin.getCursor().getEra() == 0) {
+      // Below format level 3, where cursors have no era, there is nothing to skip.
+      store.setChecked(0);
+    } else if (mayLackResets) {
+      store.distrustPeriods();
+      gap = gap != null && gap.isBackward() ? gap : null;
+      events.warned(
+          "a mirror of 0.3.0 may have missed uploads or owners before the gap, so its periods are"
+              + " incomplete. `ledgerview repair --archive` can complete them");
     }
   }
 

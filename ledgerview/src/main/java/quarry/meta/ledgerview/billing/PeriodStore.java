@@ -11,6 +11,7 @@ import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.UnwatchedTime;
 
 /**
  * The meter and the periods that it has closed. Each call is one transaction, and may block. One
@@ -76,6 +77,8 @@ public interface PeriodStore {
    *     marks the periods that it puts in doubt, of those that are closed by the end of this commit
    * @param doubts all that the cluster has recorded, or null if they have not changed
    * @param unexplainedJumpMs periods from this time are provisional until a later commit has doubts
+   * @param unwatched periods are provisional from the first long jump in it. Null to keep the last
+   *     verdict
    * @param gap that it has skipped since the last commit, to be kept among the {@link #gaps}
    */
   record Commit(
@@ -86,6 +89,7 @@ public interface PeriodStore {
       List<TimeStep> timeSteps,
       @Nullable List<ClockDoubt> doubts,
       @Nullable Long unexplainedJumpMs,
+      @Nullable UnwatchedTime unwatched,
       @Nullable Gap gap) {}
 
   /**
@@ -142,6 +146,14 @@ public interface PeriodStore {
 
   /** Likewise, and has {@code bucket_usage} rebuilt. The next load finds the meter damaged. */
   void distrustMeter();
+
+  /**
+   * Whether a mirror of 0.3.0 may have moved the meter past uploads or owners, which it skips, and
+   * the meter has not agreed with the cluster since.
+   */
+  default boolean mayHaveSkipped() {
+    return false;
+  }
 
   /** Records why the meter does not advance, until its next commit. */
   void setProblem(String problem);

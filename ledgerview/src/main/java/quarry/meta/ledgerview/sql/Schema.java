@@ -131,6 +131,7 @@ final class Schema {
       create(sql.dialect().functions());
     }
     boolean hadBilling = hasBilling();
+    boolean hadOldMeter = hadBilling && !hasDoubts();
     if (!hadBilling) {
       create(BillingSchema.STATEMENTS);
       create(sql.dialect().storeUncompressed("ledgerview_meter_pages", "accounts"));
@@ -156,6 +157,9 @@ final class Schema {
     }
     if (!sql.columns(BillingSchema.METER).contains("checked_periods")) {
       create(BillingSchema.CHECKED_PERIODS);
+    }
+    if (hadOldMeter) {
+      sql.update("UPDATE ledgerview_meter SET checked_periods = ?", BillingSchema.MAY_HAVE_SKIPPED);
     }
     shareNewTables(before);
     sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);

@@ -210,6 +210,15 @@ final class SqlGapStore implements GapStore {
   }
 
   @Override
+  public void shortenJump(long endMs, long passedMs) {
+    connection.update(
+        sql -> {
+          MeterRow.lock(sql);
+          new TimeTables(sql).shortenJump(endMs, passedMs);
+        });
+  }
+
+  @Override
   public void narrow(Gap rest) {
     connection.update(
         sql -> {

@@ -25,6 +25,7 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
+import quarry.meta.ledgerview.sql.periods.BillingSchema;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
 import quarry.meta.ledgerview.sql.periods.HiddenResets;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
@@ -278,6 +279,9 @@ final class SqlPeriodStore implements PeriodStore {
           for (TimeStep step : commit.timeSteps()) {
             new TimeTables(sql).add(step);
           }
+          if (commit.unwatched() != null) {
+            new DoubtTable(sql).openFromFirstJumpIn(commit.unwatched());
+          }
           return true;
         });
   }
@@ -335,6 +339,12 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public void setChecked(long closedPeriods) {
     own.update(sql -> sql.update("UPDATE ledgerview_meter SET checked_periods = ?", closedPeriods));
+  }
+
+  @Override
+  public boolean mayHaveSkipped() {
+    String query = "SELECT 1 FROM ledgerview_meter WHERE checked_periods = ?";
+    return own.transact(sql -> !sql.query(query, _ -> 1, BillingSchema.MAY_HAVE_SKIPPED).isEmpty());
   }
 
   @Override

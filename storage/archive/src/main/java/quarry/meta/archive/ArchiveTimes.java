@@ -6,6 +6,7 @@ import java.util.Optional;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ChangeEntry;
 
 /** Finds the index of a time in an archive, or says why wrong clocks leave it unknown. */
@@ -71,7 +72,36 @@ final class ArchiveTimes {
                 .formatted(hole, unknown));
       }
     }
+    refuseAfterUnjudgedJump(timeMs, next);
     return index;
+  }
+
+  /** Release 0.3.0 records no step of the clocks as a leader, and passes on none as a node. */
+  private void refuseAfterUnjudgedJump(long timeMs, ChangeEntry next) throws IOException {
+    long index = next.getIndex() - 1;
+    long jumpMs = archive.manifest.getUnexplainedJumps().getFirstFromMs();
+    if (archive.manifest.hasUnexplainedJumps() && timeMs >= jumpMs) {
+      throw inDoubt(
+          timeMs,
+          index,
+          "the log's time jumped at %s, and no node of 0.4.0 or later has told the archiver why"
+              .formatted(Instant.ofEpochMilli(jumpMs)));
+    }
+    UnwatchedTime unwatched = UnwatchedTime.decode(archive.manifest.getUnwatchedTime());
+    if (unwatched.isEmpty()) {
+      return;
+    }
+    TimeStep moment = new TimeStep(next.getIndex(), next.getTimeMs(), next.getTimeMs());
+    for (TimeStep jump : new ArchivedSteps(archive).jumpsBefore(moment, unwatched.fromMs())) {
+      if (jump.isLong() && unwatched.overlaps(jump.fromMs(), jump.toMs())) {
+        throw inDoubt(
+            timeMs,
+            index,
+            ("the log's time jumped from %s to %s under an earlier release, and `reset-time` has"
+                    + " not confirmed that as an outage")
+                .formatted(Instant.ofEpochMilli(jump.fromMs()), Instant.ofEpochMilli(jump.toMs())));
+      }
+    }
   }
 
   /** Whether the entry comes with or after a jump that a reset in the hole can have undone. */

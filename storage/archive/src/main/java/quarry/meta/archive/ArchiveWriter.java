@@ -20,6 +20,8 @@ import quarry.meta.archive.wire.NextBase;
 import quarry.meta.client.Cursor;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.NewData;
+import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 
@@ -133,6 +135,9 @@ final class ArchiveWriter implements Closeable {
               .orElseGet(() -> Encoded.of(part, start));
       Point end = Pages.endOf(block.page(), start);
       String name = sink.write(file, block.bytes());
+      if (page.getCursor().getEra() == 0) {
+        noteJumps(block.page(), start.timeMs(), manifest);
+      }
       noteDoubts(block.page(), manifest);
       if (!manifest.getHasNewData()) {
         manifest.setHasNewData(block.page().getEntriesList().stream().anyMatch(NewData::isIn));
@@ -162,14 +167,45 @@ final class ArchiveWriter implements Closeable {
       ByteString doubts = ClockDoubt.setBy(entry);
       if (doubts != null && entry.getIndex() > manifest.getDoubtsIndex()) {
         manifest.setDoubts(doubts).setDoubtsIndex(entry.getIndex());
+        explainJumps(entry.getIndex(), manifest);
       }
+    }
+  }
+
+  /** For a page from below format level 3, which a node of 0.3.0 may have sent. */
+  private static void noteJumps(ChangePage page, long startMs, Manifest.Builder manifest) {
+    long lastMs = startMs;
+    for (ChangeEntry entry : page.getEntriesList()) {
+      if (lastMs != 0
+          && entry.getIndex() > manifest.getDoubtsIndex()
+          && new TimeStep(0, lastMs, entry.getTimeMs()).isJump()) {
+        boolean isFirst = !manifest.hasUnexplainedJumps();
+        var jumps = manifest.getUnexplainedJumpsBuilder();
+        jumps
+            .setFirstFromMs(isFirst ? lastMs : Math.min(lastMs, jumps.getFirstFromMs()))
+            .setLastIndex(Math.max(entry.getIndex(), jumps.getLastIndex()));
+      }
+      lastMs = entry.getTimeMs();
+    }
+  }
+
+  /** The cluster's doubts are now known as of this index. */
+  private static Manifest.Builder explainJumps(long index, Manifest.Builder manifest) {
+    return index >= manifest.getUnexplainedJumps().getLastIndex()
+        ? manifest.clearUnexplainedJumps()
+        : manifest;
+  }
+
+  void recordUnwatched(UnwatchedTime span) throws IOException {
+    if (!span.encode().equals(current().manifest.getUnwatchedTime())) {
+      commit(edit().setUnwatchedTime(span.encode()));
     }
   }
 
   /** Records the setting as of an index, unless a later value is known. */
   void recordDoubts(ByteString doubts, long index) throws IOException {
     if (index > current().manifest.getDoubtsIndex()) {
-      commit(edit().setDoubts(doubts).setDoubtsIndex(index));
+      commit(explainJumps(index, edit().setDoubts(doubts).setDoubtsIndex(index)));
     }
   }
 
@@ -217,6 +253,9 @@ final class ArchiveWriter implements Closeable {
     NextBase earlier = current().manifest.getNextBase();
     Manifest.Builder manifest = edit().setNextBase(base);
     noteOldReset(base, manifest);
+    if (base.hasOldReset()) {
+      explainJumps(base.getAt().getIndex(), manifest);
+    }
     long index = earlier.getAt().getIndex();
     if (!earlier.getToken().isEmpty()
         && index < base.getAt().getIndex()

@@ -8,6 +8,7 @@ import quarry.meta.client.Cursor;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ChangePage;
 
 /** Reads a cluster through the public client. */
@@ -36,7 +37,7 @@ final class ClusterSource implements LogSource {
   private static Pinned pinned(PinnedSource source) {
     Snapshot snapshot = source.snapshot();
     return new Pinned(
-        snapshot.cursor(), snapshot.timeMs(), snapshot.oldReset(), source, snapshot::close);
+        snapshot.cursor(), snapshot.timeMs(), snapshot.oldReset(), snapshot.unwatchedTime().map(UnwatchedTime::decode), source, snapshot::close);
   }
 
   @Override

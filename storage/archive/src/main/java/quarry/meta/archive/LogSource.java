@@ -7,6 +7,7 @@ import quarry.meta.backup.BackupSource;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ChangePage;
 
 /**
@@ -23,6 +24,7 @@ interface LogSource {
       Cursor cursor,
       long timeMs,
       Optional<ByteString> oldReset,
+      Optional<UnwatchedTime> unwatched,
       BackupSource namespace,
       Runnable release) {
     Point point() {

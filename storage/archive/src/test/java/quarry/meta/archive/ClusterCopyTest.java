@@ -181,7 +181,7 @@ class ClusterCopyTest extends ArchiveFixture {
             return new Pinned(
                 fresh.cursor(),
                 fresh.timeMs(),
-                fresh.oldReset(),
+                fresh.oldReset(), fresh.unwatched(),
                 lostAtAScan(fresh.namespace()),
                 fresh.release());
           }

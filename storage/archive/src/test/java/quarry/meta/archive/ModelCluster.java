@@ -21,6 +21,7 @@ import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.TimeReset;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
@@ -100,6 +101,8 @@ final class ModelCluster implements LogSource, InstantSource {
 
   /** Pins are served by a release before 0.4.0, which does not tell the last reset of 0.2.0. */
   boolean pinsOmitOldReset;
+
+  Optional<UnwatchedTime> unwatched = Optional.empty();
 
   private ByteString oldReset = ByteString.EMPTY;
 
@@ -315,7 +318,7 @@ final class ModelCluster implements LogSource, InstantSource {
     return new Pinned(
         new Cursor("model", historyId, index, entry.getHash()),
         entry.getTimeMs(),
-        pinsOmitResets || pinsOmitOldReset ? Optional.empty() : Optional.of(oldReset),
+        pinsOmitResets || pinsOmitOldReset ? Optional.empty() : Optional.of(oldReset), unwatched,
         new Pin(index),
         () -> openPins.computeIfPresent(index, (_, count) -> count == 1 ? null : count - 1));
   }

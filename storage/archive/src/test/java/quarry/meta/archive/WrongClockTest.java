@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.TimeReset;
+import quarry.meta.protocol.UnwatchedTime;
 
 /** Moments that are named by their time, where the clocks were an hour ahead for a while. */
 class WrongClockTest extends ArchiveFixture {
@@ -157,7 +159,13 @@ class WrongClockTest extends ArchiveFixture {
       assertThatThrownBy(() -> archive.indexAtMoment(askedMs))
           .hasMessageContainingAll("may hide a `reset-time` of release 0.2.0", "--index");
       assertThat(archive.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
-      assertThat(archive.indexAtMoment(afterGap.timeMs() - 1)).isEqualTo(afterGap.index() - 1);
+      if (isTold) {
+        assertThat(archive.indexAtMoment(afterGap.timeMs() - 1)).isEqualTo(afterGap.index() - 1);
+      } else {
+        // For all that such nodes tell, the clocks may still be ahead.
+        assertThatThrownBy(() -> archive.indexAtMoment(afterGap.timeMs() - 1))
+            .hasMessageEndingWith("by the log's time it is %d", afterGap.index() - 1);
+      }
     }
   }
 
@@ -323,9 +331,6 @@ class WrongClockTest extends ArchiveFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/archive-misdates-moments-of-wrong-clocks.md",
-      withExceptions = AssertionError.class)
   void aStepThatAnOldNodeLeftOutCountsAtOnce() throws IOException {
     try (Archiver archiver = archiver()) {
       Archive archive = stepAheadUntold(archiver);
@@ -335,10 +340,43 @@ class WrongClockTest extends ArchiveFixture {
   }
 
   @Test
+  void aJumpIsInDoubtUntilANewerNodeTellsWhatItWas() throws IOException {
+    cluster.pinsOmitOldReset = true;
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      Archive untold = churn(archiver, 1);
+      assertThatThrownBy(() -> untold.indexAtMoment(rightMs + 150)).hasMessageContaining("0.4.0");
+      assertThat(untold.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
+
+      cluster.pinsOmitOldReset = false;
+      cluster.nowMs += 60_000;
+      assertThat(churn(archiver, 1).indexAtMoment(rightMs + 150)).isEqualTo(rightIndex);
+    }
+  }
+
+  @Test
+  void aMomentIsRefusedThatTheClocksSkippedUnderALeaderOfTheOldRelease() throws IOException {
+    try (Archiver archiver = archiver()) {
+      jumpAhead(archiver);
+      cluster.unwatched = Optional.of(new UnwatchedTime(0, cluster.logTimeMs));
+      cluster.nowMs += 60_000;
+      Archive archive = churn(archiver, 1);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 150)).hasMessageContaining("reset-time");
+      assertThat(archive.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
+
+      cluster.unwatched = Optional.of(new UnwatchedTime(cluster.logTimeMs, cluster.logTimeMs));
+      cluster.nowMs += 60_000;
+      assertThat(churn(archiver, 1).indexAtMoment(rightMs + 150)).isEqualTo(rightIndex);
+    }
+  }
+
+  /** Nothing then records until when release 0.3.0 led. */
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/archive-misdates-moments-of-wrong-clocks.md",
       withExceptions = AssertionError.class)
-  void aMomentIsRefusedThatTheClocksSkippedUnderALeaderOfTheOldRelease() throws IOException {
+  void soIsOneInAClusterThatTheNextReleaseTookToLevelThree() throws IOException {
     try (Archiver archiver = archiver()) {
       jumpAhead(archiver);
       Archive archive = churn(archiver, 1);

@@ -84,7 +84,8 @@ final class ReadTable {
                   + " withoutRetries index cursor send resumeSnapshot Snapshot.token Snapshot.index"
                   + " Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges Snapshot.close"
                   + " Snapshot.digest Snapshot.settings Snapshot.isLimited Snapshot.timeMs"
-                  + " Snapshot.otherRowsLevel Snapshot.oldReset withObjectModel"),
+                  + " Snapshot.otherRowsLevel Snapshot.oldReset Snapshot.unwatchedTime"
+ + " withObjectModel"),
           Way.S3,
           words("PutObject CopyObject DeleteObject DeleteObjects CreateBucket DeleteBucket"),
           Way.COMMAND,

@@ -8,6 +8,7 @@ import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.TimeReset;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
@@ -47,6 +48,10 @@ record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Re
       pin.putAllSettings(view.settings().ofData()).setTimeMs(totals.timeMs());
       pin.setOldReset(
           Objects.requireNonNullElse(view.settings().get(TimeReset.OLD_SETTING), ByteString.EMPTY));
+      ByteString unwatched = view.settings().get(UnwatchedTime.SETTING);
+      if (unwatched != null) {
+        pin.setUnwatchedTime(unwatched);
+      }
       pin.setOtherRowsLevel(OtherRowScans.level(view.rows()));
     }
     return Replies.ok(view.index(), pin.build());

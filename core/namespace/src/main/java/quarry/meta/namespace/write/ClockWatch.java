@@ -11,6 +11,7 @@ import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.ClockReference;
 import quarry.meta.protocol.Feature;
+import quarry.meta.protocol.UnwatchedTime;
 
 /**
  * Compares the voters' time with the leader's monotonic clock at each entry. A step of that time
@@ -134,6 +135,9 @@ final class ClockWatch {
 
   /** Every voter within reach has restarted, or the last leader's release shares no reference. */
   private void takeOverByOwnClock(long lastEntryMs, long clockMs, long nanos, Draft draft) {
+    if (!Feature.CLOCK_RESTARTS.isOnAt(host.formatLevel())) {
+      noteUnwatchedUntil(lastEntryMs, draft);
+    }
     long knownMs = history().lastClockMs(lastEntryMs);
     OptionalLong stepMs = host.clockStepSince(knownMs);
     if (stepMs.isEmpty()) {
@@ -143,6 +147,14 @@ final class ClockWatch {
     }
     anchor(Math.max(knownMs, clockMs - stepMs.orElse(0)), nanos);
     unsettledIntervals = host.mayClocksBeLate(clockMs) ? SETTLING_INTERVALS : 0;
+  }
+
+  private void noteUnwatchedUntil(long timeMs, Draft draft) {
+    UnwatchedTime known = UnwatchedTime.decode(settings.decided().get(UnwatchedTime.SETTING));
+    if (timeMs > known.toMs()) {
+      UnwatchedTime longer = new UnwatchedTime(known.fromMs(), timeMs);
+      settings.set(settings.decided().with(UnwatchedTime.SETTING, longer.encode()), draft);
+    }
   }
 
   /** Reads the clocks again, since this thread may have been paused after the first reading. */

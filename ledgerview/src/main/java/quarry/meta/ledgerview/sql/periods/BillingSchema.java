@@ -146,6 +146,9 @@ public final class BillingSchema {
   public static final List<String> CHECKED_PERIODS =
       List.of("ALTER TABLE ledgerview_meter ADD checked_periods {number} NOT NULL DEFAULT 0");
 
+  /** In {@code checked_periods}: none, and the meter comes from a mirror of 0.3.0 or earlier. */
+  public static final long MAY_HAVE_SKIPPED = -1;
+
   /**
    * For SQLite: each amount as two integers, whose sums are exact or fail. An amount that is too
    * large even for that fails too, by an overflow in {@code abs}.

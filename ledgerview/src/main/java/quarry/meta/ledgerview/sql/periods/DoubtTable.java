@@ -4,6 +4,8 @@ import java.sql.SQLException;
 import java.util.List;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.UnwatchedTime;
 
 /**
  * A copy of the cluster's {@link ClockDoubt}s. One that has ended marks its periods for good. The
@@ -14,6 +16,9 @@ public final class DoubtTable {
   /** The number of the last period that closed before the present log was adopted, or 0. */
   static final String LAST_FORMER_PERIOD =
       "(SELECT coalesce(max(a.period), 1) - 1 FROM ledgerview_adoptions a)";
+
+  /** The number of the doubt that {@link #openFromFirstJumpIn} keeps. */
+  private static final long UNWATCHED = -2;
 
   private final Sql sql;
 
@@ -45,8 +50,30 @@ public final class DoubtTable {
         "INSERT INTO ledgerview_time_doubts VALUES (-1, ?, NULL) ON CONFLICT DO NOTHING", timeMs);
   }
 
+  /** Keeps a doubt open from the first period of this log that may have a long jump in the span. */
+  public void openFromFirstJumpIn(UnwatchedTime span) throws SQLException {
+    sql.update("DELETE FROM ledgerview_time_doubts WHERE doubt = ?", UNWATCHED);
+    // A period's jumps are stored as one, so each may lie anywhere after its start.
+    String jumps =
+        """
+        SELECT coalesce(p.start_ms, m.start_ms, j.from_ms), j.from_ms, j.to_ms
+        FROM ledgerview_meter m, ledgerview_time_jumps j
+          LEFT JOIN ledgerview_periods p ON p.period = j.period
+        WHERE j.period > %s ORDER BY j.period
+        """
+            .formatted(LAST_FORMER_PERIOD);
+    for (TimeStep jump :
+        sql.query(jumps, row -> new TimeStep(row.getLong(1), row.getLong(2), row.getLong(3)))) {
+      long fromMs = Math.min(jump.position(), jump.fromMs());
+      if (jump.isLong() && span.overlaps(fromMs, jump.toMs())) {
+        sql.update("INSERT INTO ledgerview_time_doubts VALUES (?, ?, NULL)", UNWATCHED, fromMs);
+        return;
+      }
+    }
+  }
+
   public void replace(List<ClockDoubt> doubts) throws SQLException {
-    sql.update("DELETE FROM ledgerview_time_doubts");
+    sql.update("DELETE FROM ledgerview_time_doubts WHERE doubt <> ?", UNWATCHED);
     long formerEndMs =
         sql.query(
                 "SELECT coalesce(max(end_ms), 0) FROM ledgerview_periods WHERE period = "
@@ -102,6 +129,6 @@ public final class DoubtTable {
   /** For a database that leaves its cluster, which then cannot confirm the open doubt. */
   public void markProvisional() throws SQLException {
     sql.update(PeriodTables.MARK + BillingSchema.IS_PROVISIONAL);
-    replace(List.of());
+    sql.update("DELETE FROM ledgerview_time_doubts");
   }
 }

@@ -19,8 +19,8 @@ public final class Exactness {
     CLOSED_EARLY("closed early by a wrong clock"),
     /** A doubt that may yet be lifted. */
     PROVISIONAL(
-        "provisional (the voters' clocks have stepped, or a node is too old to tell; see"
-            + " `quarry-meta status`)"),
+        "provisional (the log's time has jumped; see `quarry-meta status`, and \"A clock is"
+            + " wrong\" in the runbook)"),
     /** The marks from which the other flaws are read have been changed. */
     DAMAGED("damaged");
 

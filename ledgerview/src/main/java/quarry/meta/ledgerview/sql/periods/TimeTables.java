@@ -64,6 +64,15 @@ public final class TimeTables {
         step.toMs());
   }
 
+  public void shortenJump(long endMs, long byMs) throws SQLException {
+    sql.update(
+        "UPDATE ledgerview_time_jumps SET from_ms = from_ms + ? WHERE to_ms = ? AND from_ms <= ?",
+        byMs,
+        endMs,
+        endMs - byMs);
+    sql.update("DELETE FROM ledgerview_time_jumps WHERE to_ms = ? AND from_ms = to_ms", endMs);
+  }
+
   public void forgetJumpsAfter(long period) throws SQLException {
     sql.update("DELETE FROM ledgerview_time_jumps WHERE period > ?", period);
   }

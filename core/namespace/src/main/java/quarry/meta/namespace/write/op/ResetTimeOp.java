@@ -13,6 +13,7 @@ import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
@@ -61,6 +62,11 @@ public final class ResetTimeOp implements WriteOp {
           "Set the log's time from %s to %s".formatted(ofEpochMilli(fromMs), ofEpochMilli(toMs)));
     }
     confirm(txn, fromMs, toMs, done);
+    if (!UnwatchedTime.decode(txn.settings().get(UnwatchedTime.SETTING)).isEmpty()) {
+      txn.setSettings(
+          txn.settings().with(UnwatchedTime.SETTING, new UnwatchedTime(toMs, toMs).encode()));
+      done.add("Confirmed any outages under earlier releases");
+    }
     message =
         done.isEmpty() ? "The log's time is not ahead; nothing changed" : String.join(". ", done);
     return new Outcome(ErrorCode.OK, fromMs, toMs);

@@ -1,0 +1,219 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.ledgerview.FakeCluster.Op;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.TimeStep;
+
+/**
+ * Holds a mirror's periods against true time, in both directions: an exact period has the true sum,
+ * and a period that no fault touched becomes exact. The leader is a model that keeps the real {@code
+ * ClockHistory}. The simulator's {@code TrueTimeTest} shows that voters do so across elections.
+ */
+@Tag("slow")
+@SuppressWarnings("NullAway.Init") // The test sets the fields.
+class TrueBillsTest {
+  private static final long PERIOD_MS = 100_000;
+  private static final long TICK_MS = 5000;
+
+  @TempDir Path folder;
+  private Rig rig;
+  private FakeCluster cluster;
+  private Random random;
+
+  /** With their true times. */
+  private final List<BillModel.Written> writes = new ArrayList<>();
+
+  /** The starts of the periods that a gap or an adoption has touched. */
+  private final Set<Long> touched = new HashSet<>();
+
+  private long trueMs = FakeCluster.START_MS;
+  private long errorMs;
+  private long logMs;
+
+  /** A step back may put any earlier time in doubt. */
+  private long rightSinceMs = trueMs;
+
+  static LongStream seeds() {
+    return LongStream.range(0, 60);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void exactPeriodsAreTrueAndUntouchedOnesAreExact(long seed) throws Exception {
+    random = new Random(new Random(seed).nextLong());
+    try (Rig opened = new Rig(Engine.SQLITE, folder)) {
+      rig = opened;
+      rig.stopCheckingPeriods();
+      cluster = rig.cluster;
+      log(Op.put("held", 1));
+      run(50);
+      check();
+      for (int round = 0; round < 6; round++) {
+        switch (random.nextInt(6)) {
+          case 0 -> leaveGap();
+          case 1 -> restoreAndAdopt("cluster-" + round);
+          case 2, 3 -> disturbClocks(false);
+          default -> disturbClocks(true);
+        }
+        run(50);
+        Set<Long> exact = check();
+        for (long start = startOf(rightSinceMs); start < startOf(trueMs); start += PERIOD_MS) {
+          if (!touched.contains(start)) {
+            assertThat(exact).as("round %d", round).contains(start);
+          }
+        }
+      }
+    }
+  }
+
+  /** Afterwards an operator sets the clocks and runs {@code reset-time}, and tells the truth. */
+  private void disturbClocks(boolean mayGoWrong) throws Exception {
+    boolean wereRight = true;
+    for (int faults = 1 + random.nextInt(3); faults > 0; faults--) {
+      long downMs = 1000L * (10 + random.nextInt(400));
+      long stepMs = mayGoWrong ? 300_000L * (random.nextInt(4) - 1) : 0;
+      switch (random.nextInt(4)) {
+        case 0 -> measuredOutage(0, stepMs, stepMs);
+        case 1 -> measuredOutage(downMs, stepMs, stepMs);
+        case 2 -> measuredOutage(downMs, 0, downMs); // The machines were suspended.
+        default -> reboot(downMs, stepMs);
+      }
+      wereRight &= errorMs == 0;
+      run(1 + random.nextInt(90));
+      check();
+    }
+    if (errorMs != 0 && random.nextBoolean()) {
+      reboot(1000L * random.nextInt(900), -errorMs);
+      run(1);
+    }
+    measuredOutage(0, -errorMs, -errorMs);
+    run(1 + random.nextInt(30));
+    resetTime(wereRight);
+    rightSinceMs = wereRight ? rightSinceMs : trueMs + PERIOD_MS;
+  }
+
+  private void measuredOutage(long downMs, long stepMs, long seenStepMs) {
+    trueMs += downMs;
+    errorMs += stepMs;
+    if (seenStepMs != 0) {
+      cluster.clocks = cluster.clocks.stepped(logMs, clockMs(), seenStepMs);
+    }
+    log();
+  }
+
+  private void reboot(long downMs, long stepMs) {
+    trueMs += downMs;
+    long afterMs = clockMs() + stepMs;
+    // An error that passes for an ordinary restart is a known issue.
+    boolean isHidden =
+        afterMs >= cluster.clocks.lastClockMs(logMs) - TimeStep.TOLERANCE_MS
+            && afterMs <= logMs + TimeStep.RESTART_MS;
+    errorMs += isHidden ? 0 : stepMs;
+    long knownMs = cluster.clocks.lastClockMs(logMs);
+    cluster.clocks = cluster.clocks.unwatched(logMs, clockMs());
+    noteStepBackFrom(knownMs);
+    log();
+  }
+
+  private void resetTime(boolean wereRight) {
+    noteStepBackFrom(cluster.clocks.lastClockMs(logMs));
+    if (wereRight) {
+      assertThat(cluster.clocks.doubts()).filteredOn(ClockDoubt::isOpen).allMatch(ClockDoubt::mayBeHarmless);
+      cluster.clocks = cluster.clocks.vouchedFor();
+    }
+    cluster.clocks = cluster.clocks.confirmed(clockMs());
+    logMs = clockMs();
+    log();
+  }
+
+  private void noteStepBackFrom(long knownMs) {
+    if (knownMs - clockMs() > TimeStep.TOLERANCE_MS) {
+      cluster.clocks = cluster.clocks.stepped(logMs, clockMs(), clockMs() - knownMs);
+    }
+  }
+
+  private void leaveGap() {
+    long fromMs = trueMs;
+    run(2 + random.nextInt(50));
+    cluster.compact();
+    touchSince(fromMs);
+  }
+
+  private void restoreAndAdopt(String clusterId) {
+    long fromMs = trueMs;
+    trueMs += 1000L * random.nextInt(400);
+    var inBackup = cluster.clocks;
+    cluster = new FakeCluster(clusterId, rig.random);
+    cluster.clocks = inBackup.unwatched(0, trueMs);
+    log(writes.stream().flatMap(written -> written.ops().stream()).toArray(Op[]::new));
+    try (Database database = new Database(rig.dialect())) {
+      database.adopt(clusterId, 0, trueMs);
+    }
+    touchSince(fromMs);
+  }
+
+  private void touchSince(long fromMs) {
+    for (long start = startOf(fromMs); start <= trueMs + TICK_MS; start += PERIOD_MS) {
+      touched.add(start);
+    }
+  }
+
+  /** Lets a new mirror catch up, and returns the starts of the exact periods. */
+  private Set<Long> check() throws Exception {
+    try (MirrorProcess mirror = new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))) {
+      rig.pollUnchecked(600, mirror.withMeter(new PeriodLength(PERIOD_MS), null));
+    }
+    Set<Long> exact = new HashSet<>();
+    for (String view : List.of("usage_periods", "repeated_usage_periods")) {
+      for (String row : rig.query("SELECT start_ms, byte_ms FROM " + view + " WHERE complete = 1")) {
+        String[] cells = row.split("\\|", -1);
+        long start = Long.parseLong(cells[0]);
+        assertThat(exact.add(start)).as("%d is billed once", start).isTrue();
+        assertThat(BillModel.byteMs(writes, start, start + PERIOD_MS).values())
+            .as("the true sum from %d", start)
+            .containsExactly(new BigInteger(cells[1]));
+      }
+    }
+    return exact;
+  }
+
+  private void run(int ticks) {
+    for (int tick = 0; tick < ticks; tick++) {
+      trueMs += TICK_MS;
+      log(Op.put("changing", random.nextInt(1000)));
+    }
+  }
+
+  private void log(Op... ops) {
+    logMs = Math.max(logMs, clockMs());
+    cluster.clockMs = logMs;
+    cluster.write(ops);
+    writes.add(new BillModel.Written(writes.size(), trueMs, Map.of(), List.of(ops)));
+  }
+
+  private long clockMs() {
+    return trueMs + errorMs;
+  }
+
+  private static long startOf(long timeMs) {
+    return timeMs - timeMs % PERIOD_MS;
+  }
+}
