@@ -24,7 +24,7 @@ setting and judge nothing themselves, so they agree, and a snapshot tells them w
 - A difference of over 5 s is a step. A difference that grows by less than one part in eight is taken for drift, since a time daemon may slew that fast.
 - A span stays open until its steps add up to nothing, or `reset-time` confirms the clocks. Its periods are provisional meanwhile.
 - A single step forward that is confirmed leaves no doubt: the machines were suspended, or the operator vouches for the time. It is remembered in `time-restarts`, in case the clocks later step back.
-- A new leader goes on from its predecessor's [reference](bugs/jump-at-an-election-leaves-a-bill-exact.md). If no voter has one, it asks its own clock what happened since the last entry (`OwnClockSteps`). If its process is younger than that, or its clock disagrees with the others, it records the jump in `time-restarts` and doubts nothing.
+- A new leader goes on from its predecessor's [reference](bugs/jump-at-an-election-leaves-a-bill-exact.md). If no voter has one, it asks its own clock what happened since the last entry (`OwnClockSteps`). If its process is younger than that, or its clock disagrees with the others, it records the jump in `time-restarts`, and [doubts it if it is long](bugs/clocks-that-nobody-watched.md).
 - A step back that the seen steps do not explain reaches back to those unwatched jumps, or else 31 days.
 
 ## What went wrong

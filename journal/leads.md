@@ -81,5 +81,4 @@ What independent model-run testing suspected from the code and did not show. The
 - A client with a timeout of 365 days throws `IllegalArgumentException` at a long wait for changes.
 - With one of three voters restored from a newer backup than the others, that one overrode them without a word. Seen once.
 - Not run: `adopt` twice with no mirror between, and an old cluster that runs on beside its restored one.
-- A meter's gap is stored as a jump, so a later reset marks periods back to it even after it is filled.
 - After all voters go back to old disks, versions repeat, and a stale `ifVersion` matched in three runs of three. That is [fixed](bugs/versions-repeat-after-old-disks.md).

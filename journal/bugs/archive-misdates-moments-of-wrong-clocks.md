@@ -51,11 +51,11 @@ A reset from below level 3 can cost up to 31 days of rightly dated moments, if a
 
 ## What remains
 
-Clocks that drift, or come up wrong after a restart of all voters, as [for bills](exact-bills-after-wrong-clocks.md#what-remains).
+Clocks that drift, or come up wrong in a short restart of all voters' machines, as [for bills](exact-bills-after-wrong-clocks.md#what-remains).
 A node of 0.3.0 passes on no step, so an archiver that reads from one misses it. That once lasted until the next base, up to a day after the upgrade.
 Now the archiver asks for the steps at its first start on 0.4.0 (`MissedDoubts`, tested by `WrongClockTest.aStepThatAnOldNodeLeftOutIsKnownOnceTheArchiverIsUpgraded`).
 Making a base at once would also have worked, but a large base takes hours.
 Asking only once failed for an archiver that was upgraded before the nodes. So it asks at every start, and at least once a minute below level 3.
 
-Two tests in `WrongClockTest` are expected to fail: `aStepThatAnOldNodeLeftOutCountsAtOnce`, for the time until a node of 0.4.0 answers,
-and `aMomentIsRefusedThatTheClocksSkippedUnderALeaderOfTheOldRelease`, since that leader records no step.
+Until a newer node answers, [the archive refuses the moments after a jump](clocks-that-nobody-watched.md). That entry also covers jumps under a leader of 0.3.0.
+`WrongClockTest.soIsOneInAClusterThatTheNextReleaseTookToLevelThree` is expected to fail.

@@ -78,11 +78,10 @@ another went back to 0.3.0 with it, and 0.3.0 found a backup that held it whole.
 
 ## What remains
 
-Release 0.3.0 keeps its own bug while it runs: a jump under its leader is in no record, and counts as an outage unless `reset-time` undoes it.
-That outlasts the upgrade. `WrongClocksTest.norDoesOneUnderALeaderOfTheOldRelease` is expected to fail. Only the first option above would close it.
+Jumps under a leader of 0.3.0 have [their own entry](clocks-that-nobody-watched.md).
 
 These two are [assumptions](../../docs/concepts/guarantees.md#assumptions), since no clock in the cluster witnesses them:
 
 - Most clocks drift, or move in steps of 5 s or less. A later step back marks 31 days, or less if a restart seems to explain it. A drift that is slewed back is never noticed.
   `WrongClocksTest.anOutageDoesNotHideADrift` is expected to fail.
-- Most clocks come up wrong after all voters were restarted. Their periods are marked only once the clocks are set back.
+- Most clocks come up wrong in a restart of all voters' machines that seems short. Their periods are marked only once the clocks are set back.

@@ -1,7 +1,7 @@
 # A gap hides the wrong bills of an old mirror
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of bills
 - **Cases:** bills/gap-hides-an-old-mirrors-wrong-bills
 
@@ -13,10 +13,15 @@ A mirror of 0.3.0 followed nodes of 0.4.0, and skipped a part of 500 GB. Its nex
 
 After a gap the meter takes new totals, before it has been [compared with the cluster's](old-mirror-leaves-a-wrong-meter.md). The cluster cannot tell what it held before the gap, so the first comparison agrees.
 
-## What remains
+## Fix
 
-No fix was built. Voiding every unchecked period at a gap would also void the sound bills of each database that meets a gap at its upgrade, since a database does not record which release measured a period. `verify --archive` can check such periods, if an archive has them.
+The migration notes that the meter comes from format 3 or earlier. A comparison that agrees clears the note, and so does a cluster below format level 3, which has nothing to skip. If a gap comes first, the earlier periods become incomplete.
+Voiding every unchecked period at a gap was rejected, since it would also void the sound bills of mirrors of 0.4.0.
+
+## Cost
+
+Sound periods become incomplete too, if `upgrade` ran before the mirror was upgraded and the mirror then meets a gap. `ledgerview repair --archive` completes them.
 
 ## Tests
 
-The case, which is listed in `testing/cases/open.txt`.
+`WrongMeterTest.aGapSpoilsEarlierPeriodsOnlyIfTheirMirrorMayHaveSkippedSomething`, and the case.

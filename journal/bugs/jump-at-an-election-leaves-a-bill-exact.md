@@ -37,10 +37,4 @@ A pong grows by about 40 bytes, which earlier releases ignore. No stored format 
 
 ## What remains
 
-There is no reference after every voter has restarted, if no survivor answers before the first entry, or after a leader of 0.4.0. The new leader then asks its own clock, as before. These designs were not built:
-
-- **Clocks that come up wrong after a full restart.** Listeners could carry the reference too, and offer it when they ask to be fed. The leader would then turn its line in `time-restarts` into a doubt.
-  A voter could also store the reference with the kernel's boot id, since the monotonic clock outlasts a process. If every machine reboots, no clock is a witness.
-- **A jump under a leader of 0.3.0.** The mirror and the archive still have the jump, but cannot tell it from an outage. The first newer leader could log the index from which the clocks are watched.
-  Both readers would then doubt earlier jumps until one `reset-time` after the upgrade vouches for them. That would also stop the bills of clusters that only had outages.
-- **An archiver that reads from a node of 0.3.0.** It could do as the mirror does, and hold an open doubt from each jump until a newer node answers.
+There is no reference after every voter's machine has restarted, if no survivor answers before the first entry, or after a leader of 0.4.0. The new leader then asks its own clock, and [doubts a long jump that it cannot measure](clocks-that-nobody-watched.md).

@@ -14,8 +14,14 @@
 ## Cause
 
 - A loaded log begins after index 1, and `MeterMirror.onCompacted` does not rewind a meter with no open period.
-- `ClockHistory.unwatched` widens the doubt on purpose, since the clocks may have been corrected during the restart. An operator cannot vouch for that span.
+- `ClockHistory.unwatched` widens the doubt on purpose, since the clocks may have been corrected during the restart. An operator could not vouch for that span.
 
 ## Fix
 
-Only the first is fixed. A new meter now goes back to the log's earliest entry, as any other does. `GapsTest.aNewDatabaseMeasuresALogThatBeginsLaterFromItsStart` shows it.
+A new meter now goes back to the log's earliest entry, as any other does. `GapsTest.aNewDatabaseMeasuresALogThatBeginsLaterFromItsStart` shows it.
+
+A restart of the processes [is now measured](clocks-that-nobody-watched.md), and widens nothing. After a restart of the machines, `reset-time --were-right` vouches for the span. `ClockStepRecordTest.onlyTheOperatorsWordClearsSeveralJumpsAndRestarts` shows it.
+
+A meter's gap was also stored as a jump, so a later reset marked periods back to it even after it was filled. A replay now takes off the time that it finds. `WrongClocksTest.aFilledGapCountsAsAJumpOnlyIfItHeldOne` shows it.
+
+The standby's days remain open.

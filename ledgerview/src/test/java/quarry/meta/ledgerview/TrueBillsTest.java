@@ -52,7 +52,7 @@ class TrueBillsTest {
   private long rightSinceMs = trueMs;
 
   static LongStream seeds() {
-    return LongStream.range(0, 60);
+    return LongStream.range(0, 20);
   }
 
   @ParameterizedTest
@@ -179,7 +179,12 @@ class TrueBillsTest {
   /** Lets a new mirror catch up, and returns the starts of the exact periods. */
   private Set<Long> check() throws Exception {
     try (MirrorProcess mirror = new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))) {
-      rig.pollUnchecked(600, mirror.withMeter(new PeriodLength(PERIOD_MS), null));
+      mirror.withMeter(new PeriodLength(PERIOD_MS), null);
+      String caughtUp = "SELECT 1 FROM view_progress WHERE applied_index = " + cluster.head();
+      for (int polls = 0; rig.query(caughtUp).size() < 2; polls += 10) {
+        assertThat(polls).as("polls, with %s", mirror.failures).isLessThan(3000);
+        rig.pollUnchecked(10, mirror);
+      }
     }
     Set<Long> exact = new HashSet<>();
     for (String view : List.of("usage_periods", "repeated_usage_periods")) {

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.write.op.ResetTimeOp;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.TimeStep;
@@ -140,6 +141,17 @@ class ClockStepsTest {
     assertOneDoubt(beforeMs, true);
     resetTime();
     assertOneDoubt(beforeMs, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/clocks-that-nobody-watched.md",
+      withExceptions = AssertionError.class)
+  void soAreOnesThatCameUpAMinuteAhead() {
+    long beforeMs = nowMs();
+    restartAll(60_000);
+
+    assertOneDoubt(beforeMs, true);
   }
 
   @Test

@@ -1,0 +1,50 @@
+# Clocks that nobody watched left wrong bills exact
+
+- **Kind:** wrong answer
+- **State:** open
+- **Found by:** independent model-run testing of known limits and of bills
+- **Cases:** leads/wrong-clocks-leave-a-bill-exact
+
+## How it showed
+
+The only voter restarted with a clock that was two hours ahead, and `bill` gave a wrong sum as exact. A jump under a leader of 0.3.0 did the same, also after the upgrade.
+An archiver that read from a node of 0.3.0 misdated the moments after a recorded step.
+
+## Cause
+
+A jump that nobody had measured counted as an outage.
+
+## Fix
+
+A jump of over 3 minutes counts as an outage only if a monotonic clock or an operator vouches for it.
+
+- Each voter keeps its `ClockReference` on tmpfs, with the boot id. So restarts of the processes are measured, and need no confirmation however long they take.
+- A leader with no reference opens a doubt at a long jump, which `reset-time` confirms.
+- Below format level 3, such a leader also logs `time-unwatched`, the span in which 0.3.0 may have led. Pins carry it. The mirror and the archive doubt the time from their first long jump in it, until `reset-time` empties it.
+- Below level 3, the archiver notes each jump in the commit that archives it. Later moments are refused until a node of 0.4.0 or later has told the cluster's doubts.
+
+| Option that was not built | Why |
+|---|---|
+| Doubt every restart that nobody measured | Each reboot of a sole voter would stop its bills |
+| Only ask the operator | Every long stop of the processes would need a confirmation |
+| Listeners as witnesses | The leader would have to wait for them before its first entry, or doubt periods that were already exact |
+| `time-unwatched` among the data's settings | Backups would carry it into clusters that 0.3.0 never led |
+
+## Cost
+
+A voter replaces a small file on tmpfs about once a second. A long power cut costs one `reset-time`, and so does an upgrade from level 2 after a long outage or a mirror's gap. Until then `adopt` marks those periods for good.
+Readers learn of that second confirmation within a minute, and the archiver takes a pin a minute until it comes. Pins and manifests have new fields, which earlier releases ignore.
+
+## Tests
+
+`ClockStepRecordTest`, `ClockFileTest`, `WrongClocksTest` and `WrongClockTest`. `TrueBillsTest` holds a mirror's periods against true time, under seeded steps, outages, reboots, gaps and adoptions.
+
+Three tests had asserted the bug. `ClockStepsTest` expected no doubt after clocks came up an hour ahead, and `ClockStepRecordTest` none after two unmeasured hours.
+`WrongClockTest` expected an answer after a jump that only old nodes had seen. The set-up of ledger/verify-proves-month-that-archive-doubts relies on the bug too.
+
+## What remains
+
+- Every voter's machine restarts, and the error and the outage add up to under 3 minutes. `ClockStepsTest.soAreOnesThatCameUpAMinuteAhead` is expected to fail.
+- Nothing records when 0.3.0 led, until this release first leads below level 3. If 0.4.0 raised the level, it never does. `WrongClocksTest` and `WrongClockTest` each have a test of that, which is expected to fail.
+- A jump under 0.3.0 that was waited out cannot be marked as wrong. `reset-time` confirms it with the rest.
+- [Drift](exact-bills-after-wrong-clocks.md#what-remains).
