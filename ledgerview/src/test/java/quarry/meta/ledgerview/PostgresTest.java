@@ -276,7 +276,8 @@ class PostgresTest {
       proxy.slowTo(SLOW_BYTES_PER_SECOND);
 
       store.commit(
-          at, new PeriodStore.Commit(progress, state, 0, Map.of(), List.of(), null, null, null, gap));
+          at,
+          new PeriodStore.Commit(progress, state, 0, Map.of(), List.of(), null, null, null, gap));
       assertThat(store.gaps().lastIndexes()).containsExactly(9L);
       assertThat(store.gaps().load(9)).isEqualTo(gap);
     }

@@ -24,8 +24,9 @@ import quarry.meta.protocol.TimeStep;
 
 /**
  * Holds a mirror's periods against true time, in both directions: an exact period has the true sum,
- * and a period that no fault touched becomes exact. The leader is a model that keeps the real {@code
- * ClockHistory}. The simulator's {@code TrueTimeTest} shows that voters do so across elections.
+ * and a period that no fault touched becomes exact. The leader is a model that keeps the real
+ * {@code ClockHistory}. The simulator's {@code TrueTimeTest} shows that voters do so across
+ * elections.
  */
 @Tag("slow")
 @SuppressWarnings("NullAway.Init") // The test sets the fields.
@@ -136,7 +137,9 @@ class TrueBillsTest {
   private void resetTime(boolean wereRight) {
     noteStepBackFrom(cluster.clocks.lastClockMs(logMs));
     if (wereRight) {
-      assertThat(cluster.clocks.doubts()).filteredOn(ClockDoubt::isOpen).allMatch(ClockDoubt::mayBeHarmless);
+      assertThat(cluster.clocks.doubts())
+          .filteredOn(ClockDoubt::isOpen)
+          .allMatch(ClockDoubt::mayBeHarmless);
       cluster.clocks = cluster.clocks.vouchedFor();
     }
     cluster.clocks = cluster.clocks.confirmed(clockMs());
@@ -188,7 +191,8 @@ class TrueBillsTest {
     }
     Set<Long> exact = new HashSet<>();
     for (String view : List.of("usage_periods", "repeated_usage_periods")) {
-      for (String row : rig.query("SELECT start_ms, byte_ms FROM " + view + " WHERE complete = 1")) {
+      for (String row :
+          rig.query("SELECT start_ms, byte_ms FROM " + view + " WHERE complete = 1")) {
         String[] cells = row.split("\\|", -1);
         long start = Long.parseLong(cells[0]);
         assertThat(exact.add(start)).as("%d is billed once", start).isTrue();

@@ -9,9 +9,9 @@ import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.SettingChange;
 
 /**
- * A span of the log's time in which most voters' clocks may have been wrong, because they stepped or
- * nobody watched them.
- * The cluster keeps all such spans in one setting, which billing and the archive go by.
+ * A span of the log's time in which most voters' clocks may have been wrong, because they stepped
+ * or nobody watched them. The cluster keeps all such spans in one setting, which billing and the
+ * archive go by.
  *
  * @param toMs where the span ends, or while it is open the earliest time at which it can end
  * @param isOpen whether the clocks may still be wrong: the steps are neither undone nor confirmed

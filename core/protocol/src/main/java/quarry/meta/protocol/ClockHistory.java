@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * ClockDoubt}s. Immutable.
  *
  * @param restarts the jumps of the log's time that no leader watched, as when every voter was
- *     restarted. A short one puts nothing in doubt, unless the clocks later step back further than they
- *     were seen to go forward. The position of each is the time at which that doubt would begin
+ *     restarted. A short one puts nothing in doubt, unless the clocks later step back further than
+ *     they were seen to go forward. The position of each is the time at which that doubt would
+ *     begin
  */
 public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
   private static final String RESTARTS = "time-restarts";

@@ -360,7 +360,9 @@ final class MeterUpdater {
     }
   }
 
-  /** After a gap the meter has new totals, so no {@link TotalsCheck} can show what it had skipped. */
+  /**
+   * After a gap the meter has new totals, so no {@link TotalsCheck} can show what it had skipped.
+   */
   private void judgeOldMirror(Pin pin) {
     mayHaveSkipped = mayHaveSkipped && store.mayHaveSkipped();
     if (!mayHaveSkipped) {

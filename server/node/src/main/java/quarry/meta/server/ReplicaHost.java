@@ -147,7 +147,8 @@ final class ReplicaHost {
     LoadWatch loadWatch =
         openParts.keep(new LoadWatch((load, busy) -> core.execute(() -> onLoad(load, busy))));
     if (voter != null) {
-      openParts.keep(new ClockRecorder(voter.clocks(), new ClockFile(new Disk(), sizing.storage())));
+      openParts.keep(
+          new ClockRecorder(voter.clocks(), new ClockFile(new Disk(), sizing.storage())));
       Consumer<Boolean> tell = voter::setCpuContended;
       loadWatch.watchContention(contended -> core.execute(() -> tell.accept(contended)));
       PacketLoss.watch(peers, core, voter::setLoss);

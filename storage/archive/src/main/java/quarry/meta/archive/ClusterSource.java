@@ -37,7 +37,12 @@ final class ClusterSource implements LogSource {
   private static Pinned pinned(PinnedSource source) {
     Snapshot snapshot = source.snapshot();
     return new Pinned(
-        snapshot.cursor(), snapshot.timeMs(), snapshot.oldReset(), snapshot.unwatchedTime().map(UnwatchedTime::decode), source, snapshot::close);
+        snapshot.cursor(),
+        snapshot.timeMs(),
+        snapshot.oldReset(),
+        snapshot.unwatchedTime().map(UnwatchedTime::decode),
+        source,
+        snapshot::close);
   }
 
   @Override

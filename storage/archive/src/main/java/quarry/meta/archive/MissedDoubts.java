@@ -13,8 +13,8 @@ import quarry.meta.protocol.UnwatchedTime;
 
 /**
  * Fetches the steps of the clocks that nodes of 0.3.0 left out of an archive's changes. The next
- * base has them too, but it may be days away, and until then moments after a jump are refused. It also follows the
- * {@link UnwatchedTime} until that is confirmed.
+ * base has them too, but it may be days away, and until then moments after a jump are refused. It
+ * also follows the {@link UnwatchedTime} until that is confirmed.
  */
 final class MissedDoubts {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
@@ -55,7 +55,9 @@ final class MissedDoubts {
         writer.recordUnwatched(pinned.unwatched().get());
       }
       // Any page may come from such a node until format level 3, from which cursors have eras.
-      areFetched = pinned.cursor().era() != 0 && UnwatchedTime.decode(writer.current().manifest.getUnwatchedTime()).isEmpty();
+      areFetched =
+          pinned.cursor().era() != 0
+              && UnwatchedTime.decode(writer.current().manifest.getUnwatchedTime()).isEmpty();
       pinned.release().run();
     } catch (QuarryException e) {
       LOG.warn("Could not ask whether the clocks have stepped: {}", e.getMessage());

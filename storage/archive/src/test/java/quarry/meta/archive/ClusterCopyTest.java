@@ -181,7 +181,8 @@ class ClusterCopyTest extends ArchiveFixture {
             return new Pinned(
                 fresh.cursor(),
                 fresh.timeMs(),
-                fresh.oldReset(), fresh.unwatched(),
+                fresh.oldReset(),
+                fresh.unwatched(),
                 lostAtAScan(fresh.namespace()),
                 fresh.release());
           }

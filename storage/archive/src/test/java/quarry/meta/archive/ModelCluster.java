@@ -318,7 +318,8 @@ final class ModelCluster implements LogSource, InstantSource {
     return new Pinned(
         new Cursor("model", historyId, index, entry.getHash()),
         entry.getTimeMs(),
-        pinsOmitResets || pinsOmitOldReset ? Optional.empty() : Optional.of(oldReset), unwatched,
+        pinsOmitResets || pinsOmitOldReset ? Optional.empty() : Optional.of(oldReset),
+        unwatched,
         new Pin(index),
         () -> openPins.computeIfPresent(index, (_, count) -> count == 1 ? null : count - 1));
   }

@@ -362,7 +362,8 @@ class WrongClockTest extends ArchiveFixture {
       cluster.nowMs += 60_000;
       Archive archive = churn(archiver, 1);
 
-      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 150)).hasMessageContaining("reset-time");
+      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 150))
+          .hasMessageContaining("reset-time");
       assertThat(archive.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
 
       cluster.unwatched = Optional.of(new UnwatchedTime(cluster.logTimeMs, cluster.logTimeMs));

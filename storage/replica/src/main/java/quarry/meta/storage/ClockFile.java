@@ -11,8 +11,9 @@ import quarry.meta.protocol.ClockReference;
 import quarry.meta.storage.format.StoredClockReference;
 
 /**
- * A voter's {@link ClockReference}, on tmpfs. Linux's monotonic clock runs from the machine's start,
- * so the next process can tell from it how long the voter was down. For one thread at a time.
+ * A voter's {@link ClockReference}, on tmpfs. Linux's monotonic clock runs from the machine's
+ * start, so the next process can tell from it how long the voter was down. For one thread at a
+ * time.
  */
 public final class ClockFile {
   private static final StoredFile<StoredClockReference> FORMAT =
@@ -26,7 +27,8 @@ public final class ClockFile {
 
   public ClockFile(Disk disk, StorageOptions options) throws IOException {
     this.file = options.clockFile();
-    this.place = Hashing.xxh3_64().hashCharsToLong(disk.bootId() + options.folder().toAbsolutePath());
+    this.place =
+        Hashing.xxh3_64().hashCharsToLong(disk.bootId() + options.folder().toAbsolutePath());
   }
 
   /** Null if it is missing, unreadable, or from before the machine's last start. */
@@ -55,6 +57,7 @@ public final class ClockFile {
             .setMillis(reference.millis())
             .setNanos(reference.nanos())
             .build();
-    Files.move(Files.write(Disk.temporaryOf(file), FORMAT.encode(stored).array()), file, ATOMIC_MOVE);
+    Files.move(
+        Files.write(Disk.temporaryOf(file), FORMAT.encode(stored).array()), file, ATOMIC_MOVE);
   }
 }

@@ -71,8 +71,13 @@ public record StorageOptions(
     return fileName(clusterId, nodeId) + ".mark";
   }
 
+  /** The name of a voter's {@link ClockFile} within the mark folder. */
+  public static String clockName(String clusterId, String nodeId) {
+    return fileName(clusterId, nodeId) + ".clock";
+  }
+
   Path clockFile() {
-    return markFolder.resolve(fileName(clusterId, nodeId) + ".clock");
+    return markFolder.resolve(clockName(clusterId, nodeId));
   }
 
   private static String fileName(String clusterId, String nodeId) {

@@ -136,11 +136,13 @@ final class ClusterFolder implements AutoCloseable {
     }
   }
 
-  /** Also deletes the voters' start marks, which are kept on tmpfs. */
+  /** Also deletes the voters' start marks and clock files, which are kept on tmpfs. */
   void delete() throws IOException {
     for (int voter = 0; voter < shape.voters(); voter++) {
       String mark = StorageOptions.markName(shape.clusterId(), shape.id(voter));
       Files.deleteIfExists(StorageOptions.defaultMarkFolder().resolve(mark));
+      String clock = StorageOptions.clockName(shape.clusterId(), shape.id(voter));
+      Files.deleteIfExists(StorageOptions.defaultMarkFolder().resolve(clock));
     }
     Disk.deleteTree(dir);
   }

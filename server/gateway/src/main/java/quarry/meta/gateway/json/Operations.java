@@ -59,7 +59,9 @@ final class Operations {
                 .setNoOldImages(in.flag("noOldImages")));
     admin("add-storage-class", (in, out) -> out.setAddStorageClass(in.text("name")));
     admin("remove-storage-class", (in, out) -> out.setRemoveStorageClass(in.text("name")));
-    admin("reset-time", (in, out) -> out.setResetTime(ResetTime.newBuilder().setWereRight(in.flag("wereRight"))));
+    admin(
+        "reset-time",
+        (in, out) -> out.setResetTime(ResetTime.newBuilder().setWereRight(in.flag("wereRight"))));
     admin("remove-voter", (in, out) -> out.setRemoveVoter(in.text("id")));
     admin("transfer-leader", (in, out) -> out.setTransferLeader(in.textOrEmpty("id")));
   }

@@ -15,7 +15,13 @@ import quarry.meta.simulation.world.Violation;
 final class EntryLevels {
   private static final Set<RowKind> OLD_ROWS = Set.of(RowKind.BUCKET, RowKind.OBJECT);
   private static final List<String> OLD_SETTING_PREFIXES =
-      List.of("credentials/", "storage-class", TimeReset.PREFIX, "time-doubts", "time-restarts", "time-unwatched");
+      List.of(
+          "credentials/",
+          "storage-class",
+          TimeReset.PREFIX,
+          "time-doubts",
+          "time-restarts",
+          "time-unwatched");
 
   private EntryLevels() {}
 
