@@ -57,6 +57,9 @@ public final class BulkLoad {
       for (NewFolder folder : load.folders) {
         folder.finish(built.position());
       }
+      for (NewFolder folder : load.folders) {
+        folder.keep();
+      }
       return built;
     } finally {
       for (NewFolder folder : load.folders) {

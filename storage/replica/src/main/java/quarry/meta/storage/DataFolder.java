@@ -119,17 +119,20 @@ final class DataFolder implements AutoCloseable {
         .isPresent();
   }
 
-  /** Whether it holds any part, other than those of a creation that did not finish. */
+  /**
+   * Whether it holds any part, other than those of a command that did not finish all its folders. A
+   * node that starts on such a folder makes it final.
+   */
   boolean holdsReplica() throws IOException {
     for (String part : PARTS) {
       if (Presence.exists(path(part))) {
-        return !isUnfinished();
+        return !Presence.exists(path(UNFINISHED));
       }
     }
     return false;
   }
 
-  /** Deletes every part. No node runs on the folder until {@link #finishCreating}. */
+  /** Deletes every part. No node runs on the folder until it has an identity. */
   void beginCreating() throws IOException {
     Files.write(path(UNFINISHED), new byte[0]);
     disk.syncFolder(root);
@@ -149,7 +152,7 @@ final class DataFolder implements AutoCloseable {
     return Presence.exists(path(UNFINISHED)) && !Presence.exists(path(IDENTITY));
   }
 
-  private void forgetCreating() throws IOException {
+  void forgetCreating() throws IOException {
     if (Files.deleteIfExists(disk.held(path(UNFINISHED)))) {
       disk.syncFolder(root);
     }

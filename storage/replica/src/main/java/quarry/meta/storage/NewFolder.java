@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.state.FileVoterStore;
 import quarry.meta.storage.state.StartMark;
@@ -61,7 +62,12 @@ final class NewFolder implements Closeable {
           options.votersAdded(),
           new WatermarkFile(disk(), options.watermarkFile()));
     }
-    folder.finishCreating();
+    folder.writeIdentity(FormatLevel.NEWEST);
+  }
+
+  /** Until this, or a node's start, a repeat of the command may replace the finished folder. */
+  void keep() throws IOException {
+    folder.forgetCreating();
   }
 
   @Override

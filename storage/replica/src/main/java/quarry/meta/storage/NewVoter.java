@@ -52,6 +52,7 @@ public final class NewVoter {
       throws IOException {
     try (NewFolder folder = new NewFolder(machine, options)) {
       folder.finish(LiveStore.create(folder.disk(), folder.begin(), options, contents));
+      folder.keep();
     }
   }
 }

@@ -1,5 +1,6 @@
 package quarry.meta.storage;
 
+import static org.assertj.core.api.Assertions.catchIOException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,6 +112,33 @@ class BulkLoadTest {
       Disk.deleteTree(temp.resolve("marks"));
     }
     assertThat(refused).isGreaterThan(30);
+  }
+
+  @Test
+  void aLoadThatLeavesAnyFolderUnfinishedCanBeRunAgain() throws IOException {
+    List<Entry> entries = entries(10);
+    int between = 0;
+    boolean failed = true;
+    for (int goodSyncs = 0; failed; goodSyncs++) {
+      FailingDisk disk = new FailingDisk(goodSyncs);
+      var _ = catchIOException(() -> load(source(entries, 1), disk));
+      failed = disk.hasFailed();
+      if (pair().stream().filter(node -> Files.exists(node.folder().resolve("identity"))).count()
+          == 1) {
+        between++;
+        load(source(entries, 1), CrashDisk.withoutSyncs());
+        for (StorageOptions node : pair()) {
+          try (ReplicaStorage storage = open(node)) {
+            assertHolds(storage.store(), entries);
+          }
+        }
+      }
+      for (StorageOptions node : pair()) {
+        Disk.deleteTree(node.folder());
+      }
+      Disk.deleteTree(temp.resolve("marks"));
+    }
+    assertThat(between).isPositive();
   }
 
   @Test
