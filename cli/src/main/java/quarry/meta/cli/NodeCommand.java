@@ -30,7 +30,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--moved",
-      description = "Confirm that this voter will never be started again at its old address.")
+      description = "Confirm that this voter will never be started again where it last ran.")
   boolean moved;
 
   @Option(

@@ -62,21 +62,29 @@ final class CopyGuard {
    * with no move. A disk that has lost data may have lost the move, and counts no more than an
    * empty one.
    */
-  void refuseMove(VoterStore.Disk disk, VoterState saved) throws UnusableFolderException {
+  void refuseMove(VoterStore.Disk disk, VoterState saved, boolean isCopy)
+      throws UnusableFolderException {
     Member logged = Memberships.find(newest, config.id());
-    if (disk != VoterStore.Disk.LOST
-        && !saved.getLost()
-        && logged != null
-        && !logged.getAddress().equals(config.advertise())
-        && FormatLevel.of(newest.getFormatLevel()) > FormatLevel.FIRST) {
-      throw new UnusableFolderException(
-          ("%s last ran at %s, so this folder may be a copy. If the original ever runs again%s,"
-               + " both sides will acknowledge writes. Stop it and delete its data folder, or make"
-               + " sure that this is the only one. Then start this one once with --moved")
-              .formatted(
-                  config.id(),
-                  logged.getAddress(),
-                  newest.getMembersCount() == 1 ? "" : " with those of other voters that move"));
+    if (disk == VoterStore.Disk.LOST || saved.getLost() || logged == null) {
+      return;
     }
+    if (!logged.getAddress().equals(config.advertise())
+        && FormatLevel.of(newest.getFormatLevel()) > FormatLevel.FIRST) {
+      throw refusal("at " + logged.getAddress());
+    }
+    if (isCopy) {
+      throw refusal("on other files, at another path or on another machine");
+    }
+  }
+
+  private UnusableFolderException refusal(String where) {
+    return new UnusableFolderException(
+        ("%s last ran %s, so this folder may be a copy. If the original ever runs again%s,"
+                + " both sides will acknowledge writes. Stop it and delete its data folder, or make"
+                + " sure that this is the only one. Then start this one once with --moved")
+            .formatted(
+                config.id(),
+                where,
+                newest.getMembersCount() == 1 ? "" : " with those of other voters that move"));
   }
 }

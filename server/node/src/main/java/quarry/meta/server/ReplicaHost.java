@@ -37,6 +37,7 @@ import quarry.meta.server.state.CurrentNamespace;
 import quarry.meta.storage.ClockFile;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskStore;
+import quarry.meta.storage.FolderHome;
 import quarry.meta.storage.LogRetention;
 import quarry.meta.storage.ReplicaStorage;
 
@@ -85,14 +86,19 @@ final class ReplicaHost {
     }
     ApplyThread applier = openParts.keep(new ApplyThread(state, core, this::fail));
     EventLoop bulkLoop = openParts.loops("bulk", 1).next();
-    if (sizing.isVoter() && storage.voterStore().disk() != VoterStore.Disk.CURRENT) {
-      CopyGuard guard =
-          new CopyGuard(
-              config, applier.stateMetadata().getMembership(), storage.log().membershipEntries());
-      guard.refuseSecondProcess(access, bulkLoop);
-      if (!vouching.moved()) {
-        guard.refuseMove(storage.voterStore().disk(), storage.voterStore().initial());
+    if (sizing.isVoter()) {
+      FolderHome home = storage.home();
+      if (storage.voterStore().disk() != VoterStore.Disk.CURRENT) {
+        CopyGuard guard =
+            new CopyGuard(
+                config, applier.stateMetadata().getMembership(), storage.log().membershipEntries());
+        guard.refuseSecondProcess(access, bulkLoop);
+        if (!vouching.moved()) {
+          guard.refuseMove(
+              storage.voterStore().disk(), storage.voterStore().initial(), home.isCopy());
+        }
       }
+      home.record();
     }
     WriteThreads writeThreads =
         openParts.keep(new WriteThreads(state, storage.log(), core, new SystemClock(), this::fail));

@@ -56,10 +56,13 @@ class CopyGuardTest {
     CopyGuard guard = new CopyGuard(config, logged.build(), List.of());
     VoterState sound = VoterState.getDefaultInstance();
     VoterState lostEarlier = VoterState.newBuilder().setLost(true).build();
-    assertThatCode(() -> guard.refuseMove(VoterStore.Disk.LOST, sound)).doesNotThrowAnyException();
-    assertThatCode(() -> guard.refuseMove(VoterStore.Disk.UNPROVEN, lostEarlier))
+    assertThatCode(() -> guard.refuseMove(VoterStore.Disk.LOST, sound, true))
         .doesNotThrowAnyException();
-    var outcome = assertThatCode(() -> guard.refuseMove(VoterStore.Disk.UNPROVEN, sound));
+    assertThatCode(() -> guard.refuseMove(VoterStore.Disk.UNPROVEN, lostEarlier, true))
+        .doesNotThrowAnyException();
+    assertThatCode(() -> guard.refuseMove(VoterStore.Disk.UNPROVEN, sound, true))
+        .hasMessageContaining("--moved");
+    var outcome = assertThatCode(() -> guard.refuseMove(VoterStore.Disk.UNPROVEN, sound, false));
 
     if (refused) {
       outcome.hasMessageContainingAll("v0 last ran at old-0:7100", "--moved");

@@ -85,6 +85,13 @@ public class Disk extends DurableFiles {
     return Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
   }
 
+  /** The machine's id and name, which outlast a restart. A container may have only a name. */
+  public String machineId() throws IOException {
+    Path id = Path.of("/etc/machine-id");
+    return (Files.isReadable(id) ? Files.readString(id) : "")
+        + Files.readString(Path.of("/proc/sys/kernel/hostname"));
+  }
+
   /** The size of a file or a folder. Whatever is missing, or is deleted meanwhile, counts as 0. */
   public static long bytesIn(Path path) {
     File[] children = path.toFile().listFiles();

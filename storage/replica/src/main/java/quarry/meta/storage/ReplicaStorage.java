@@ -143,6 +143,10 @@ public final class ReplicaStorage implements AutoCloseable {
     }
   }
 
+  public FolderHome home() throws IOException {
+    return new FolderHome(folder, folder.disk().machineId());
+  }
+
   public DiskSpace space() {
     return space;
   }

@@ -15,9 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.UnavailableException;
 import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
@@ -117,10 +115,8 @@ class OldFolderTest {
 
   /** The address is pointed at the copy's machine, and later back. Each has its own marks. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/copied-voter-runs-beside-original.md",
-      withExceptions = AssertionError.class)
-  void aSoleVoterDoesNotServeOnceACopyHasGoneOnAtItsAddress(@TempDir Path temp) throws Exception {
+  void aCopyAtTheSameAddressTakesNoWriteThatItsOriginalWouldLack(@TempDir Path temp)
+      throws Exception {
     LocalCluster cluster = soleVoter(temp.resolve("c"));
     ClusterFile.Node voter = cluster.describe().voters().getFirst();
     Process copy = null;
@@ -143,16 +139,13 @@ class OldFolderTest {
               .redirectErrorStream(true)
               .redirectOutput(temp.resolve("output").toFile())
               .start();
-      client.createBucket("late");
-      copy.destroyForcibly().waitFor();
+      assertThat(copy.waitFor(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(temp.resolve("output")).content().contains("may be a copy", "--moved");
       Files.delete(mark);
       cluster.process(voter.id()).restart();
 
-      try (QuarryClient fresh = QuarryClient.connect(voter.address())) {
-        assertThat(fresh.withTimeout(Duration.ofMinutes(1)).listBuckets("")).hasSize(2);
-      } catch (UnavailableException refusal) {
-        assertThat(cluster.process(voter.id()).isAlive()).isFalse();
-      }
+      client.createBucket("late");
+      assertThat(client.listBuckets("")).hasSize(2);
     } finally {
       if (copy != null) {
         copy.destroyForcibly().waitFor();

@@ -20,6 +20,7 @@ import quarry.meta.server.LocalS3Key;
 import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
 import quarry.meta.storage.BulkLoad;
+import quarry.meta.storage.FolderHome;
 import quarry.meta.storage.bulk.StoreBuilder;
 
 /**
@@ -194,6 +195,8 @@ public final class LocalCluster implements AutoCloseable {
       String id = shape.id(node);
       String cores =
           node < shape.voters() ? spec.cores.voters() : spec.cores.listener(node - shape.voters());
+      // The folder holds every node, so a copy of it is a whole cluster of its own.
+      FolderHome.forget(folder.data(id));
       String profile = spec.small ? "small" : "node";
       String config = folder.config(id).toString();
       List<String> command =
