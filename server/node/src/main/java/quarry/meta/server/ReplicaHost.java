@@ -27,8 +27,10 @@ import quarry.meta.requests.WritePath;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.loop.PolledLoop;
 import quarry.meta.server.metrics.Latencies;
+import quarry.meta.server.net.NodeProbe;
 import quarry.meta.server.net.PacketLoss;
 import quarry.meta.server.net.PeerNetwork;
+import quarry.meta.server.net.TrialDials;
 import quarry.meta.server.request.JitWarmUp;
 import quarry.meta.server.request.WriteThreads;
 import quarry.meta.server.space.SpaceWatch;
@@ -157,6 +159,7 @@ final class ReplicaHost {
           new ClockRecorder(voter.clocks(), new ClockFile(new Disk(), sizing.storage())));
       Consumer<Boolean> tell = voter::setCpuContended;
       loadWatch.watchContention(contended -> core.execute(() -> tell.accept(contended)));
+      TrialDials.start(new NodeProbe(config.clusterId(), access, bulkLoop), core, voter);
       PacketLoss.watch(peers, core, voter::setLoss);
       Leadership pretence = leadership(voter).pretence(state::appliedIndex, host.clock());
       openParts.keep(new JitWarmUp(state, storage.log(), core, writes, pretence, host.clock()));

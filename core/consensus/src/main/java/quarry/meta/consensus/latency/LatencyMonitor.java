@@ -60,10 +60,17 @@ public final class LatencyMonitor {
    */
   private static final int CONTENDED_WEIGHT = 4;
 
+  /** So many dials in a row must fail, since a brief shortage of descriptors mends itself. */
+  private static final int FAILED_DIALS = 3;
+
+  /** What a voter is charged that takes no new connection: more than any that merely is slow. */
+  private static final long UNDIALABLE_NANOS = SECONDS.toNanos(1);
+
   private static final class Other {
     final RoundTrips trips = new RoundTrips();
     Pong report = Pong.getDefaultInstance();
     long heardNanos;
+    int failedDials;
   }
 
   private record Rival(
@@ -144,6 +151,31 @@ public final class LatencyMonitor {
     report.setShortOfSpace(isShort);
   }
 
+  /** Takes the outcome of a new connection to a voter. It counts only while that voter is heard. */
+  public void onDialled(String id, boolean answered) {
+    Other other = others.get(id);
+    if (other != null) {
+      other.failedDials = answered ? 0 : Math.min(other.failedDials + 1, FAILED_DIALS);
+    }
+  }
+
+  /** Whether most of the other voters that are heard can open no connection to this one. */
+  public boolean isUndialable(String id) {
+    int balance = id.equals(selfId) ? 0 : complaint(report, id);
+    for (Map.Entry<String, Other> other : others.entrySet()) {
+      balance += other.getKey().equals(id) ? 0 : complaint(other.getValue().report, id);
+    }
+    return balance > 0;
+  }
+
+  private static int complaint(PongOrBuilder report, String id) {
+    return report.getUndialableList().contains(id) ? 1 : -1;
+  }
+
+  private long dialCost(String id) {
+    return isUndialable(id) ? UNDIALABLE_NANOS : 0;
+  }
+
   public void onPing(Peer from, Ping ping) {
     send(from, PeerMessage.newBuilder().setPong(report.setPingNanos(ping.getNanos())));
   }
@@ -214,7 +246,14 @@ public final class LatencyMonitor {
         .setSyncNanos(syncs.usual())
         .setApplyNanos(applies.usual())
         .setDecideNanos(decides.usual())
-        .clearOfferNanos();
+        .clearOfferNanos()
+        .clearUndialable();
+    others.forEach(
+        (id, other) -> {
+          if (other.failedDials == FAILED_DIALS) {
+            report.addUndialable(id);
+          }
+        });
     // A leader must be twice as slow as an offer, and so slower than this disk at its worst. That
     // keeps the lead where it is while all disks stall by turns.
     long sync = (syncs.usual() + syncs.tail()) / 2;
@@ -272,11 +311,11 @@ public final class LatencyMonitor {
       return;
     }
     int weight = report.getCpuContended() && !best.cpuContended() ? CONTENDED_WEIGHT : 1;
-    if (slowLeaderRule.shouldGiveWay(weight * own.cost(), best.cost(), hung)) {
+    if (slowLeaderRule.shouldGiveWay(weight * own.cost() + dialCost(selfId), best.cost(), hung)) {
       report.setGaveWayInTerm(status.term()).setProofHeartbeats(slowLeaderRule.nextProof());
       LOG.warn(
           "This leader takes {}, and another would serve better: {}",
-          own.describe(),
+          isUndialable(selfId) ? "no new connection" : own.describe(),
           raft.transferLeadership(best.follower().id()).message());
     }
   }
@@ -287,7 +326,7 @@ public final class LatencyMonitor {
       return Optional.of(
           new Rival(
               follower,
-              other.report.getOfferNanos(),
+              other.report.getOfferNanos() + dialCost(follower.id()),
               other.report.getShortOfSpace(),
               other.report.getCpuContended(),
               clock.nanos() - other.heardNanos > STALE * heartbeatNanos));

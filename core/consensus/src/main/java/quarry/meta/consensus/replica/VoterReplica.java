@@ -146,6 +146,10 @@ public final class VoterReplica extends AbstractReplica {
     String chosen =
         raft.status().followers().stream()
             .filter(follower -> follower.fitToLead() && ids.contains(follower.id()))
+            .filter(
+                follower ->
+                    latencyMonitor.isUndialable(options.self().id())
+                        || !latencyMonitor.isUndialable(follower.id()))
             .min(
                 Comparator.comparing(RaftStatus.FollowerStatus::failedToTakeOver)
                     .thenComparingLong(follower -> -follower.durableIndex()))
@@ -239,6 +243,11 @@ public final class VoterReplica extends AbstractReplica {
   /** Says what share of its packets this machine loses. It affects only who leads and relays. */
   public void setLoss(LossRange loss) {
     latencyMonitor.setLoss(loss);
+  }
+
+  /** Says whether a voter answered a new connection. It affects only who leads. */
+  public void onDialled(String id, boolean answered) {
+    latencyMonitor.onDialled(id, answered);
   }
 
   /** Says whether other programs fill this machine's cores. It affects only who leads. */
