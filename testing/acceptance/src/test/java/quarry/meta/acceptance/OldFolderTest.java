@@ -1,6 +1,8 @@
 package quarry.meta.acceptance;
 
+import quarry.meta.client.UnavailableException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -149,6 +151,99 @@ class OldFolderTest {
     } finally {
       if (copy != null) {
         copy.destroyForcibly().waitFor();
+      }
+      cluster.discard();
+    }
+  }
+
+  @Test
+  void aClientAndAListenerThatKnowOfALaterVoterDoNotFollowTheFoundersImage(@TempDir Path temp)
+      throws Exception {
+    int port = LoopbackPorts.findFree(30);
+    LocalCluster cluster =
+        LocalCluster.start(
+            new ClusterSpec(temp.resolve("c"))
+                .voters(1)
+                .listeners(1)
+                .basePort(port)
+                .small()
+                .withoutLedgerview());
+    String founder = cluster.describe().voters().getFirst().address();
+    String listener = cluster.describe().node("listener-1").address();
+    String second = "127.0.0.1:" + (port + 25);
+    Path home = temp.resolve("c/voter-1");
+    ChildProcess process = cluster.process("voter-1");
+    Process added = null;
+    try (QuarryClient client =
+        QuarryClient.builder(List.of(founder)).timeout(Duration.ofMinutes(1)).build()) {
+      client.createBucket("early");
+      Path mark =
+          StorageOptions.defaultMarkFolder()
+              .resolve(StorageOptions.markName(client.clusterId(), "voter-1"));
+      process.kill();
+      copy(home, temp.resolve("image"));
+      process.restart();
+      JsonMapper json = new JsonMapper();
+      ObjectNode settings = json.readValue(home.resolve("node.json").toFile(), ObjectNode.class);
+      Path config = temp.resolve("node.json");
+      json.writeValue(
+          config.toFile(),
+          settings
+              .put("id", "voter-2")
+              .put("listen", second)
+              .put("advertise", second)
+              .put("dataDir", "second"));
+      added =
+          new ProcessBuilder(Commands.small("node", "--config", config.toString()))
+              .redirectErrorStream(true)
+              .redirectOutput(temp.resolve("output").toFile())
+              .start();
+      cluster.awaitReady();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> client.admin().status(second).getId().equals("voter-2"));
+      Cli.PLAIN.ok("voter", "add", "voter-2", second, "--no-old-images", "--seeds", founder);
+      client.createBucket("late");
+      assertThat(client.at(listener).listBuckets("")).hasSize(2);
+
+      try (QuarryClient informed =
+          QuarryClient.builder(List.of(founder)).timeout(Duration.ofMinutes(1)).build()) {
+        informed.createBucket("later");
+        process.kill();
+        added.destroyForcibly().waitFor();
+        Files.move(home, temp.resolve("own"));
+        Files.move(temp.resolve("image"), home);
+        Files.delete(mark);
+        // The image must not hear the listener's proof before it has elected itself.
+        cluster.process("listener-1").kill();
+        process.restart();
+        cluster.awaitLeader();
+        cluster.process("listener-1").restart();
+        await().atMost(Duration.ofMinutes(1)).until(() -> cluster.status("listener-1") != null);
+
+        assertThatThrownBy(() -> informed.withTimeout(Duration.ofSeconds(5)).createBucket("lost"))
+            .isInstanceOf(UnavailableException.class);
+
+        process.kill();
+        Files.move(home, temp.resolve("image"));
+        Files.move(temp.resolve("own"), home);
+        Files.delete(mark);
+        process.restart();
+        added =
+            new ProcessBuilder(Commands.small("node", "--config", config.toString()))
+                .redirectErrorStream(true)
+                .redirectOutput(temp.resolve("output").toFile())
+                .start();
+        informed.createBucket("last");
+        assertThat(informed.at(listener).listBuckets("")).hasSize(4);
+      } finally {
+        Files.deleteIfExists(
+            mark.resolveSibling(StorageOptions.markName(client.clusterId(), "voter-2")));
+      }
+    } finally {
+      if (added != null) {
+        added.destroyForcibly().waitFor();
       }
       cluster.discard();
     }

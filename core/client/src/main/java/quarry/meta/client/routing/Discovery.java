@@ -125,6 +125,11 @@ final class Discovery {
     return topologies.chosen().nodeAt(address);
   }
 
+  /** The newest promotion that is known to be committed in a history. 0 means the chosen one. */
+  int votersAddedIn(long history) {
+    return topologies.votersAddedIn(history);
+  }
+
   /** How many directories have arrived. */
   long answers() {
     return answers;

@@ -87,7 +87,7 @@ public final class Dispatcher {
     boolean busy = now - submittedAt < IDLE_POLL_NANOS;
     List<Remote> nodes = remotes.all();
     for (Remote remote : nodes) {
-      remote.expect(router.discovery.nodeAt(remote.address), now);
+      remote.expect(router.discovery, now);
       remote.poll(now, hedging.delayNanos());
       busy |= remote.load() > 0;
     }
@@ -387,7 +387,7 @@ public final class Dispatcher {
       if (link.remote.owedReads() == 0) {
         link.remote.window.onConnected();
       }
-      link.remote.expect(router.discovery.nodeAt(link.remote.address), now);
+      link.remote.expect(router.discovery, now);
       advance();
     }
 

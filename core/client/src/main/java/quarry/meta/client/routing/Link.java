@@ -51,6 +51,11 @@ final class Link implements Network.Events {
   private final Observer observer;
   private final Network.Connection connection;
   private String nodeId = "";
+  private long historyId;
+
+  /** As of the greeting, or the greatest number once that no longer matters. */
+  private int votersAdded = Integer.MAX_VALUE;
+
   private boolean open;
   private boolean closed;
   private boolean timedOut;
@@ -80,6 +85,21 @@ final class Link implements Network.Events {
   /** Who answered the greeting. */
   String nodeId() {
     return nodeId;
+  }
+
+  /**
+   * Whether the node greeted without a promotion that is known to be committed. It may be an image
+   * of a smaller cluster. A link that has passed stays good when the cluster grows later, but a new
+   * client may have met the image first.
+   */
+  boolean isOutgrown(Discovery known) {
+    if (votersAdded < known.votersAddedIn(historyId)) {
+      return true;
+    }
+    if (!observer.isNewClient()) {
+      votersAdded = Integer.MAX_VALUE;
+    }
+    return false;
   }
 
   boolean isFull() {
@@ -157,6 +177,12 @@ final class Link implements Network.Events {
       connection.close();
       onClosed(reason);
     }
+  }
+
+  @Override
+  public void onGrowth(long historyId, int votersAdded) {
+    this.historyId = historyId;
+    this.votersAdded = votersAdded;
   }
 
   @Override

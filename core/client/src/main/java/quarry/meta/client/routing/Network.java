@@ -50,6 +50,9 @@ public interface Network {
 
   /** What happens on one connection. */
   interface Events {
+    /** Comes just before {@link #onOpen}, if the node names the newest promotion that it holds. */
+    default void onGrowth(long historyId, int votersAdded) {}
+
     void onOpen(String clusterId, String nodeId);
 
     /** The reply to the request that was sent under this id, whatever id the reply carries. */

@@ -34,6 +34,7 @@ final class Remote {
   private static final long MAX_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(300);
 
   private static final String NO_ANSWER = "no answer";
+  private static final String OUTGROWN = "it lacks a voter that was added, and may be an old image";
   private static final String FULL = "requests are made faster than the connection carries them";
 
   final String address;
@@ -143,13 +144,15 @@ final class Remote {
    * Compares who answered with who should have. A link to another node gets only the calls that
    * name this address, and is closed between them, so that the name is looked up again.
    */
-  void expect(@Nullable String nodeId, long now) {
+  void expect(Discovery known, long now) {
+    String nodeId = known.nodeAt(address);
     wrongNode = false;
     for (int i = links.size() - 1; i >= 0; i--) {
       Link link = links.get(i);
-      if (nodeId != null && link.isOpen() && !link.nodeId().equals(nodeId)) {
+      boolean isAnother = nodeId != null && !link.nodeId().equals(nodeId);
+      if (link.isOpen() && (isAnother || link.isOutgrown(known))) {
         wrongNode = true;
-        problem = "it is " + link.nodeId() + ", not " + nodeId;
+        problem = isAnother ? "it is " + link.nodeId() + ", not " + nodeId : OUTGROWN;
         if (!link.owesReplies() && now - openedAt > WRONG_NODE_NANOS) {
           link.close(problem);
         }

@@ -47,6 +47,10 @@ final class Topologies {
     return chosen;
   }
 
+  int votersAddedIn(long history) {
+    return history == 0 || history == chosenHistory ? chosen.votersAdded() : 0;
+  }
+
   /** The leaders that have been named, in any history. */
   List<String> leaders() {
     return byHistory.values().stream().map(Topology::leader).filter(Objects::nonNull).toList();

@@ -21,6 +21,7 @@ final class Topology {
   private List<String> listeners = List.of();
   private @Nullable String leader;
   private long term;
+  private int votersAdded;
 
   /** Who was said to lead that term. A redirect changes only {@link #leader}. */
   private String termLeader = "";
@@ -53,6 +54,10 @@ final class Topology {
     return voters;
   }
 
+  int votersAdded() {
+    return votersAdded;
+  }
+
   List<String> listeners() {
     return listeners;
   }
@@ -78,6 +83,14 @@ final class Topology {
 
   void learn(String from, Directory directory) {
     onSilent(from);
+    if (directory.hasVotersAdded() && directory.getVotersAdded() < votersAdded) {
+      return; // It lags, or is an image of a smaller cluster, whose terms mean nothing here.
+    }
+    if (directory.getVotersAdded() > votersAdded) {
+      votersAdded = directory.getVotersAdded();
+      leader = null;
+      term = 0;
+    }
     if (directory.getListenersCount() > 0) {
       listeners = addresses(directory.getListenersList());
       owners = directory.getOwners();
@@ -141,6 +154,7 @@ final class Topology {
 
   /** A revoked leader's term may have been made up, and no real leader would ever outrank it. */
   void onRevoked(String address) {
+    votersAdded = 0;
     if (address.equals(leader)) {
       leader = null;
       term = 0;

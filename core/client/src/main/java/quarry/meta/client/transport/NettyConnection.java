@@ -184,6 +184,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
 
   private void open(Welcome welcome) {
     if (!closed && !failIfRevoked()) {
+      if (welcome.hasVotersAdded()) {
+        events.onGrowth(welcome.getHistoryId(), welcome.getVotersAdded());
+      }
       events.onOpen(welcome.getClusterId(), welcome.getNodeId());
     }
   }

@@ -9,6 +9,7 @@ import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 
 /** A restored cluster has lower terms than the one before it had. */
@@ -24,6 +25,43 @@ class RestoredClusterTest {
     for (int i = 0; i < 10; i++) {
       cluster.elect("v1");
     }
+  }
+
+  @Test
+  void aFoundersOldImageAtTheLeadersAddressGetsNoCallFromAClientThatKnowsOfLaterVoters() {
+    cluster.votersAdded = 2;
+    cluster.call(WRITE);
+    cluster.node("v1").kill();
+    ScriptedCluster.Node image = cluster.addLeaderOf(1, "v1", 50);
+    cluster.elect("v3");
+
+    assertThat(cluster.stream(WRITE, 3000, 1)).allMatch(write -> write.from.equals("v3"));
+    List.of("v2", "v3", "l1").forEach(name -> cluster.node(name).kill());
+    cluster.call(WRITE);
+    cluster.call(Request.newBuilder().setStat(Stat.getDefaultInstance()).build());
+
+    assertThat(image.writes).isEmpty();
+    assertThat(image.reads).isEmpty();
+  }
+
+  @Test
+  void aVoterThatGreetedBeforeItCaughtUpIsUsedOnceItHas() {
+    cluster.node("v2").staleDirectory = cluster.directory();
+    cluster.votersAdded = 1;
+    cluster.call(WRITE);
+    cluster.node("v2").staleDirectory = null;
+    cluster.elect("v2");
+
+    assertThat(cluster.call(WRITE).from).isEqualTo("v2");
+  }
+
+  @Test
+  void growthCostsNoConnection() {
+    cluster.stream(WRITE, 10, 1);
+    cluster.votersAdded = 1;
+
+    assertThat(cluster.stream(WRITE, 5000, 1)).allMatch(write -> write.tookMs == 1);
+    assertThat(cluster.node("v1").dials).isEqualTo(1);
   }
 
   @Test

@@ -158,6 +158,7 @@ final class ScriptedCluster implements Network {
   final List<Long> closedSessions = new ArrayList<>();
   @Nullable Reply sessionDenial;
   long historyId;
+  int votersAdded;
   private final ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
   private String leader = "v1";
   private long term = 1;
@@ -191,6 +192,7 @@ final class ScriptedCluster implements Network {
         Directory.newBuilder()
             .setHistoryId(otherHistory)
             .setTerm(otherTerm)
+            .setVotersAdded(0)
             .setLeader(address(name))
             .addVoters(address(name))
             .build();
@@ -212,7 +214,11 @@ final class ScriptedCluster implements Network {
 
   Directory directory() {
     Directory.Builder directory =
-        Directory.newBuilder().setTerm(term).setHistoryId(historyId).setLeader(address(leader));
+        Directory.newBuilder()
+            .setTerm(term)
+            .setHistoryId(historyId)
+            .setLeader(address(leader))
+            .setVotersAdded(votersAdded);
     for (String name : nodes.keySet()) {
       if (name.startsWith("v")) {
         directory.addVoters(address(name));
@@ -307,6 +313,8 @@ final class ScriptedCluster implements Network {
         deliveries.add(events::onQueued);
       }
       if (!node.paused) {
+        Directory belief = node.staleDirectory != null ? node.staleDirectory : directory();
+        deliveries.add(() -> events.onGrowth(belief.getHistoryId(), belief.getVotersAdded()));
         deliveries.add(delayed(node.greetsAfterMs, () -> events.onOpen(node.clusterId, node.name)));
       }
     }

@@ -72,6 +72,16 @@ abstract class AbstractReplica implements Replica {
   }
 
   @Override
+  public int votersAdded() {
+    return parts().growth().votersAdded();
+  }
+
+  @Override
+  public int appliedVotersAdded() {
+    return parts().appliedVotersAdded();
+  }
+
+  @Override
   public long historyId() {
     return parts().fence().historyId();
   }

@@ -48,7 +48,9 @@ public final class ListenerReplica extends AbstractReplica {
 
   @Override
   public void onMessage(Peer from, boolean fromVoter, PeerMessage message) {
-    if (!parts.checks().isDiverged() && parts.fence().admits(from, fromVoter, message)) {
+    if (!parts.checks().isDiverged()
+        && parts.fence().admits(from, fromVoter, message)
+        && parts.growth().admits(from, fromVoter, message)) {
       PeerMessage screened = guard.screen(fromVoter, message);
       if (screened != null) {
         parts.onMessage(from, fromVoter, screened);

@@ -78,6 +78,12 @@ public interface Replica {
   /** The id of its history, even if a crash has kept that from its store; 0 if it has none. */
   long historyId();
 
+  /** The number of the newest promotion of a voter that it holds. Safe on any thread. */
+  int votersAdded();
+
+  /** That of the newest that it has applied, and which is therefore committed. */
+  int appliedVotersAdded();
+
   ReplicaStatus status();
 
   /** The leader, as far as this node has heard. Cheap enough to ask after every poll. */

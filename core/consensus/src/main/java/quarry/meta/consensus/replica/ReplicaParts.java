@@ -31,6 +31,7 @@ final class ReplicaParts {
 
   private final ReplicaSettings settings;
   private final HistoryFence fence;
+  private final GrowthFence growth;
   private final Host host;
   private final LocalProgress progress;
   private final KnownVoters voters;
@@ -57,7 +58,9 @@ final class ReplicaParts {
             applier::held,
             progress::committedHistory,
             position -> HashChain.holds(ports.log(), position));
-    this.host = ports.withTransport(fence);
+    this.growth = new GrowthFence(fence, this::claimsToBeCurrent);
+    growth.update(applier.held().getMembership(), ports.log().membershipEntries());
+    this.host = ports.withTransport(growth);
     this.applier = applier;
     this.voters = voters;
     this.progress = progress;
@@ -80,6 +83,18 @@ final class ReplicaParts {
   /** Every message goes out and comes in through this. */
   HistoryFence fence() {
     return fence;
+  }
+
+  GrowthFence growth() {
+    return growth;
+  }
+
+  int appliedVotersAdded() {
+    return applier.applied().getMembership().getVotersAdded();
+  }
+
+  private boolean claimsToBeCurrent() {
+    return progress.role() == NodeInfo.Role.LEADER || checks.gate().isServing();
   }
 
   ReadChecks checks() {
@@ -139,6 +154,7 @@ final class ReplicaParts {
   /** Other nodes come first, since applying may take this thread. Returns when to poll again. */
   long poll() {
     long now = host.clock().nanos();
+    growth.update(applier.held().getMembership(), host.log().membershipEntries());
     checks.confirm(progress.commitIndex(), applier.applied());
     checks.forEachDueAnswer(tree::onAnswering);
     long treeAt = tree.poll(now);

@@ -21,6 +21,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.consensus.replica.Replica;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
@@ -53,10 +54,16 @@ public final class NativePort {
   private final Welcome welcome;
   private final RequestHandler requests;
   private final PeerNetwork peers;
+  private final Replica replica;
   private final Access access;
 
   public NativePort(
-      String clusterId, String nodeId, RequestHandler requests, PeerNetwork peers, Access access) {
+      String clusterId,
+      String nodeId,
+      RequestHandler requests,
+      PeerNetwork peers,
+      Replica replica,
+      Access access) {
     this.welcome =
         Welcome.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
@@ -70,6 +77,7 @@ public final class NativePort {
             .build();
     this.requests = requests;
     this.peers = peers;
+    this.replica = replica;
     this.access = access;
   }
 
@@ -251,7 +259,13 @@ public final class NativePort {
       } else {
         int known = hello.hasKnownRevocations() ? hello.getKnownRevocations() : Integer.MAX_VALUE;
         RevocationNews news = new RevocationNews(access, known, handlerFor(channel, hello));
-        sendFrame(channel, welcome.toBuilder().setRevocations(news.take()).build());
+        sendFrame(
+            channel,
+            welcome.toBuilder()
+                .setRevocations(news.take())
+                .setVotersAdded(replica.votersAdded())
+                .setHistoryId(replica.gate().historyId())
+                .build());
         channel.pipeline().addLast(new ClientChannel(channel, budget, news));
       }
       // This passes on whatever followed the Hello.

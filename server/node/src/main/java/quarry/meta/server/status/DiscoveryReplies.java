@@ -97,7 +97,10 @@ public final class DiscoveryReplies {
   public Directory directory() {
     ReplicaStatus status = replica.status();
     Directory.Builder directory =
-        Directory.newBuilder().setTerm(status.term()).setHistoryId(replica.gate().historyId());
+        Directory.newBuilder()
+            .setTerm(status.term())
+            .setHistoryId(replica.gate().historyId())
+            .setVotersAdded(replica.appliedVotersAdded());
     if (status.leader() != null) {
       directory.setLeader(addressOf(status.leader()));
     }

@@ -348,7 +348,10 @@ public final class Node {
   private Directory directory() {
     ReplicaStatus status = replica.status();
     Directory.Builder directory =
-        Directory.newBuilder().setTerm(status.term()).setLeader(leaderAddress());
+        Directory.newBuilder()
+            .setTerm(status.term())
+            .setLeader(leaderAddress())
+            .setVotersAdded(replica.appliedVotersAdded());
     status.voters().forEach(voter -> directory.addVoters(address(voter)));
     for (NodeInfo info : servingListeners()) {
       directory.addListeners(

@@ -143,7 +143,12 @@ public final class SimClient {
 
     private void greet(Node at) {
       if (open(at)) {
-        toClient(() -> events.onOpen(Cluster.ID, machine.id()));
+        int votersAdded = at.replica().votersAdded();
+        toClient(
+            () -> {
+              events.onGrowth(0, votersAdded);
+              events.onOpen(Cluster.ID, machine.id());
+            });
       } else {
         reset();
       }
