@@ -28,6 +28,10 @@ final class CopyGuard {
     this.newest = logged.isEmpty() ? applied : HashChain.membershipOf(logged.getLast());
   }
 
+  Membership newest() {
+    return newest;
+  }
+
   /** Calls every address that this voter is known by. */
   void refuseSecondProcess(Access access, EventLoop loop) throws UnusableFolderException {
     Stream<Peer> logged =

@@ -3,6 +3,7 @@ package quarry.meta.server;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -176,6 +177,10 @@ final class FrontEnds {
         Ports.NATIVE, greeting, (pipeline, own) -> nativePort.install(pipeline, own, handshakes));
     host.start(this::afterPoll, dispatcher::wakeReads);
     openParts.keep(new RangeWatch(host, ranges));
+  }
+
+  InetAddress boundAddress() {
+    return ports.host();
   }
 
   /**

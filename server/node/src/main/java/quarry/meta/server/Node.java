@@ -262,10 +262,16 @@ public final class Node {
         openParts.keep(new VoterList(configFile, config, host.core, host.voter));
       }
       LOG.info("{} is listening on {}", config.id(), config.listen());
-      CompletableFuture.anyOf(stopAsked, host.failure(), bootstrap.accepted()).join();
+      AddressWatch address =
+          openParts.keep(new AddressWatch(config.listen(), frontEnds.boundAddress()));
+      CompletableFuture.anyOf(stopAsked, host.failure(), bootstrap.accepted(), address.changed())
+          .join();
       if (host.failure().isDone()) {
         report(host);
         return Optional.of(host.failure().join());
+      }
+      if (address.changed().isDone()) {
+        LOG.info("Reopening, to listen on {}", address.changed().join());
       }
       isFounding = bootstrap.accepted().isDone();
       handOver(host);

@@ -17,6 +17,7 @@ import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.latency.OldRecordWaits;
 import quarry.meta.consensus.raft.RaftOptions;
+import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.consensus.replica.ListenerReplica;
 import quarry.meta.consensus.replica.Replica;
 import quarry.meta.consensus.replica.VoterReplica;
@@ -88,12 +89,12 @@ final class ReplicaHost {
     }
     ApplyThread applier = openParts.keep(new ApplyThread(state, core, this::fail));
     EventLoop bulkLoop = openParts.loops("bulk", 1).next();
+    CopyGuard guard =
+        new CopyGuard(
+            config, applier.stateMetadata().getMembership(), storage.log().membershipEntries());
     if (sizing.isVoter()) {
       FolderHome home = storage.home();
       if (storage.voterStore().disk() != VoterStore.Disk.CURRENT) {
-        CopyGuard guard =
-            new CopyGuard(
-                config, applier.stateMetadata().getMembership(), storage.log().membershipEntries());
         guard.refuseSecondProcess(access, bulkLoop);
         if (!vouching.moved()) {
           guard.refuseMove(
@@ -159,6 +160,9 @@ final class ReplicaHost {
           new ClockRecorder(voter.clocks(), new ClockFile(new Disk(), sizing.storage())));
       Consumer<Boolean> tell = voter::setCpuContended;
       loadWatch.watchContention(contended -> core.execute(() -> tell.accept(contended)));
+      VoterStore disk = storage.voterStore();
+      boolean verified = disk.disk() == VoterStore.Disk.CURRENT && disk.initial().getVerified();
+      peers.retiredMachines().onStart(guard.newest(), verified || vouching.moved());
       TrialDials.start(new NodeProbe(config.clusterId(), access, bulkLoop), core, voter);
       PacketLoss.watch(peers, core, voter::setLoss);
       Leadership pretence = leadership(voter).pretence(state::appliedIndex, host.clock());
@@ -174,6 +178,10 @@ final class ReplicaHost {
     replica.onLoad(load);
     if (replica instanceof VoterReplica watched) {
       watched.setBusy(busy);
+      RaftStatus raft = watched.raftStatus();
+      if (raft != null) {
+        peers.retiredMachines().onStatus(raft.membership(), raft.verified());
+      }
       AutomaticHandover.beginIfClockIsWrong(watched, access);
     }
   }

@@ -18,7 +18,10 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.ClusterFile;
+import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.Commands;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.server.NodeConfig;
 
@@ -100,6 +103,69 @@ class AddressesTest {
 
       cluster.kill("copy");
       cluster.awaitReady(FIRST);
+    }
+  }
+
+  @Test
+  void aRetiredMachineTakesAVotersPlaceOnlyOnceThatIsVouchedFor() throws Exception {
+    try (NamedCluster cluster = new NamedCluster(dir, FIRST)) {
+      Path retired = cluster.folder("retired");
+      List<String> cp =
+          List.of("cp", "-a", cluster.folder("voter-1").toString(), retired.toString());
+      assertThat(cluster.spawn("cp", cp).waitFor()).isZero();
+      startVoters(cluster, FIRST);
+      cluster.kill("voter-1");
+      startAt(cluster, "voter-1", SECOND[0]);
+      awaitVotersAt(cluster, SECOND[0], FIRST[1], FIRST[2]);
+      VOTERS.forEach(cluster::kill);
+      cluster.start("voter-2", FIRST[1]);
+      cluster.start("voter-3", FIRST[2]);
+
+      cluster.spawn("retired", Commands.small("node", "--config", retired + "/node.json"));
+      await()
+          .atMost(PATIENCE)
+          .until(() -> cluster.log("retired").contains("voter-1 has moved from"));
+
+      cluster.kill("retired");
+      cluster.spawn(
+          "retired", Commands.small("node", "--config", retired + "/node.json", "--moved"));
+      cluster.awaitReady(FIRST);
+    }
+  }
+
+  @Test
+  void aRunningVoterListensWhereItsNameNowPoints() throws Exception {
+    try (NamedCluster cluster = new NamedCluster(dir, NAMES)) {
+      for (int i = 0; i < NAMES.length; i++) {
+        cluster.name(NAMES[i], FIRST[i]);
+        cluster.start(VOTERS.get(i), NAMES[i]);
+      }
+      cluster.awaitReady(FIRST);
+
+      cluster.name(NAMES[0], SECOND[0]);
+
+      cluster.awaitReady(SECOND[0]);
+    }
+  }
+
+  @Test
+  void aLocalClusterStartsWithoutAVoterThatWasRemoved() throws Exception {
+    ClusterSpec spec =
+        new ClusterSpec(dir.resolve("local"))
+            .voters(3)
+            .listeners(0)
+            .basePort(LoopbackPorts.findFree(30))
+            .small()
+            .withoutLedgerview();
+    try (LocalCluster first = LocalCluster.start(spec)) {
+      Cli.PLAIN.ok(
+          "voter", "remove", "voter-1", "--seeds", first.describe().node("voter-2").address());
+    }
+    LocalCluster again = LocalCluster.start(spec);
+    try {
+      assertThat(again.awaitLeader().id()).isNotEqualTo("voter-1");
+    } finally {
+      again.discard();
     }
   }
 

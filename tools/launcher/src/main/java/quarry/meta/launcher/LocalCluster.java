@@ -157,7 +157,13 @@ public final class LocalCluster implements AutoCloseable {
   public void awaitReady() throws IOException, InterruptedException {
     for (int node = 0; node < shape.nodes(); node++) {
       ChildProcess child = children.get(node);
-      readiness.awaitNode(child, shape.address(node, 0), folder.data(child.id()), children);
+      boolean isVoter = node < shape.voters();
+      readiness.awaitNode(
+          child,
+          shape.address(node, 0),
+          folder.data(child.id()),
+          children,
+          () -> isVoter && readiness.wasRemoved(child.id(), addresses(shape.voters())));
     }
     ChildProcess mirror = mirror();
     if (mirror != null) {

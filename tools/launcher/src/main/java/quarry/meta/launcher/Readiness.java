@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +64,33 @@ final class Readiness implements AutoCloseable {
         "no voter became the leader within " + Patience.LIMIT.toMinutes() + " minutes");
   }
 
+  /** Whether a voter is missing from the membership of a leader that serves. */
+  boolean wasRemoved(String id, List<String> voters) {
+    return voters.stream()
+        .map(this::status)
+        .filter(Objects::nonNull)
+        .anyMatch(
+            status ->
+                status.getRole().equals("leader")
+                    && status.getReady()
+                    && status.getVotersList().stream()
+                        .noneMatch(voter -> voter.getId().equals(id)));
+  }
+
   /** A node can depend on any other to get ready, so the end of any is a failure. */
-  void awaitNode(ChildProcess node, String address, Path data, List<ChildProcess> all)
+  void awaitNode(
+      ChildProcess node,
+      String address,
+      Path data,
+      List<ChildProcess> all,
+      BooleanSupplier isExcused)
       throws IOException, InterruptedException {
     Patience patience = new Patience(node.id(), InstantSource.system(), show);
     for (NodeStatus status; (status = status(address)) == null || !status.getReady(); ) {
-      if (status != null && isConverting(status)) {
+      if (status != null && isExcused.getAsBoolean()) {
+        show.accept(node.id() + " was removed from the voters, and does not serve.");
+        return;
+      } else if (status != null && isConverting(status)) {
         long bytes = sizeOf(data.resolve("state").toFile());
         patience.onStep("is preparing its store, now of %,d MiB".formatted(bytes >> 20));
       } else if (status != null) {

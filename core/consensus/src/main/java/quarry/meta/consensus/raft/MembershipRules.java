@@ -1,6 +1,7 @@
 package quarry.meta.consensus.raft;
 
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
@@ -11,6 +12,8 @@ import quarry.meta.consensus.wire.Membership;
  * Reconfiguration} decides when to take them.
  */
 final class MembershipRules {
+
+  private static final int MAX_FORMER_ADDRESSES = 4;
 
   private MembershipRules() {}
 
@@ -46,7 +49,20 @@ final class MembershipRules {
             || address.equals(member.getAddress())
             || !member.getStartId().equals(incarnation.getStartId())
         ? membership
-        : Memberships.with(membership, member.toBuilder().setAddress(address).build());
+        : Memberships.with(membership, moved(member, address));
+  }
+
+  private static Member moved(Member member, String address) {
+    List<String> former =
+        Stream.concat(Stream.of(member.getAddress()), member.getFormerAddressesList().stream())
+            .filter(each -> !each.equals(address))
+            .limit(MAX_FORMER_ADDRESSES)
+            .toList();
+    return member.toBuilder()
+        .setAddress(address)
+        .clearFormerAddresses()
+        .addAllFormerAddresses(former)
+        .build();
   }
 
   /** A member without a start id has yet to be named, which supersedes nobody. */

@@ -88,7 +88,7 @@ public final class KnownVoters {
             .setLogTerm(logTerm)
             .setMembershipIndex(membership.getIndex());
     for (Member member : Memberships.voters(membership)) {
-      heard.addVoters(member.toBuilder().clearStartId());
+      heard.addVoters(member.toBuilder().clearStartId().clearFormerAddresses());
     }
     learn(heard.build());
   }

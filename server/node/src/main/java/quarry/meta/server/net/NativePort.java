@@ -228,7 +228,12 @@ public final class NativePort {
       if (objection == null) {
         objection =
             hello.hasPeer()
-                ? peers.admit(context.channel(), caller, peer.getListener(), peer.getProcessId())
+                ? peers.admit(
+                    context.channel(),
+                    caller,
+                    peer.getListener(),
+                    peer.getProcessId(),
+                    peer.getMayBeRetired())
                 : access.admit(context.channel(), null);
       }
       if (objection == null
@@ -248,7 +253,9 @@ public final class NativePort {
       Channel channel = context.channel();
       channel.pipeline().remove(this);
       if (hello.hasPeer()) {
-        sendFrame(channel, welcome);
+        sendFrame(
+            channel,
+            welcome.toBuilder().setMayBeRetired(peers.retiredMachines().mayBeRetired()).build());
         channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES));
         peers.adopt(
             channel,

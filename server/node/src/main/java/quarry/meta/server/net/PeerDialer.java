@@ -27,9 +27,16 @@ final class PeerDialer {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("resolve").daemon().factory());
 
   private final PeerHello introduction;
+  private final RetiredMachines retired;
   private final Access access;
 
-  PeerDialer(String clusterId, Peer self, boolean listener, long processId, Access access) {
+  PeerDialer(
+      String clusterId,
+      Peer self,
+      boolean listener,
+      long processId,
+      RetiredMachines retired,
+      Access access) {
     this.introduction =
         PeerHello.newBuilder()
             .setClusterId(clusterId)
@@ -38,6 +45,7 @@ final class PeerDialer {
             .setListener(listener)
             .setProcessId(processId)
             .build();
+    this.retired = retired;
     this.access = access;
   }
 
@@ -82,6 +90,7 @@ final class PeerDialer {
         .setRelease(Release.CURRENT)
         .setPeer(
             introduction.toBuilder()
+                .setMayBeRetired(retired.mayBeRetired())
                 .setToNodeId(link.peer().id())
                 .setLane(NativePort.LANES.indexOf(link.lane())))
         .build();

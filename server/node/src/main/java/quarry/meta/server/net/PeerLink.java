@@ -228,7 +228,12 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       network.mistaken(peer, welcome.getNodeId());
     } else if (objection.isEmpty()) {
       objection =
-          network.admit(context.channel(), answerer, welcome.getListener(), welcome.getProcessId());
+          network.admit(
+              context.channel(),
+              answerer,
+              welcome.getListener(),
+              welcome.getProcessId(),
+              welcome.getMayBeRetired());
     }
     if (objection != null) {
       warn(objection);

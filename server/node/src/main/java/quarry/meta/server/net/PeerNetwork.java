@@ -48,6 +48,7 @@ public final class PeerNetwork implements Transport {
   private final String selfId;
   private final long processId = new SecureRandom().nextLong() | 1;
   private final VoterProcesses processes = new VoterProcesses();
+  private final RetiredMachines retired = new RetiredMachines();
   private final PeerDialer dialer;
   private final UnnamedReleases unnamedReleases;
   private final AddressBook addresses;
@@ -81,7 +82,7 @@ public final class PeerNetwork implements Transport {
     this.storedLevel = storedLevel;
     this.storeLevel = storeLevel;
     this.selfId = self.id();
-    this.dialer = new PeerDialer(clusterId, self, listener, processId, access);
+    this.dialer = new PeerDialer(clusterId, self, listener, processId, retired, access);
     this.unnamedReleases = new UnnamedReleases(new NodeProbe(clusterId, access, bulkLoop)::greet);
     this.addresses = new AddressBook(voters);
     this.listener = listener;
@@ -138,6 +139,10 @@ public final class PeerNetwork implements Transport {
 
   UnnamedReleases unnamedReleases() {
     return unnamedReleases;
+  }
+
+  public RetiredMachines retiredMachines() {
+    return retired;
   }
 
   long processId() {
@@ -256,8 +261,12 @@ public final class PeerNetwork implements Transport {
   }
 
   /** Returns why a node that has introduced itself is refused, or null. Safe on any thread. */
-  @Nullable String admit(Channel channel, Peer peer, boolean saysListener, long itsProcessId) {
+  @Nullable String admit(
+      Channel channel, Peer peer, boolean saysListener, long itsProcessId, boolean mayBeRetired) {
     String objection = access.admit(channel, peer.id());
+    if (objection == null && mayBeRetired) {
+      objection = retired.objectionTo(peer);
+    }
     return objection == null && !saysListener && access.isVoter(peer.id())
         ? processes.admit(peer, itsProcessId, channel)
         : objection;

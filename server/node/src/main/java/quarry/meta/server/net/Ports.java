@@ -51,6 +51,10 @@ public final class Ports {
     this.budget = budget;
   }
 
+  public InetAddress host() {
+    return host;
+  }
+
   /** Binds one of the ports. The installer is called on the loop of each new connection. */
   public void open(int offset, BiConsumer<ChannelPipeline, ConnectionBudget> installer)
       throws IOException {

@@ -81,14 +81,16 @@ class PeerNetworkTest {
     Peer first = new Peer("voter", "127.0.0.1:2");
     Peer second = new Peer("voter", "127.0.0.1:3");
     EmbeddedChannel link = adopt(network, first);
-    assertThat(network.admit(link, first, false, 1)).isNull();
+    assertThat(network.admit(link, first, false, 1, false)).isNull();
 
-    assertThat(network.admit(new EmbeddedChannel(), second, false, 2))
+    assertThat(network.admit(new EmbeddedChannel(), second, false, 2, false))
         .startsWith("voter is already running at 127.0.0.1:2");
-    assertThat(network.admit(new EmbeddedChannel(), second, true, 2)).as("a listener").isNull();
+    assertThat(network.admit(new EmbeddedChannel(), second, true, 2, false))
+        .as("a listener")
+        .isNull();
     link.close();
-    assertThat(network.admit(new EmbeddedChannel(), second, false, 2)).isNull();
-    assertThat(network.admit(new EmbeddedChannel(), second, false, 2)).isNull();
+    assertThat(network.admit(new EmbeddedChannel(), second, false, 2, false)).isNull();
+    assertThat(network.admit(new EmbeddedChannel(), second, false, 2, false)).isNull();
   }
 
   @Test
@@ -97,15 +99,15 @@ class PeerNetworkTest {
     Peer voter = new Peer("voter", "127.0.0.1:2");
     EmbeddedChannel link = adopt(network, voter);
     link.freezeTime();
-    assertThat(network.admit(link, voter, false, 1)).isNull();
+    assertThat(network.admit(link, voter, false, 1, false)).isNull();
 
     tick(link);
-    assertThat(network.admit(new EmbeddedChannel(), voter, false, 2)).isNotNull();
+    assertThat(network.admit(new EmbeddedChannel(), voter, false, 2, false)).isNotNull();
     tick(link);
-    assertThat(network.admit(new EmbeddedChannel(), voter, false, 2)).isNull();
+    assertThat(network.admit(new EmbeddedChannel(), voter, false, 2, false)).isNull();
 
     assertThat(link.isOpen()).isFalse();
-    assertThat(network.admit(new EmbeddedChannel(), voter, false, 1)).isNotNull();
+    assertThat(network.admit(new EmbeddedChannel(), voter, false, 1, false)).isNotNull();
   }
 
   private static void tick(EmbeddedChannel link) {
