@@ -260,6 +260,8 @@ public final class Node {
               times -> host.core.execute(() -> host.replica.onServiceTimes(times))));
       if (host.voter != null && configFile != null) {
         openParts.keep(new VoterList(configFile, config, host.core, host.voter));
+      } else if (host.voter == null) {
+        openParts.keep(new ContactList(host.storage.contacts(), host.core, host.replica));
       }
       LOG.info("{} is listening on {}", config.id(), config.listen());
       AddressWatch address =

@@ -142,7 +142,10 @@ final class ReplicaHost {
                     vouching.trustDisk(),
                     vouching.discarded()))
             : null;
-    replica = voter != null ? voter : new ListenerReplica(sizing.replica(), host);
+    replica =
+        voter != null
+            ? voter
+            : new ListenerReplica(sizing.replica(storage.contacts().read()), host);
     space =
         openParts.keep(
             new SpaceWatch(

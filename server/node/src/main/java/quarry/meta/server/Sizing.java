@@ -1,5 +1,6 @@
 package quarry.meta.server;
 
+import java.util.List;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -7,6 +8,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.listenerstore.run.StoreLimits;
@@ -113,10 +115,17 @@ final class Sizing {
   }
 
   ReplicaSettings replica() {
+    return replica(List.of());
+  }
+
+  ReplicaSettings replica(List<String> furtherSeeds) {
     return new ReplicaSettings(
         config.self(),
         // Whoever answers at a seed's address will do.
-        config.voters().stream().map(seed -> new Peer("", seed.address())).toList(),
+        Stream.concat(config.voters().stream().map(Peer::address), furtherSeeds.stream())
+            .distinct()
+            .map(seed -> new Peer("", seed))
+            .toList(),
         tuning.logRetentionBytes(),
         Duration.ofMillis(tuning.maxLagMs()),
         tuning.maxChildren(),

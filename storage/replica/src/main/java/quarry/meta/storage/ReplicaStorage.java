@@ -147,6 +147,10 @@ public final class ReplicaStorage implements AutoCloseable {
     return new FolderHome(folder, folder.disk().machineId());
   }
 
+  public ContactsFile contacts() {
+    return new ContactsFile(folder);
+  }
+
   public DiskSpace space() {
     return space;
   }

@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static quarry.meta.acceptance.MixedCluster.PATIENCE;
@@ -24,6 +25,7 @@ import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.NodeAddress;
 import quarry.meta.server.NodeConfig;
+import quarry.meta.storage.Disk;
 
 /** Nodes are known by their ids, wherever they are. */
 @Tag("slow")
@@ -166,6 +168,35 @@ class AddressesTest {
       assertThat(again.awaitLeader().id()).isNotEqualTo("voter-1");
     } finally {
       again.discard();
+    }
+  }
+
+  @Test
+  void aListenerWithNoDataAndADeadSeedFindsTheNodesThatItKnew() throws Exception {
+    try (NamedCluster cluster = new NamedCluster(dir, FIRST)) {
+      startVoters(cluster, FIRST);
+      cluster.startListener("other", "127.0.0.32", cluster.at(FIRST[0]));
+      cluster.startListener("away", "127.0.0.31", cluster.at(FIRST[0]));
+      Path contacts = dir.resolve("away/quarry-meta.contacts");
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(() -> assertThat(contacts).content(ISO_8859_1).contains("127.0.0.32"));
+      cluster.kill("away");
+      // As after a kill during its first copy, neither part names a voter.
+      Disk.deleteTree(dir.resolve("away/log"));
+      Disk.deleteTree(dir.resolve("away/state"));
+      String[] places = FIRST.clone();
+      for (int i = 0; i < VOTERS.size(); i++) {
+        cluster.kill(VOTERS.get(i));
+        places[i] = SECOND[i];
+        startAt(cluster, VOTERS.get(i), SECOND[i]);
+        awaitVotersAt(cluster, places);
+        cluster.awaitReady("127.0.0.32");
+      }
+
+      cluster.startListener("away", "127.0.0.31", cluster.at(FIRST[0]));
+
+      cluster.awaitReady("127.0.0.31");
     }
   }
 
