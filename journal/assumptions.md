@@ -11,8 +11,8 @@ If any reachable machine holds evidence that tells them apart, the row is a bug.
 | Row | The run that looks the same | Verdict | Test |
 |---|---|---|---|
 | [`--trust-disk` on an old copy](bugs/trusted-old-copy-loses-writes.md) | A power cut at the moment of the copy | **A bug while a listener has the write,** and fixed. Otherwise an assumption | `TrustedDisksTest`, `OldFoldersTest` |
-| [An image of a smaller cluster](bugs/founders-image-serves-a-second-cluster.md), or old images of a majority | That cluster after a power cut. The image knows of no later voter to ask | An assumption | `FoundersImageTest`, `OldDisksTest` |
-| [A copied folder beside its original](bugs/copied-voter-runs-beside-original.md) | The original after a reboot | An assumption | `OldFolderTest` |
+| [An image of a smaller cluster](bugs/founders-image-serves-a-second-cluster.md), or old images of a majority | That cluster after a power cut. The image knows of no later voter to ask | **A bug for a client or listener that knows of a later voter,** and fixed. Otherwise an assumption | `FoundersImageTest`, `OldDisksTest` |
+| [A copied folder beside its original](bugs/copied-voter-runs-beside-original.md) | For a cloned disk, the original after a reboot or a move of its volume | **A bug for copied files,** and fixed. Otherwise an assumption | `OldFolderTest` |
 | [A sole voter's last block reads as zeros](bugs/damaged-log-end-passes-for-a-tear.md) | A power cut before that block was written | An assumption. The only copy is gone, whatever the software does | `LogEndTest` |
 | [A late HTTP write](bugs/abandoned-put-overwrites-later-write.md) | A caller that has just sent the same bytes | An assumption. Linearizability lets an unanswered write take effect at any later time | `AbandonedWriteTest`, `PipelinedWritesTest` |
 | [A revoked node acknowledges writes](bugs/clients-believe-revoked-node.md) | A real cluster of one voter, before any revocation | An assumption | `RevokedNodeTest` |

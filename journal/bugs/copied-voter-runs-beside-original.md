@@ -24,18 +24,21 @@ A `move` command that retires the old folder was not built. It cannot serve a di
 
 Independent model-run testing of that found a voter that had moved, and then lost its log, refused for the address in its store. A disk that has lost data is now let in, as an empty one is, also at its later starts, which the first try forgot.
 
+A copy at the original's address, as with a repointed name, was first taken for an assumption. But copied files have other inodes. `FolderHome` records the lock file's inode and time of creation, and the site:
+the machine's id and name, and the path. `--moved` is asked for when both differ. The site alone would stop a rescheduled pod, and the files alone a folder that was restored in place. `up` never asks, since its folder holds the whole cluster.
+
 ## Tests
 
 `CopyGuardTest`, and `OldFolderTest.aSoleVotersCopyStartsElsewhereOnlyOnceTheMoveIsVouchedFor`. The model and the simulator have no addresses that could tell.
-`OldFolderTest.aSoleVoterDoesNotServeOnceACopyHasGoneOnAtItsAddress` is expected to fail.
+`FolderHomeTest` and `OldFolderTest.aCopyAtTheSameAddressTakesNoWriteThatItsOriginalWouldLack` cover copied files. The latter replaces an expected failure whose copy had to take a write.
 
 ## Cost
 
-One flag when a voter changes both address and machine or boot. A reboot at the same address needs none.
+One flag when a voter changes both address and machine or boot, or when its files are copied elsewhere. A reboot at the same address needs none.
 
 ## What remains
 
-A copy that advertises the original's address, such as a name that was repointed, is the original after a reboot in everything that it can see. So is any copy at level 1, where 0.1.0 may have logged
-another address than the voter's own. And the flag can be passed wrongly.
+A clone of the whole disk at the original's address is, in everything that it can see, the original after a reboot or a move of its volume. Copied files go unnoticed at the same path on a machine with the same id and name,
+or if 0.5.0 never ran on the original. And the flag can be passed wrongly.
 
 A voter that starts on an empty folder at a new address is not asked, since no log tells it of the old one.

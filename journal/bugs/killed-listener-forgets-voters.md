@@ -1,7 +1,7 @@
 # A killed listener forgot the voters, and stayed unready while its seeds were down or replaced
 
 - **Kind:** crash or hang
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the core
 - **Cases:** none
 
@@ -21,10 +21,12 @@ A listener seldom syncs its log, so a power cut could still lose that membership
 
 The cost is that sync, and one entry decoded at start. If the voters in its log are all gone, a killed listener now tries each for about 100 ms before its seeds, as one that was stopped cleanly does.
 
+During a first copy neither the log nor the store names a voter. So `ContactList` stores the addresses of the voters and of four listeners, within half a second of a change, and they are further seeds at the next start.
+
 ## Tests
 
-`RestartedListenerTest` has both forms, a power cut under 64 seeds, and a listener that must go by its seed because every voter in its log is gone.
+`AddressesTest.aListenerWithNoDataAndADeadSeedFindsTheNodesThatItKnew`. `RestartedListenerTest` has both forms, a power cut under 64 seeds, and a listener that must go by its seed because every voter in its log is gone.
 
 ## What remains
 
-A listener that [missed the changes](node-that-missed-changes-waits.md) still needs current seeds. So does one that is killed before its log or store names any voter, as during its first copy of a checkpoint.
+A listener needs new seeds if [all of those nodes have gone](node-that-missed-changes-waits.md).

@@ -28,3 +28,7 @@ Letting the voter's roll call pass would let an old, smaller cluster serve. Havi
 ## In 0.4.0
 
 The voter's half went with [the end of support for old programs](../old-releases.md), since no cluster serves at level 1. The listener's half remains.
+
+## In 0.5.0
+
+A listener [also remembers four other listeners](killed-listener-forgets-voters.md), and finds the new voters through any that is left. It still waits if every node that it knew has gone.
