@@ -19,7 +19,7 @@
 
 ## Fix
 
-- A member keeps its last four addresses. `RetiredMachines` refuses a process at one of them, unless it is verified or has `--moved`. Asking every empty voter at a new address for the flag would have burdened an ordinary replacement.
+- A member keeps its last four addresses. `RetiredMachines` refuses a voter that has lost its data at one of them, unless it has `--moved`. A first try refused whole folders too, which kept an original from returning once its copy had gone. Asking every empty voter at a new address for the flag would have burdened an ordinary replacement.
 - `AddressWatch` looks the name up every 2 s. Once it means another address of the machine, the node reopens.
 - `up` does not wait for a voter that a serving leader does not list.
 

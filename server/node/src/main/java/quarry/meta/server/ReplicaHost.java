@@ -164,8 +164,8 @@ final class ReplicaHost {
       Consumer<Boolean> tell = voter::setCpuContended;
       loadWatch.watchContention(contended -> core.execute(() -> tell.accept(contended)));
       VoterStore disk = storage.voterStore();
-      boolean verified = disk.disk() == VoterStore.Disk.CURRENT && disk.initial().getVerified();
-      peers.retiredMachines().onStart(guard.newest(), verified || vouching.moved());
+      boolean lost = disk.disk() == VoterStore.Disk.LOST || disk.initial().getLost();
+      peers.retiredMachines().onStart(guard.newest(), !lost || vouching.moved());
       TrialDials.start(new NodeProbe(config.clusterId(), access, bulkLoop), core, voter);
       PacketLoss.watch(peers, core, voter::setLoss);
       Leadership pretence = leadership(voter).pretence(state::appliedIndex, host.clock());

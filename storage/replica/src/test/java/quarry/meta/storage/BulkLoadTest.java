@@ -1,9 +1,9 @@
 package quarry.meta.storage;
 
-import static org.assertj.core.api.Assertions.catchIOException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;

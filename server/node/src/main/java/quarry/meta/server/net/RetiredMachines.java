@@ -16,7 +16,7 @@ public final class RetiredMachines {
   private volatile boolean mayBeRetired;
 
   /**
-   * Takes what this voter found at its start, and whether its mark or an operator vouches for it.
+   * Takes what this voter found at its start, and whether its data or an operator vouches for it.
    */
   public void onStart(Membership stored, boolean vouchedFor) {
     membership = stored;
