@@ -38,6 +38,21 @@ An older row is not passed over if its file was begun after the key took its pre
 the same file goes on to the present state, the row gives `placedMs` and so dates itself, or it is the cluster's own export.
 We did not store such a row, though the file is later, because inventories lag behind deletes.
 
+## Order between commands
+
+A listing shows that a key had a state at the listing's time, but the record keeps only the object's. So an older file, imported later, could repeat a delete that had been undone.
+Now each bucket has a `ListingMark`: the latest time at which an imported file may have shown more than its records say. A row that wins by its time changes a key only if it or its file is no older than that.
+
+| Option | Verdict |
+|---|---|
+| Store the file's time as `placedMs` | Inventories lag, so true changes would be superseded in silence. Each inventory would also rewrite every record that it confirms |
+| Keep it in the batch's receipt | Only migrations have receipts, and a listing that only confirms a record writes none |
+| A field in the bucket's tracking row | That row goes at a client's first delete, and a leader of 0.4.0 refuses unknown fields |
+| **One tombstone under a reserved key, raised by a delete marker** | Chosen. It adds no message or kind of row. A leader of 0.4.0 keeps it like any marker, so only until `migration finish`, and logs it as the delete of an absent key |
+
+It costs one write for each bucket of an import, and one read for each batch that meets stored keys. The mark covers the whole bucket, so an older file's changes are unsettled even for keys that the listing lacked.
+Files that are imported oldest first never meet it. A command that takes no row leaves it alone, but otherwise an `--as-of` that was too late cannot be taken back. `load` needs no mark, because its files' time is already its records' version.
+
 ## Wrong guesses
 
 - We meant to refuse every recursive `rm` in a migration. But that is how a trial is cleared away. Emptying a whole bucket now ends the migration first, which is as safe.
@@ -48,4 +63,5 @@ We did not store such a row, though the file is later, because inventories lag b
 
 - Outside a migration nothing says who wrote a record, so a backdated put loses to a row that is dated between its two times. Doubting that would refuse every update by a file of changes.
 - A file with no time of its own is believed about its rows' times. A rename in it needs `placedMs`, unless it brings back the stored object.
-- A record does not keep its file's time. An old inventory that is imported after a newer one can repeat a delete that was undone between them.
+- A listing with times is taken as of its start. If a delete is undone while it runs, a log that ends between the two removes the record until the log's next rows come. Doubting that would leave every change during an inventory unsettled.
+- A file need not list a whole bucket, so a key that a newer listing lacks can still come from an older one.

@@ -17,10 +17,11 @@
 - `KeyRows.listedAfter` knows a file only by `asOfMs`, which all of a command's plain files share. `Settlement.returnOfStored` looks only at the winner's file.
 - A record does not keep its file's time.
 
-## Fix of the first two
+## Fix
 
 - An undated row is stored with its file's time. If there is none, the record gets `placedMs` 1, which says that its time is only an upper bound. `Age` proves no order by such a time.
 - `listedAfter` lets a file confirm only its own rows, and those of files with an earlier time. `returnOfStored` also tests each file that is named after the winner's.
+- Each bucket keeps [the time of its latest listing](../import-order.md#order-between-commands). A change from before that time is unsettled.
 
 ## A wrong test
 
@@ -29,7 +30,7 @@ An old file's plain row is then exactly the lost undelete. Where the test demand
 
 ## Tests
 
-`ImportModelTest.anInventoryWithoutTimesHidesNoLaterChange` and `aLogOfDeletesBesideAListingLeavesNoKeyWrongInSilence`. `ImportOrderTest.aRowWithoutATimeHasThatOfItsFile` and the two after it.
+`ImportModelTest.anInventoryWithoutTimesHidesNoLaterChange` and `aLogOfDeletesBesideAListingLeavesNoKeyWrongInSilence`. `filesInAnyOrderNeverTakeAKeyBack` failed for 16 of 20 seeds before the third fix. `ImportOrderTest.aRowWithoutATimeIsFromBetweenItsFilesStartAndItsImport` and the tests after it, and `LoadTest.anOlderListingUndoesNothingThatWasLoaded`.
 
 ## Cost
 
@@ -37,7 +38,7 @@ A log that is split over files settles only if they are named oldest first, with
 
 ## What remains
 
-The third is open, and has only its case. The old inventory's marker is newer than the object, just as the next day's would be, and nothing stored says which file came first.
-Storing each file's time as `placedMs` would order them, but inventories lag, so it would supersede true changes in silence. Below format level 3, and in records of earlier releases, an invented time has no mark.
+A backup does not hold the time of a bucket's latest listing, and a cluster below format level 3 cannot store it. `MigrationTest.aRestoredClusterKnowsItsLatestListing` is expected to fail.
+Below format level 3, and in records of earlier releases, an invented time has no mark.
 
 `load` needs `--as-of` whatever its files are, so it believes their rows' times, as an import without that option does. Doubting them left 24,000 of `LoadTest`'s 148,000 keys out.

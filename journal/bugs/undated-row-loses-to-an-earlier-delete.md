@@ -1,7 +1,7 @@
 # A listing without times loses to a delete from while it ran
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the inputs of imports
 - **Cases:** testing/cases/inputs/undated-row-loses-to-an-earlier-delete
 
@@ -13,6 +13,15 @@ A key was deleted and put again while a listing without times ran. After that li
 
 An undated row gets the time at which its file was begun. The object may be later than that, but `Age` takes the time as exact.
 
-## What remains
+## Fix
 
-A record cannot say that its time is a lower bound. Treating such a file as one with no time would be safe, but would leave every change between the listing and its import unsettled. Listings with times are not affected.
+Such a row raises [the time of the bucket's latest listing](../import-order.md#order-between-commands) to that of the import, by which the listing had ended. Rows from before the listing are still superseded.
+
+## Cost
+
+A change between the start of a listing without times and its import is unsettled, unless its file was begun after that import. Listings with times are not affected.
+
+## Tests
+
+The odd seeds of `ImportModelTest.filesInAnyOrderNeverTakeAKeyBack`. `ImportOrderTest.aRowWithoutATimeHasThatOfItsFile` required that such a delete be applied, which was the bug.
+`aRowWithoutATimeIsFromBetweenItsFilesStartAndItsImport` replaces it. It requires the report, and then the old result once the file is provably later.

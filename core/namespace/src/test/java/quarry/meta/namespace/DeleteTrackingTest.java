@@ -1,5 +1,7 @@
 package quarry.meta.namespace;
 
+import quarry.meta.protocol.wire.DeleteBucket;
+import quarry.meta.protocol.ListingMark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.utf8;
 
@@ -99,6 +101,25 @@ class DeleteTrackingTest {
     finish();
 
     assertThat(state(node)).isEqualTo(State.NO_DELETES);
+  }
+
+  @Test
+  void theListingMarkOnlyRisesAndLastsAsLongAsItsBucket() {
+    node.write(listed(7));
+    node.write(listed(5));
+    assertThat(state(node)).isEqualTo(State.NO_DELETES);
+    node.write(begin());
+    finish();
+    assertThat(read(node, ListingMark.KEY).getTombstones(0).getTimeMs()).isEqualTo(7);
+
+    node.write(listed(9));
+    assertThat(state(node)).isEqualTo(State.UNTRACKED);
+    assertThat(read(node, ListingMark.KEY).getTombstones(0).getTimeMs()).isEqualTo(9);
+
+    node.write(Requests.delete("stored"));
+    node.write(Requests.write().setDeleteBucket(DeleteBucket.getDefaultInstance()));
+    assertThat(read(node, ListingMark.KEY).getTombstones(0).getVersion()).isZero();
+    assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
   }
 
   @Test
@@ -300,6 +321,12 @@ class DeleteTrackingTest {
   private static Write.Builder marker(String key, long timeMs) {
     Write.Builder write = Requests.delete(key);
     write.getDeleteBuilder().setMarkerMs(timeMs);
+    return write;
+  }
+
+  private static Write.Builder listed(long timeMs) {
+    Write.Builder write = marker(ListingMark.KEY, timeMs);
+    write.getDeleteBuilder().setIfAbsent(true);
     return write;
   }
 

@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -32,6 +33,33 @@ class ImportIntoLaterBucketTest {
   private static final BucketUpdate STRANGERS = BucketUpdate.of().owner("stranger");
 
   @TempDir Path dir;
+
+  @Test
+  void revivingGivesNothingToABucketThatIsMadeAgainMeanwhile(SharedCluster cluster)
+      throws IOException {
+    QuarryClient client = cluster.client();
+    String bucket = cluster.newBucket() + "-revived";
+    Observer racer =
+        new Observer() {
+          @Override
+          public void onNotice(String message) {}
+
+          @Override
+          public void onProgress(double fraction, long rows) {
+            client.deleteBucket(bucket);
+            client.createBucket(bucket, STRANGERS);
+          }
+        };
+    ImportOptions revive = new ImportOptions(null, null, UTF_8, null, false, true, 0);
+
+    ImportReport report =
+        new Importer(List.of(exportOf(client, List.of(bucket))), revive, racer)
+            .load(client, dir, false);
+
+    assertThat(ownerOf(client, bucket)).isEqualTo("stranger");
+    assertThat(client.stat(bucket, "secret").object()).isEmpty();
+    assertThat(report.unsettled()).isEqualTo(2);
+  }
 
   @Test
   void aBucketThatIsMadeAgainDuringTheImportGetsNoObject(SharedCluster cluster) throws IOException {

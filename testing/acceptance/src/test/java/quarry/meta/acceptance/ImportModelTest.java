@@ -205,7 +205,7 @@ class ImportModelTest {
     OldStore store = new OldStore(new Random(seed), LONG_AGO_MS);
     store.run(150);
     Path inventory =
-        write(live(store), ".jsonl", event -> plain(event).replaceAll(",\"modifiedMs\":\\d+", ""));
+        write(live(store), ".jsonl", this::undated);
     Object[] asOf = {"--as-of", Instant.ofEpochMilli(store.tick())};
     assertThat(load(List.of(inventory), seed % 2 == 0 ? asOf : new Object[0])).isEmpty();
     int from = store.history.size();
@@ -237,6 +237,55 @@ class ImportModelTest {
 
       assertRightOrReported(store, before, reported);
     }
+  }
+
+  /**
+   * Imports listings and logs of one history in any order, with a command for each. No key may go
+   * back behind a row that an earlier command accepted. With an odd seed, listings have no times,
+   * and the store goes on while they are made.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void filesInAnyOrderNeverTakeAKeyBack(int seed) throws IOException {
+    record Made(Path file, long begunMs, List<Event> rows) {}
+    Random random = new Random(seed);
+    client.createBucket(bucket);
+    OldStore store = new OldStore(random, LONG_AGO_MS);
+    List<Made> files = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      int from = store.history.size();
+      long begunMs = store.tick();
+      store.run(150);
+      List<Event> log = List.copyOf(store.history.subList(from, store.history.size()));
+      files.add(new Made(write(log, ".jsonl", this::withoutData), begunMs, log));
+      store.run(150);
+      if (seed % 2 == 0) {
+        List<Event> all = List.copyOf(store.latest.values());
+        files.add(new Made(write(all, ".jsonl", this::plain), store.tick(), all));
+      } else {
+        files.add(new Made(write(live(store), ".jsonl", this::undated), begunMs, live(store)));
+      }
+    }
+    Collections.shuffle(files, random);
+    Map<String, Event> accepted = new HashMap<>();
+    for (Made made : files) {
+      Map<String, Item> before = records();
+
+      Set<String> reported =
+          load(List.of(made.file), "--as-of", Instant.ofEpochMilli(made.begunMs));
+
+      made.rows.stream()
+          .filter(row -> !reported.contains(row.key()))
+          .forEach(row -> accepted.merge(row.key(), row, (a, b) -> a.timeMs() > b.timeMs() ? a : b));
+      Map<String, Item> after = records();
+      reported.forEach(key -> assertThat(after.get(key)).isEqualTo(before.get(key)));
+      accepted.forEach(
+          (key, row) ->
+              assertThat(listed(after.get(key)))
+                  .as(() -> story(store, key) + " after the file of " + made.begunMs)
+                  .isEqualTo(listed(row.item())));
+    }
+    assertThat(accepted).isNotEmpty();
   }
 
   /** With an odd seed a folder's keys are in two buckets. Otherwise a quota leaves no room. */
@@ -381,6 +430,14 @@ class ImportModelTest {
   /** As a listing has it, with no data and no time of arrival. */
   private String plain(Event event) {
     return json(event, 1, false).replaceAll(",\"(placedMs|location|partCount)\".*", "}");
+  }
+
+  private String undated(Event event) {
+    return plain(event).replaceAll(",\"modifiedMs\":\\d+", "");
+  }
+
+  private String withoutData(Event event) {
+    return json(event, 1, false).replaceAll(",\"(location|partCount)\".*", "}");
   }
 
   private String json(Event event, int unitMs, boolean isPlaced) {

@@ -365,12 +365,42 @@ class ImportOrderTest {
   }
 
   @Test
-  void aRowWithoutATimeHasThatOfItsFile() throws IOException {
+  void aRowWithoutATimeIsFromBetweenItsFilesStartAndItsImport() throws IOException {
     load(csv("a,5,old,,,", "b,5,old,,,"), "--as-of", MARCH);
+    Path changes = csv("a,5,new," + JUNE + ",,", "b,,," + JUNE + ",,true");
 
-    assertThat(load(csv("a,5,new," + JUNE + ",,", "b,,," + JUNE + ",,true")).code()).isZero();
+    assertThat(load(csv("a,5,older," + JANUARY + ",,")).out()).contains("1 superseded");
+    assertThat(load(changes).out()).contains("0 superseded, 2 unsettled");
+    assertThat(stored()).containsExactly("a old STANDARD", "b old STANDARD");
 
+    assertThat(load(changes, "--as-of", Instant.now()).code()).isZero();
     assertThat(stored()).containsExactly("a new STANDARD");
+  }
+
+  @Test
+  void aListingThatChangedNothingStillOutranksAnOlderOneAfterTheMigration() throws IOException {
+    Path listing = csv("a,5,e," + JANUARY + ",,");
+    Path deleted = csv("a,,," + MARCH + ",,true");
+    load(listing, "--as-of", JANUARY);
+    load(listing, "--as-of", JUNE);
+    client.migrations().begin(bucket);
+    client.migrations().finish(bucket);
+
+    assertThat(load(deleted, "--as-of", MARCH).err()).contains("as late as " + JUNE);
+    assertThat(stored()).containsExactly("a e STANDARD");
+
+    assertThat(load(deleted, "--as-of", JUNE.plusSeconds(1)).code()).isZero();
+    assertThat(stored()).isEmpty();
+  }
+
+  @Test
+  void aListingOfOtherKeysInTheSameCommandHoldsNothingUp() throws IOException {
+    load(csv("b,5,e," + JANUARY + ",,"));
+
+    Cli.Run run = load(inventory(JUNE, "STANDARD"), csv("b,,," + MARCH + ",,true"));
+
+    assertThat(run.code()).isZero();
+    assertThat(stored()).containsExactly("a e STANDARD");
   }
 
   @Test

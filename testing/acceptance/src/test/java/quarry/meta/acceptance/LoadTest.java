@@ -79,6 +79,26 @@ class LoadTest {
   }
 
   @Test
+  void anOlderListingUndoesNothingThatWasLoaded() throws Exception {
+    Path dir = temp.resolve("loaded");
+    String header = "bucket,key,size,modified,isDeleteMarker\n";
+    Path newer = Files.writeString(temp.resolve("a.csv"), header + "aaa,k,5,2020-01-01T10:00:30Z,");
+    Path older =
+        Files.writeString(temp.resolve("b.csv"), header + "aaa,k,,2020-03-01T10:00:30Z,true");
+    Cli.PLAIN.ok(load(dir, List.of(newer)));
+    LocalCluster cluster = start(new ClusterSpec(dir).withoutLedgerview());
+    try {
+      Cli cli = new Cli(dir);
+      assertThat(cli.run("import", older, "--as-of=2020-04-01T00:00:00Z", "--state-dir", temp).out())
+          .contains("Imported 0 objects;", "1 unsettled");
+      assertThat(cli.ok("import", older, "--as-of=2026-01-02T00:00:00Z", "--state-dir", temp).out())
+          .contains("1 delete markers");
+    } finally {
+      cluster.discard();
+    }
+  }
+
+  @Test
   void anExportKeepsItsBucketsOwnersAndClasses() throws Exception {
     Path dir = temp.resolve("first");
     Path csv =

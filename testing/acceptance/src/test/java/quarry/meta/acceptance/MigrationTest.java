@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -324,6 +325,27 @@ class MigrationTest {
           .isInstanceOfSatisfying(
               QuarryException.class,
               e -> assertThat(e.code()).isEqualTo(ErrorCode.CURSOR_COMPACTED));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/import-misorders-files-without-times.md", withExceptions = AssertionError.class)
+  void aRestoredClusterKnowsItsLatestListing() throws Exception {
+    load(csv("a,5,e," + JANUARY + ",,"), "--as-of", JANUARY.plusSeconds(300));
+    Path backup = dir.resolve("backup");
+    Path home = dir.resolve("restored");
+    cli.ok("backup", backup);
+    int port = LoopbackPorts.findFree(18);
+    Cli.PLAIN.ok("restore", backup, "--dir", home, "--voters", 1, "--base-port", port);
+    ClusterSpec spec = new ClusterSpec(home).listeners(1).small().withoutLedgerview();
+    try (LocalCluster cluster = LocalCluster.start(spec);
+        QuarryClient restored = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      client = restored;
+      cli = new Cli(home);
+
+      load(csv("a,,," + JANUARY.plusSeconds(100) + ",,true"), "--as-of", JANUARY.plusSeconds(200));
+
+      assertThat(keys()).containsExactly("a");
     }
   }
 

@@ -31,6 +31,7 @@ final class DeletedKeys {
   final OwnExports exports;
   final ForeignRows foreign;
   final DeleteWatch watch;
+  final ListingMarks listings;
 
   /** Whether the cluster's format level has tombstones. */
   final boolean areTracked;
@@ -72,6 +73,7 @@ final class DeletedKeys {
             : new LoggedDeletes(client, firstIndex, buckets, _ -> true);
     this.foreign = new ForeignRows(inputs, options, own, sinceFirstRun);
     this.watch = new DeleteWatch(client.migrations(), this::read);
+    this.listings = new ListingMarks(client, buckets);
     this.streams = Stream.of(own.deletes, sinceFirstRun).filter(Objects::nonNull).toList();
   }
 

@@ -124,6 +124,7 @@ final class ImportWriter {
           counts.add(plan.settled);
           counts.add(plan.ifStored);
           plans.put(bucket, plan);
+          deletes.listings.raise(bucket).join();
         });
     if (!ops.isEmpty()) {
       client.batch(home, ops);
@@ -200,6 +201,13 @@ final class ImportWriter {
   }
 
   private CompletableFuture<Void> send(Job job, Plan plan, int round) {
+    boolean takesRows = !plan.ops.isEmpty() || plan.settled.report().unchanged() > 0;
+    return takesRows
+        ? deletes.listings.raise(job.bucket).thenCompose(_ -> write(job, plan, round))
+        : write(job, plan, round);
+  }
+
+  private CompletableFuture<Void> write(Job job, Plan plan, int round) {
     counted.accept(plan.settled);
     plan.heldBack.forEach(heldBack::add);
     if (plan.ops.isEmpty()) {

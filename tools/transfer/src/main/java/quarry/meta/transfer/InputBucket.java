@@ -20,6 +20,9 @@ final class InputBucket {
   /** Whether a row names a blob, as its location or in a part. */
   boolean namesBlobs;
 
+  /** The latest {@link Row#listedMs} of its rows. */
+  long listedMs;
+
   /** Its own row, if it has one. */
   @Nullable Place row;
 
@@ -49,6 +52,7 @@ final class InputBucket {
   void addObject(Row object) {
     nameIn(object.export());
     hasExportedObjects |= object.export() != null;
+    listedMs = Math.max(listedMs, object.listedMs());
     ObjectRecord record = object.state().record();
     namesBlobs |= !record.getLocation().isEmpty() || record.getPartListCount() > 0;
   }
@@ -57,6 +61,7 @@ final class InputBucket {
     exports.addAll(other.exports);
     namedElsewhere |= other.namedElsewhere;
     hasExportedObjects |= other.hasExportedObjects;
+    listedMs = Math.max(listedMs, other.listedMs);
     namesBlobs |= other.namesBlobs;
   }
 

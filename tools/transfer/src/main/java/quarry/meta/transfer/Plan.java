@@ -65,7 +65,7 @@ final class Plan {
    * all keys need one.
    */
   Plan unseen(List<KeyRows> keys) {
-    keys.forEach(key -> settleFree(key, deletes.watch.tombstoneOf(bucket, key)));
+    keys.forEach(key -> settleFree(key, deletes.watch.tombstoneOf(bucket, key), 0));
     return this;
   }
 
@@ -78,7 +78,7 @@ final class Plan {
       } else if (key.rows().found() && !overwrite && !key.tombstone().getMarker()) {
         settled.superseded(key.rows().rows().size()); // A client has deleted it meanwhile.
       } else {
-        settleFree(key.rows(), key.tombstone());
+        settleFree(key.rows(), key.tombstone(), key.listedMs());
       }
     }
     return this;
@@ -86,7 +86,7 @@ final class Plan {
 
   private void settleStored(StoredKeys.Key key, Present object, Drops drops) {
     KeyState stored = object.state();
-    Settlement settlement = settle(object, key.rows(), key.version());
+    Settlement settlement = settle(object, key.rows(), key.version(), key.listedMs());
     Settlement.Winner winner = settlement.winner();
     if (winner == null) {
       leave(settlement);
@@ -125,12 +125,12 @@ final class Plan {
         && state.record().getEtag().equals(stored.getEtag());
   }
 
-  private void settleFree(KeyRows key, Tombstone tombstone) {
-    Settlement settlement = settle(null, key, 0);
+  private void settleFree(KeyRows key, Tombstone tombstone, long listedMs) {
+    Settlement settlement = settle(null, key, 0, listedMs);
     Settlement.Winner winner = settlement.winner();
     // Rows that end in a delete marker bring nothing back, whatever is known of deletes.
     if (winner == null || !winner.state().deleted()) {
-      settlement = afterDeletes(settlement, key, tombstone);
+      settlement = afterDeletes(settlement, key, tombstone, listedMs);
       winner = settlement.winner();
     }
     if (winner == null) {
@@ -157,7 +157,7 @@ final class Plan {
   }
 
   /** Settles a free key again, over its tombstone, without the rows that may have been deleted. */
-  private Settlement afterDeletes(Settlement ofAll, KeyRows key, Tombstone tombstone) {
+  private Settlement afterDeletes(Settlement ofAll, KeyRows key, Tombstone tombstone, long listedMs) {
     ImportCounts leftOut = new ImportCounts();
     List<Row> rows = new ArrayList<>(key.rows());
     rows.removeIf(row -> !deletes.foreign.admit(bucket, row, tracking, leftOut));
@@ -166,13 +166,13 @@ final class Plan {
       return ofAll;
     }
     boolean heedsIt = rows.stream().anyMatch(deletes.foreign::govern);
-    Settlement ofRest = settle(heedsIt ? deleted : null, new KeyRows(rows, false), 0);
+    Settlement ofRest = settle(heedsIt ? deleted : null, new KeyRows(rows, false), 0, listedMs);
     ofRest.others.add(leftOut);
     return ofRest;
   }
 
   /** Takes the version of the key's record, or 0 if it has none. */
-  private Settlement settle(@Nullable Present stored, KeyRows key, long version) {
+  private Settlement settle(@Nullable Present stored, KeyRows key, long version, long listedMs) {
     Settlement.Evidence evidence =
         new Settlement.Evidence() {
           @Override
@@ -188,6 +188,11 @@ final class Plan {
           @Override
           public boolean isLater(Row row) {
             return deletes.foreign.isFromAfter(row, version, tracking);
+          }
+
+          @Override
+          public long listedMs() {
+            return listedMs;
           }
         };
     return Settlement.of(stored, key, evidence, overwrite);

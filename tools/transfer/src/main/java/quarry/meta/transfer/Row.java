@@ -27,6 +27,22 @@ record Row(Place place, KeyState state, ExportFormat.@Nullable Origin export, Be
     return Age.isInFuture(Instant.ofEpochMilli(timeMs)) ? 0 : timeMs;
   }
 
+  /** The latest time at which the key is known to have had the row's state, or 0. */
+  long knownMs() {
+    return Math.max(state.arrivalMs(), fileMs());
+  }
+
+  /**
+   * How late the key may have taken the row's state, if its record will not show that, or else 0.
+   * An object without a time may have been written at any moment until its file is read.
+   */
+  long listedMs() {
+    if (fileMs() != 0 && !state.dated() && !givesArrival()) {
+      return Math.max(fileMs(), System.currentTimeMillis());
+    }
+    return mayHoldAfter(state.arrivalMs()) ? fileMs() : 0;
+  }
+
   /** Whether there is a sign that the key had the row's state after this time. */
   boolean mayHoldAfter(long timeMs) {
     return export == null

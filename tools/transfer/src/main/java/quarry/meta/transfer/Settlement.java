@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import java.time.Instant;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,6 +41,11 @@ final class Settlement {
     default boolean isLater(Row row) {
       return false;
     }
+
+    /** How late another command's file may have shown the key as it is stored, or 0. */
+    default long listedMs() {
+      return 0;
+    }
   }
 
   /** The row that decides the key, and the state that it gives. */
@@ -58,6 +64,9 @@ final class Settlement {
 
   private @Nullable Present present;
   private @Nullable Winner winner;
+
+  /** The latest time at which a row shows that the key had the winner's state. */
+  private long knownMs;
 
   private Settlement(@Nullable Present stored, Evidence evidence) {
     this.stored = stored;
@@ -129,12 +138,14 @@ final class Settlement {
     }
     others.superseded(winner == null ? 0 : 1);
     winner = new Winner(row, next.state());
+    knownMs = 0;
     advance(row, next);
   }
 
   /** A row ends the doubts before it, unless it leaves the key with data that it does not name. */
   private void advance(Row row, Present next) {
     present = next;
+    knownMs = Math.max(knownMs, row.knownMs());
     while (!doubts.isEmpty()
         && (row.state().hasData() || !next.state().hasData())
         && Age.ofArrival(row.state(), doubts.getFirst().row.state()) == Age.NEWER) {
@@ -155,12 +166,30 @@ final class Settlement {
     }
     String remedy = stored != null && stored.state().deleted() ? OwnExports.REMEDY : "";
     doubts.forEach(doubt -> others.unsettled(doubt.row.place(), doubt.reason + remedy));
-    if (winner != null && (!doubts.isEmpty() || isUndated(winner))) {
-      others.unsettled(
-          winner.row.place(),
-          doubts.isEmpty() ? UNDATED_CHANGE : "another row of the key is unsettled");
+    String reason = winner == null ? null : objectionTo(winner);
+    if (winner != null && reason != null) {
+      others.unsettled(winner.row.place(), reason);
       winner = null;
     }
+  }
+
+  private @Nullable String objectionTo(Winner change) {
+    if (!doubts.isEmpty()) {
+      return "another row of the key is unsettled";
+    } else if (mayPredateListing(change)) {
+      return ("a listing that was imported earlier may show the key as late as %s, which is after this row"
+          + " and its file; if the row is still right, give it the present time as placedMs").formatted(Instant.ofEpochMilli(evidence.listedMs()));
+    }
+    return isUndated(change) ? UNDATED_CHANGE : null;
+  }
+
+  /** Whether it wins by its time, though the key may have come back to the stored state since. */
+  private boolean mayPredateListing(Winner change) {
+    return stored != null
+        && knownMs < evidence.listedMs()
+        && Age.ofArrival(change.state, stored.state()) == Age.NEWER
+        && !(stored.state().deleted() && change.state.deleted())
+        && !change.state.equals(stored.state().timedAs(change.state));
   }
 
   /**

@@ -1,5 +1,7 @@
 package quarry.meta.transfer;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +28,9 @@ final class StoredKeys {
    *
    * @param object null if the key is free
    * @param version of that object
+   * @param listedMs see {@link Settlement.Evidence#listedMs}
    */
-  record Key(KeyRows rows, @Nullable Present object, long version, Tombstone tombstone) {
+  record Key(KeyRows rows, @Nullable Present object, long version, Tombstone tombstone, long listedMs) {
     boolean isClients() {
       return object != null && object.writer() == Present.Writer.CLIENT;
     }
@@ -42,6 +45,7 @@ final class StoredKeys {
 
   private final QuarryClient client;
   private final DeletedKeys deletes;
+  private final Map<String, Long> createdMs = new ConcurrentHashMap<>();
 
   StoredKeys(QuarryClient client, DeletedKeys deletes) {
     this.client = client;
@@ -55,6 +59,7 @@ final class StoredKeys {
     Tombstones deleted = deletes.read(bucket, names).join();
     DeleteTracking tracking = deleted.getTracking();
     Set<Long> imported = importedVersions(bucket, objects, tracking);
+    long listedMs = deletes.areTracked ? deletes.listings.ofOthers(bucket) : 0;
     List<Key> found = new ArrayList<>();
     boolean hasBlobs = false;
     for (int i = 0; i < keys.size(); i++) {
@@ -62,20 +67,30 @@ final class StoredKeys {
       Tombstone tombstone =
           deletes.areTracked ? deleted.getTombstones(i) : Tombstone.getDefaultInstance();
       if (objects.get(i).isEmpty()) {
-        found.add(new Key(key, null, 0, tombstone));
+        found.add(new Key(key, null, 0, tombstone, listedMs));
         continue;
       }
       ObjectRecord record = withParts(bucket, key, objects.get(i).get().record());
       long version = record.getVersion();
       Present object = Present.ofRecord(key.key(), record, tracking, imported.contains(version));
       hasBlobs |= object.state().hasBlobs();
-      found.add(new Key(key.asFound(), object, version, tombstone));
+      long ownListedMs = Math.max(listedMs, loadedMs(bucket, version));
+      found.add(new Key(key.asFound(), object, version, tombstone, ownListedMs));
     }
     // Below the format level of tombstones, no bucket counts blobs.
     return new Found(
         found,
         tracking,
         hasBlobs && deletes.areTracked && client.describeBucket(bucket).value().countsBlobs());
+  }
+
+  /** {@link FileLoad} leaves no mark, but its files' time is its records' version, and buckets'. */
+  private long loadedMs(String bucket, long version) {
+    long timeMs =
+        createdMs.computeIfAbsent(
+            bucket,
+            name -> client.statBucket(name).map(found -> found.created().toEpochMilli()).orElse(0L));
+    return version == timeMs ? timeMs : 0;
   }
 
   private Set<Long> importedVersions(

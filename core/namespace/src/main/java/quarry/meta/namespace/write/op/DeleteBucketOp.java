@@ -33,6 +33,7 @@ final class DeleteBucketOp implements WriteOp {
   public void declare(ReadSet reads) {
     reads.exclusive(bucket);
     deletes.declare(reads);
+    reads.unlocked(deletes.listingMark());
     attachments.declareAll(reads);
   }
 

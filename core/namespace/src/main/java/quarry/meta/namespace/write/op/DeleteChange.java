@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write.op;
 
+import quarry.meta.protocol.ListingMark;
 import com.google.protobuf.ByteString;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
@@ -34,6 +35,9 @@ final class DeleteChange implements ObjectChange {
     byte[] old = txn.get(key);
     if (delete.getIfAbsent() && old != null) {
       return ErrorCode.PRECONDITION_FAILED;
+    } else if (ListingMark.isRaisedBy(delete)) {
+      deletes.onListed(txn, version, delete.getMarkerMs());
+      return ErrorCode.OK;
     }
     ErrorCode error =
         Conditions.check(

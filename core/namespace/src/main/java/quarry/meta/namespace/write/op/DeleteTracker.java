@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write.op;
 
+import quarry.meta.protocol.ListingMark;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.namespace.codec.RowKey;
@@ -52,6 +53,7 @@ final class DeleteTracker {
         && !RemovedBuckets.mayInclude(txn.settings(), bucket)) {
       txn.setSettings(RemovedBuckets.with(txn.settings(), bucket));
     }
+    txn.delete(listingMark());
     txn.delete(row);
   }
 
@@ -68,6 +70,21 @@ final class DeleteTracker {
   void onAbsentKeyDeleted(Transaction txn, ByteString key) {
     if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel())) {
       txn.delete(TombstoneRows.absentDeleteKey(bucket, key));
+    }
+  }
+
+  /** Returns the row of the bucket's {@link ListingMark}. */
+  RowKey listingMark() {
+    return TombstoneRows.key(bucket, ListingMark.KEY_BYTES);
+  }
+
+  /** Raises that mark, which says nothing of deletes. */
+  void onListed(Transaction txn, long version, long timeMs) {
+    if (tombstone(txn, ListingMark.KEY_BYTES).getTimeMs() < timeMs) {
+      putTombstone(
+          txn,
+          ListingMark.KEY_BYTES,
+          Tombstone.newBuilder().setVersion(version).setTimeMs(timeMs).setMarker(true));
     }
   }
 

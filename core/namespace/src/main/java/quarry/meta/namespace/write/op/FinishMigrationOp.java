@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write.op;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.util.NavigableSet;
 import quarry.meta.namespace.codec.Outcome;
@@ -40,7 +41,7 @@ final class FinishMigrationOp implements WriteOp {
     NavigableSet<RowKey> found = txn.range(tombstones, Limits.BATCH_KEYS).navigableKeySet();
     // In every step, since another migration may have begun after the first.
     deletes.finish(txn);
-    found.forEach(txn::delete);
+    found.stream().filter(Predicate.not(deletes.listingMark()::equals)).forEach(txn::delete);
     long resumeAt =
         found.size() < Limits.BATCH_KEYS
             ? 0
