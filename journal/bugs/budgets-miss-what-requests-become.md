@@ -16,7 +16,7 @@ Listeners with small heaps exited with `OutOfMemoryError` under valid requests. 
 - `PlainAnswers` limits pages in their grouped form, and `LoopReader` lets 8,192 reads wait, whatever the heap.
 - Each pinned page of buckets replays the whole `UsageJournal`.
 - ListBuckets' XML, forwarded `previous` records and a pin's settings are not reserved before they are made.
-- `Exporter` held every bucket's settings at once. That is fixed: `BucketSpool` keeps them on the disk. `import` still holds them all.
+- `Exporter` held every bucket's settings at once. That is fixed: `BucketSpool` keeps them on the disk. So did `import`, which now has `ConfigSpool`, as `CommandHeapTest` shows.
 
 ## Fix
 
@@ -52,7 +52,7 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 
 ## What remains
 
-- `import` holds every bucket's settings at once.
+- `load` holds every bucket's settings at once.
 - As in 0.4.0, a batch whose `previous` records exceed the whole budget for replies takes effect and loses its connection.
 - `FloodsTest` uses only the native port, one shape at a time. Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB.
 - `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.

@@ -34,4 +34,8 @@ Those keys are read twice, and written one batch at a time. No position is saved
 ## What remains
 
 `--blobs-kept` still vouches for the rest: the two rows of a rename in separate commands, a new holder whose row is unsettled,
-and a command that holds back more than 64 MiB, which it then writes early.
+and a command that holds back more than 64 MiB, which it then writes early. `ImportModelTest.aRenameThatIsSplitBetweenCommandsFreesNoLiveBlob` is expected to fail. Three cures were weighed, and none was built:
+
+- The second command could leave a row unsettled if the stream has freed its blob. The migration could then never store that live object.
+- The leader could announce nothing for an import's writes. Every blob that an import really drops would then be reported never, and not once.
+- The leader could hold those announcements until `migration finish`. That is the full cure. But parts are freed later, from a row that has no room for such a flag, and backups must carry what is held, so it needs a format level.

@@ -23,11 +23,12 @@
 - A file from elsewhere gives no properties to such a bucket unless the bucket's deletes are tracked, which they are not after a removal.
 - Quotas are set last, and only if the bucket is still the one that the import found or made.
 
-Testing of that fix found three more ways into a later bucket of the name:
+Testing of that fix found four more ways into a later bucket of the name:
 
 - The bucket was removed and made again while the import ran, which a SIGSTOP of `import` shows. Removals were looked for only at the start. Now each row is checked against them, as against its key's deletes.
 - Somebody took the name after the import had found it free, and the import took `BucketAlreadyExists` for success. Now it checks such a bucket like one that it found.
 - `--revive`, which vouches only for the data, skipped the comparison of properties, so the later bucket got the objects and the old owner. Now an own export is compared with it too.
+- With `--revive` the import does not follow the log, so it missed a bucket that was made again while it ran. Now it tracks deletes there too, checks the bucket before each chunk, and makes each put of an own export conditional on that tracking, which a removal ends.
 
 ## Tests
 
@@ -36,7 +37,8 @@ Testing of that fix found three more ways into a later bucket of the name:
 ## Cost
 
 A bucket that is removed and made again needs a migration before an import, even if it never had a key. The filter of removed names fills sooner. An import reads each existing bucket's properties once more.
+`--revive` of an own export may begin and finish a migration. A bucket's first delete during a chunk leaves the rest of that chunk for another run.
 
 ## What remains
 
-A removal under a leader of 0.4.0 is not noted if no key was ever deleted from the bucket. With `--revive` the import does not follow the log, so it misses a bucket that is removed and made again while it runs.
+A removal under a leader of 0.4.0 is not noted if no key was ever deleted from the bucket.

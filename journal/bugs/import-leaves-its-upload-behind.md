@@ -20,6 +20,7 @@ Such a row goes through an upload. A refusal aborted it, and the leader frees an
 - The upload's content type holds a hash of the row's parts. `SteppedPut` goes on with an open upload that has this mark, also when the whole put was refused for the quota.
 - Before an abort, it replaces each part with an empty one. Those writes report the blobs, so none is reported after the import.
 - An upload that has gone counts as a race, since two imports of one row now share it.
+- A later import that leaves the row out ends its upload too. That frees blobs, so without `--blobs-kept` it only names the upload.
 
 ## Rejected
 
@@ -31,7 +32,7 @@ A refused row takes a second write for each part.
 
 ## What remains
 
-The upload of a killed import stays open if no later import tries to store its row. `upload list` shows it. The blobs of parts without bytes are still reported after an abort.
+The upload of a killed import stays open until its file is imported again. `upload list` shows it. If no part has any bytes, their blobs are still reported after an abort.
 
 ## Tests
 

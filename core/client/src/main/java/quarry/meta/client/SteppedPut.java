@@ -3,6 +3,7 @@ package quarry.meta.client;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -77,16 +78,23 @@ final class SteppedPut {
   /**
    * An abort reports blobs as free some time later, when the import may have ended and a collector
    * heeds that again. So the parts first give up their blobs. Each also loses its size, so that no
-   * put of another import can take the upload then.
+   * put of another import can take the upload then. Parts without bytes follow once that is so.
    */
-  private void discard(Upload upload) {
+  void discard(Upload upload) {
+    if (put.getRecord().getSize() > 0) {
+      empty(upload, part -> part.getSize() > 0);
+      empty(upload, part -> part.getSize() == 0);
+    }
+    uploads.abort(upload);
+  }
+
+  private void empty(Upload upload, Predicate<Part> which) {
     store(
         upload,
         parts.stream()
-            .filter(part -> part.getSize() > 0)
+            .filter(which)
             .map(part -> Part.newBuilder().setNumber(part.getNumber()).build())
             .toList());
-    uploads.abort(upload);
   }
 
   private void store(Upload upload, List<Part> all) {

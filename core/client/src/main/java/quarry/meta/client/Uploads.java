@@ -70,6 +70,15 @@ public final class Uploads {
     return new SteppedPut(scope, bucket, put.wire).findUpload() != null;
   }
 
+  /** Ends that upload, if there is one. Its blobs are reported as free before this returns. */
+  public void discardSteps(String bucket, PutOp put) {
+    SteppedPut steps = new SteppedPut(scope, bucket, put.wire);
+    Upload left = steps.findUpload();
+    if (left != null) {
+      steps.discard(left);
+    }
+  }
+
   static Write.Builder partWrite(Upload upload, Part part) {
     return WriteCalls.to(upload.bucket())
         .setPutPart(

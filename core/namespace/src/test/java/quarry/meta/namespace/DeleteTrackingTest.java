@@ -1,7 +1,5 @@
 package quarry.meta.namespace;
 
-import quarry.meta.protocol.wire.DeleteBucket;
-import quarry.meta.protocol.ListingMark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.utf8;
 
@@ -19,10 +17,12 @@ import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.DeleteBucket;
 import quarry.meta.protocol.wire.DeleteTracking.State;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.FinishMigration;

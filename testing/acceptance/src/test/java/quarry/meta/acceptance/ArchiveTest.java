@@ -12,12 +12,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.Archive;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ObjectInfo;
@@ -41,15 +44,19 @@ class ArchiveTest {
     archivers.forEach(archiver -> archiver.destroyForcibly().onExit().join());
   }
 
-  @Test
-  void theRunbookUndoesAMassDeleteInOneBucketOfALiveCluster(SharedCluster cluster)
+  /** Release 0.3.0 restored objects that share a location without being told to. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRunbookUndoesAMassDeleteInOneBucketOfALiveCluster(boolean share, SharedCluster cluster)
       throws Exception {
+    Function<String, ByteString> location = key -> share ? BODY : locationOf(key);
     QuarryClient client = cluster.client();
     String bucket = cluster.newBucket();
     String other = cluster.newBucket();
     List<String> keys = IntStream.range(0, 900).mapToObj(i -> "part-" + i).toList();
     client.batch(
-        bucket, keys.stream().map(key -> PutOp.of(key, 1, "e").location(locationOf(key))).toList());
+        bucket,
+        keys.stream().map(key -> PutOp.of(key, 1, "e").location(location.apply(key))).toList());
     archive(cluster.dir());
     awaitArchived(client);
     client.put(bucket, PutOp.of("_SUCCESS", 4, "x").body(BODY).metadata("a", "b"));
@@ -87,6 +94,11 @@ class ArchiveTest {
         // An application writes one of the keys again, too late for the export to know.
         client.put(bucket, PutOp.of("part-7", 77, "newer"));
         words.addAll(List.of("--dir", cluster.dir(), "--state-dir", temp));
+      } else if (share && words.contains("--deleted")) {
+        Cli.Run refused = Cli.PLAIN.run(words.toArray());
+        assertThat(refused.code()).isNotZero();
+        assertThat(refused.err()).contains("--shared-locations keep");
+        words.add("--shared-locations=keep");
       }
       Cli.PLAIN.ok(words.toArray());
     }
@@ -97,7 +109,7 @@ class ArchiveTest {
         .isEqualTo(lessVersions(before, untouched));
     assertThat(client.stat(bucket, "_SUCCESS").object().orElseThrow().body()).contains(BODY);
     assertThat(client.stat(bucket, "part-0").object().orElseThrow().location())
-        .isEqualTo(locationOf("part-0"));
+        .isEqualTo(location.apply("part-0"));
     assertThat(client.stat(bucket, "part-7").object().orElseThrow().size()).isEqualTo(77);
     assertThat(client.stat(bucket, "renamed").object()).isEmpty();
     assertThat(client.stat(bucket, "expired").object()).isEmpty();

@@ -81,6 +81,35 @@ class CommandHeapTest {
     }
   }
 
+  @Test
+  void bucketsSettingsMayOutgrowTheHeap() throws Exception {
+    String policy = "cG9s".repeat(5000);
+    try (Writer file = Files.newBufferedWriter(dir.resolve("k.jsonl"))) {
+      file.write(
+          "{\"format\":\"quarry-meta-export\",\"version\":1,\"clusterId\":\"c\",\"index\":1}\n");
+      for (int i = 0; i < 4000; i++) {
+        file.write(
+            """
+            {"bucket":"b-%d","createdMs":1000,"bucketConfig":{"settings":{"a":"%s","b":"%s"}}}
+            """
+                .formatted(i, policy, policy));
+      }
+      file.write("{\"end\":\"quarry-meta-export\",\"rows\":4000}\n");
+    }
+    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0).small();
+    try (LocalCluster cluster =
+            LocalCluster.start(spec.withoutLedgerview().jvmFlags(_ -> List.of("-Xmx1g")));
+        QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      for (String round : List.of("makes the buckets", "finds them")) {
+        assertThat(run("command", "-Xmx96m", "import", "k.jsonl", "--dir=c"))
+            .as(() -> round + errors())
+            .isZero();
+      }
+      assertThat(client.describeBucket("b-3999").value().toRecord().getSettingsMap())
+          .containsEntry("b", ByteString.copyFromUtf8("pol".repeat(5000)));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"command", "ledgerview", "load"})
   void anExhaustedHeapGivesNoCodeThatSaysWhatHappened(String profile) throws Exception {

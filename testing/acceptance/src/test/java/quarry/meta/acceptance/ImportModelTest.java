@@ -30,9 +30,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.acceptance.OldStore.Event;
 import quarry.meta.acceptance.OldStore.Item;
 import quarry.meta.client.BucketUpdate;
@@ -204,8 +206,7 @@ class ImportModelTest {
     client.createBucket(bucket);
     OldStore store = new OldStore(new Random(seed), LONG_AGO_MS);
     store.run(150);
-    Path inventory =
-        write(live(store), ".jsonl", this::undated);
+    Path inventory = write(live(store), ".jsonl", this::undated);
     Object[] asOf = {"--as-of", Instant.ofEpochMilli(store.tick())};
     assertThat(load(List.of(inventory), seed % 2 == 0 ? asOf : new Object[0])).isEmpty();
     int from = store.history.size();
@@ -276,7 +277,8 @@ class ImportModelTest {
 
       made.rows.stream()
           .filter(row -> !reported.contains(row.key()))
-          .forEach(row -> accepted.merge(row.key(), row, (a, b) -> a.timeMs() > b.timeMs() ? a : b));
+          .forEach(
+              row -> accepted.merge(row.key(), row, (a, b) -> a.timeMs() > b.timeMs() ? a : b));
       Map<String, Item> after = records();
       reported.forEach(key -> assertThat(after.get(key)).isEqualTo(before.get(key)));
       accepted.forEach(
@@ -318,6 +320,26 @@ class ImportModelTest {
     }
     assertThat(records().values().stream().flatMap(item -> item.blobs().stream()))
         .doesNotContainAnyElementsOf(freed(stream));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-frees-a-renamed-objects-blob.md",
+      withExceptions = AssertionError.class)
+  void aRenameThatIsSplitBetweenCommandsFreesNoLiveBlob() throws IOException {
+    client.createBucket(bucket, BucketUpdate.of().countBlobs(true));
+    Instant since = client.migrations().begin(bucket);
+    ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
+    Item item = new Item("e", LONG_AGO_MS + 1, "STANDARD", List.of("blob"));
+    for (Event event :
+        List.of(
+            new Event("old", item, LONG_AGO_MS + 1),
+            new Event("old", null, LONG_AGO_MS + 3),
+            new Event("new", item, LONG_AGO_MS + 3))) {
+      load(List.of(lines(List.of(event), 1, Set.of())), "--as-of", since, "--blobs-kept");
+    }
+
+    assertThat(freed(stream)).doesNotContain("blob");
   }
 
   private void assertRightOrReported(

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +29,7 @@ import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.PartPage;
 
 /** An import's put of more parts than one write holds leaves nothing behind if it is cut short. */
 @Timeout(300)
@@ -52,6 +54,29 @@ class LargePutTest {
   void stop() throws Exception {
     client.close();
     cluster.discard();
+  }
+
+  @Test
+  void theUploadOfAKilledImportEndsIfItsRowIsNoLongerStored() throws Exception {
+    client.uploads().putInSteps(BUCKET, putOf(1001));
+    List<Part> parts =
+        client.uploads().parts(BUCKET, "talk").getPartsList().stream()
+            .map(part -> part.toBuilder().clearOffset().build())
+            .toList();
+    Cli cli = new Cli(dir.resolve("c"));
+    Path file = dir.resolve("all.jsonl");
+    cli.ok("export", file);
+    client.put(BUCKET, PutOp.of("talk", 1, "a client's"));
+    UUID hash =
+        UUID.nameUUIDFromBytes(PartPage.newBuilder().addAllParts(parts).build().toByteArray());
+    String mark = "application/x-quarry-meta-import; parts=" + hash;
+    client.uploads().begin(BUCKET, PutOp.of("talk", 0, "").contentType(mark));
+
+    assertThat(cli.ok("import", file, "--blobs-kept", "--state-dir", dir).out())
+        .contains("1 superseded");
+
+    assertThat(uploads()).isEmpty();
+    assertThat(client.stat(BUCKET, "talk").object().orElseThrow().etag()).isEqualTo("a client's");
   }
 
   @Test

@@ -89,7 +89,8 @@ class LoadTest {
     LocalCluster cluster = start(new ClusterSpec(dir).withoutLedgerview());
     try {
       Cli cli = new Cli(dir);
-      assertThat(cli.run("import", older, "--as-of=2020-04-01T00:00:00Z", "--state-dir", temp).out())
+      assertThat(
+              cli.run("import", older, "--as-of=2020-04-01T00:00:00Z", "--state-dir", temp).out())
           .contains("Imported 0 objects;", "1 unsettled");
       assertThat(cli.ok("import", older, "--as-of=2026-01-02T00:00:00Z", "--state-dir", temp).out())
           .contains("1 delete markers");

@@ -1,6 +1,5 @@
 package quarry.meta.acceptance;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.DeleteOp;
@@ -329,7 +329,9 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/import-misorders-files-without-times.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/import-misorders-files-without-times.md",
+      withExceptions = AssertionError.class)
   void aRestoredClusterKnowsItsLatestListing() throws Exception {
     load(csv("a,5,e," + JANUARY + ",,"), "--as-of", JANUARY.plusSeconds(300));
     Path backup = dir.resolve("backup");

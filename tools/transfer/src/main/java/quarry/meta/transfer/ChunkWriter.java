@@ -1,5 +1,8 @@
 package quarry.meta.transfer;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +22,6 @@ import quarry.meta.client.OutcomeUnknownException;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.UpdateBucket;
 
@@ -32,6 +34,9 @@ final class ChunkWriter {
   private static final int ROWS_IN_FLIGHT = 32_000;
 
   private static final int MIN_REQUEST_COST = 8;
+
+  /** So many bytes of a bucket's settings count as a row. */
+  private static final int ROW_BYTES = 256;
 
   /** Keeps these reads within what a node queues for its workers. */
   private static final int BUCKET_READ_COST = 250;
@@ -91,7 +96,7 @@ final class ChunkWriter {
     buckets.forEach(
         (name, bucket) -> {
           if (bucket.row != null && !deletedBuckets.containsKey(name)) {
-            makeBucket(name, bucket.createdMs, bucket.config);
+            makeBucket(name, bucket.createdMs, bucket.config());
           }
         });
     awaitAll();
@@ -104,8 +109,8 @@ final class ChunkWriter {
           String objection = deletedBuckets.get(name);
           if (objection != null && bucket.row != null) {
             leftOut.unsettled(bucket.row, objection);
-          } else if (objection == null && BucketConfigs.shares(bucket.config)) {
-            start(BUCKET_READ_COST, () -> configs.prepareSharing(name, bucket.config));
+          } else if (objection == null && BucketConfigs.shares(bucket.config())) {
+            start(BUCKET_READ_COST, () -> configs.prepareSharing(name, bucket.config()));
           }
         });
     awaitAll();
@@ -118,7 +123,7 @@ final class ChunkWriter {
           if (bucket.namesBlobs && !deletedBuckets.containsKey(name)) {
             start(
                 BUCKET_READ_COST,
-                () -> configs.requireUncounted(name, knownBuckets.contains(name), bucket.config));
+                () -> configs.requireUncounted(name, knownBuckets.contains(name), bucket.config()));
           }
         });
     awaitAll();
@@ -131,14 +136,14 @@ final class ChunkWriter {
         (name, bucket) -> {
           Place row = bucket.row;
           if (row != null
-              && !BucketConfigs.isEmpty(BucketConfigs.withoutSharing(bucket.config))
+              && !BucketConfigs.isEmpty(BucketConfigs.withoutSharing(bucket.config()))
               && !deletedBuckets.containsKey(name)) {
             long createdMs = foundCreatedMs.getOrDefault(name, bucket.createdMs);
             start(
                 BUCKET_READ_COST,
                 () ->
                     configs
-                        .finish(name, createdMs, bucket.config)
+                        .finish(name, createdMs, bucket.config())
                         .thenAccept(same -> countConfig(row, same)));
           }
         });
@@ -157,7 +162,7 @@ final class ChunkWriter {
   private void findDeletedBuckets(Set<String> names) {
     Map<String, InputBucket> some = new HashMap<>(buckets);
     some.keySet().retainAll(names);
-    Map<String, BucketRecord> found = new ConcurrentHashMap<>();
+    Map<String, DeletedKeys.Found> found = new ConcurrentHashMap<>();
     some.forEach((name, bucket) -> start(BUCKET_READ_COST, () -> find(name, bucket, found)));
     awaitAll();
     deletes.catchUp();
@@ -171,12 +176,12 @@ final class ChunkWriter {
             deletedBuckets.put(name, objection);
           }
         });
-    found.forEach((name, bucket) -> foundCreatedMs.put(name, bucket.getCreatedMs()));
+    found.forEach((name, bucket) -> foundCreatedMs.put(name, bucket.createdMs()));
   }
 
   /** Reads a bucket's properties only if the files say when theirs was created. */
   private CompletableFuture<?> find(
-      String name, InputBucket bucket, Map<String, BucketRecord> found) {
+      String name, InputBucket bucket, Map<String, DeletedKeys.Found> found) {
     return deletes
         .readBucket(name)
         .thenCompose(
@@ -187,7 +192,9 @@ final class ChunkWriter {
               return exists && bucket.createdMs != 0 && deletes.areTracked
                   ? cluster
                       .describeBucket(name)
-                      .thenAccept(now -> found.put(name, now.value().toRecord()))
+                      .thenAccept(
+                          now ->
+                              found.put(name, DeletedKeys.Found.of(now.value().toRecord(), bucket)))
                   : CompletableFuture.completedFuture(null);
             });
   }
@@ -200,6 +207,7 @@ final class ChunkWriter {
         .keySet()
         .forEach(bucket -> makeBucket(bucket, 0, UpdateBucket.getDefaultInstance()));
     awaitAll();
+    watchRevivedBuckets(chunk);
     count(chunk.leftOut);
     if (deletes.followsStream()) {
       // In this order, a key that is deleted meanwhile is either found or known to be deleted.
@@ -212,6 +220,7 @@ final class ChunkWriter {
     if (isLast || batches.heldBack.isFull()) {
       writeHeldBack();
     }
+    chunk.objects.forEach((bucket, keys) -> batches.endLeftUploads(bucket, keys, onNotice));
     return takeTally();
   }
 
@@ -273,9 +282,43 @@ final class ChunkWriter {
     inBatches(free, deletes.watch::note);
   }
 
+  /** In this order, a bucket that is made again is either found here, or fails the puts. */
+  private void watchRevivedBuckets(Chunk chunk) {
+    List<String> names = new ArrayList<>();
+    chunk.objects.forEach(
+        (name, keys) -> {
+          if (keys.stream()
+              .flatMap(key -> key.rows().stream())
+              .anyMatch(deletes::needsSameBucket)) {
+            names.add(name);
+          }
+        });
+    deletes.watch.prepare(names, onNotice);
+    for (String name : names) {
+      InputBucket bucket = requireNonNull(buckets.get(name));
+      String objection = vetoOfSuccessor(name, bucket);
+      if (bucket.row != null && objection != null) {
+        deletedBuckets.put(name, objection);
+        chunk.leftOut.unsettled(bucket.row, objection);
+        chunk.leaveOut(name, objection);
+      }
+    }
+  }
+
+  private @Nullable String vetoOfSuccessor(String name, InputBucket bucket) {
+    if (bucket.createdMs == 0) {
+      return null;
+    }
+    DeletedKeys.Found now =
+        DeletedKeys.Found.of(cluster.describeBucket(name).join().value().toRecord(), bucket);
+    return now.createdMs() == foundCreatedMs.getOrDefault(name, bucket.createdMs)
+        ? null
+        : deletes.vetoOfPresentBucket(name, bucket, now);
+  }
+
   private void makeBucket(String bucket, long createdMs, UpdateBucket config) {
     if (knownBuckets.add(bucket)) {
-      start(1, () -> create(bucket, createdMs, config));
+      start(config.getSerializedSize() / ROW_BYTES, () -> create(bucket, createdMs, config));
     }
   }
 

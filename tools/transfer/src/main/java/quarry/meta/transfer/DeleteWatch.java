@@ -27,6 +27,7 @@ final class DeleteWatch {
 
   private final Migrations migrations;
   private final BiFunction<String, List<String>, CompletableFuture<Tombstones>> reader;
+  private final Map<String, DeleteTracking> prepared = new ConcurrentHashMap<>();
   private final Map<Name, Seen> seen = new ConcurrentHashMap<>();
 
   /** The buckets whose migrations this run began. */
@@ -43,15 +44,32 @@ final class DeleteWatch {
   void prepare(List<String> buckets, Consumer<String> onNotice) {
     seen.clear();
     for (String bucket : buckets) {
-      if (!tracks(reader.apply(bucket, List.of()).join().getTracking())) {
+      DeleteTracking tracking = trackingOf(bucket);
+      if (!tracks(tracking)) {
         onNotice.accept(
             ("Keeping tombstones in %s until this import ends; if it is stopped, run"
                     + " 'quarry-meta migration finish %s'")
                 .formatted(bucket, bucket));
         migrations.begin(bucket);
         begun.add(bucket);
+        tracking = trackingOf(bucket);
       }
+      prepared.put(bucket, tracking);
     }
+  }
+
+  private DeleteTracking trackingOf(String bucket) {
+    return reader.apply(bucket, List.of()).join().getTracking();
+  }
+
+  /** Whether this shows that the bucket has not been removed since {@link #prepare}. */
+  boolean isAsPrepared(String bucket, DeleteTracking tracking) {
+    DeleteTracking then = prepared.get(bucket);
+    return then != null && isUnbroken(then, tracking);
+  }
+
+  private static boolean isUnbroken(DeleteTracking then, DeleteTracking now) {
+    return tracks(then) && tracks(now) && then.getVersion() == now.getVersion();
   }
 
   CompletableFuture<?> note(String bucket, List<KeyRows> keys) {
@@ -77,9 +95,7 @@ final class DeleteWatch {
   boolean isAsNoted(String bucket, KeyRows key, DeleteTracking tracking, Tombstone tombstone) {
     Seen noted = seen.get(new Name(bucket, key.key()));
     return noted != null
-        && tracks(noted.tracking)
-        && tracks(tracking)
-        && noted.tracking.getVersion() == tracking.getVersion()
+        && isUnbroken(noted.tracking, tracking)
         && noted.tombstone.getVersion() == tombstone.getVersion();
   }
 

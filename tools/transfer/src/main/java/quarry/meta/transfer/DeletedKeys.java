@@ -28,6 +28,15 @@ final class DeletedKeys {
           + " countBlobs differ from the file's; if it is meant to take these rows, give it the"
           + " same with 'update-bucket'";
 
+  /** A bucket in the cluster, and whether it has the properties of the files' bucket. */
+  record Found(long createdMs, boolean hasConfig, boolean isAlike) {
+    static Found of(BucketRecord present, InputBucket bucket) {
+      UpdateBucket has = BucketConfigs.withoutMark(BucketConfigs.of(present));
+      UpdateBucket had = BucketConfigs.withoutMark(bucket.config());
+      return new Found(present.getCreatedMs(), present.hasConfig(), has.equals(had));
+    }
+  }
+
   final OwnExports exports;
   final ForeignRows foreign;
   final DeleteWatch watch;
@@ -119,29 +128,31 @@ final class DeletedKeys {
    *
    * @param present null if the rows do not say when their bucket was created
    */
-  @Nullable String vetoOfPresentBucket(
-      String name, InputBucket bucket, @Nullable BucketRecord present) {
+  @Nullable String vetoOfPresentBucket(String name, InputBucket bucket, @Nullable Found present) {
     boolean isOwn = exports.aloneName(bucket);
-    if ((revives && !isOwn) || (present != null && present.getCreatedMs() == bucket.createdMs)) {
+    if ((revives && !isOwn) || (present != null && present.createdMs == bucket.createdMs)) {
       return null;
     }
     String removal = isOwn ? exports.removalOfBucket(name, bucket) : null;
     if (removal != null || present == null) {
       return removal;
     }
-    UpdateBucket has = BucketConfigs.withoutMark(BucketConfigs.of(present));
-    UpdateBucket had = BucketConfigs.withoutMark(bucket.config);
     // Rows from elsewhere are meant for another bucket than theirs, and replace no property.
     boolean mayMislead =
         isOwn
             || (!present.hasConfig()
                 && trackingOf(name).getState() == DeleteTracking.State.UNTRACKED);
-    return mayMislead && !has.equals(had) ? "the bucket " + name + ANOTHER_BUCKET : null;
+    return mayMislead && !present.isAlike ? "the bucket " + name + ANOTHER_BUCKET : null;
   }
 
   /** Whether the row takes a free key only under the {@link #watch}. */
   boolean needsWatch(Row row) {
     return areTracked && exports.deletes != null && exports.include(row);
+  }
+
+  /** Whether the row ignores deletes, and needs the {@link #watch} only to stay in its bucket. */
+  boolean needsSameBucket(Row row) {
+    return areTracked && revives && exports.include(row);
   }
 
   boolean followsStream() {

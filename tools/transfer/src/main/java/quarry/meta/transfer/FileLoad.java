@@ -111,8 +111,8 @@ public final class FileLoad implements BulkSource {
         (name, bucket) -> {
           long createdMs = bucket.createdMs != 0 ? bucket.createdMs : asOfMs;
           loader.add(BucketRecord.newBuilder().setName(name).setCreatedMs(createdMs).build());
-          if (!BucketConfigs.isEmpty(bucket.config)) {
-            configs.put(name, bucket.config);
+          if (!BucketConfigs.isEmpty(bucket.config())) {
+            configs.put(name, bucket.config());
           }
         });
     loader.addConfigs(configs, asOfMs + 1);
@@ -132,7 +132,7 @@ public final class FileLoad implements BulkSource {
       for (Map.Entry<String, List<KeyRows>> each : chunk.objects.entrySet()) {
         ByteString bucket = ByteString.copyFromUtf8(each.getKey());
         boolean countsBlobs =
-            requireNonNull(input.buckets.get(each.getKey())).config.getCountBlobs();
+            requireNonNull(input.buckets.get(each.getKey())).config().getCountBlobs();
         for (KeyRows key : each.getValue()) {
           ByteString location = write(bucket, admit(key, chunk.leftOut), chunk.leftOut, loader);
           if (countsBlobs) {

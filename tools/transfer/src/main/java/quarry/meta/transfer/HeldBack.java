@@ -88,6 +88,11 @@ final class HeldBack {
     return changes.isEmpty();
   }
 
+  synchronized boolean has(String bucket, ByteString key) {
+    return changes.stream()
+        .anyMatch(each -> each.bucket.equals(bucket) && each.key.key().equals(key));
+  }
+
   synchronized boolean isFull() {
     return bytes >= MAX_BYTES;
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.meta.client.Op;
+import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.Limits;
@@ -39,6 +40,9 @@ final class ImportWriter {
 
   private static final String WRITTEN_MEANWHILE =
       "a client has written the key while the import ran";
+
+  private static final String UPLOAD_LEFT =
+      "an earlier import left an upload of these parts open; see 'quarry-meta upload list'";
 
   /** One call of {@link #store}, whose attempts follow one another, and whether it is a reader. */
   private record Job(String bucket, AtomicBoolean reads) {}
@@ -137,6 +141,26 @@ final class ImportWriter {
     return code == ErrorCode.PRECONDITION_FAILED
         || code == ErrorCode.NO_SUCH_KEY
         || code == ErrorCode.NO_SUCH_UPLOAD;
+  }
+
+  /**
+   * Looks for the uploads that an interrupted run began for rows that this one is done with. Ending
+   * one announces its blobs as free, so that takes the user's word for them. Blocks.
+   */
+  void endLeftUploads(String bucket, List<KeyRows> keys, Consumer<String> onNotice) {
+    keys.stream()
+        .flatMap(key -> key.rows().stream())
+        .filter(row -> row.state().record().getPartListCount() > LargeObjects.FEW_PARTS)
+        .filter(row -> !heldBack.has(bucket, row.state().record().getKey()))
+        .forEach(
+            row -> {
+              PutOp put = PutOp.of(row.state().record());
+              if (blobsKept) {
+                client.uploads().discardSteps(bucket, put);
+              } else if (client.uploads().isBegunInSteps(bucket, put)) {
+                onNotice.accept(row.place().say(UPLOAD_LEFT));
+              }
+            });
   }
 
   /** Hands over what was set aside. Call it while no batch is under way. */

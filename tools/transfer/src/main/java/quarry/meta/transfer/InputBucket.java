@@ -2,8 +2,8 @@ package quarry.meta.transfer;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.UpdateBucket;
 
@@ -29,13 +29,20 @@ final class InputBucket {
   /** From its own row, or else 0. */
   long createdMs;
 
-  /** Its owner, quotas and settings, from the same row. */
-  UpdateBucket config = UpdateBucket.getDefaultInstance();
-
+  private Supplier<UpdateBucket> config = UpdateBucket::getDefaultInstance;
   private ExportFormat.@Nullable Origin rowsExport;
 
+  /** Its owner, quotas and settings, from its own row. May read the disk. */
+  UpdateBucket config() {
+    return config.get();
+  }
+
   /** Keeps the last row, unless an earlier one is from a later export of the same log. */
-  void addRow(Place place, CreateBucket made, ExportFormat.@Nullable Origin export) {
+  void addRow(
+      Place place,
+      long createdMs,
+      Supplier<UpdateBucket> config,
+      ExportFormat.@Nullable Origin export) {
     nameIn(export);
     if (export != null
         && rowsExport != null
@@ -44,8 +51,8 @@ final class InputBucket {
       return;
     }
     this.row = place;
-    this.createdMs = made.getCreatedMs();
-    this.config = made.getInitial();
+    this.createdMs = createdMs;
+    this.config = config;
     this.rowsExport = export;
   }
 

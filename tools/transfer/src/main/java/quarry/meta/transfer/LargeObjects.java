@@ -12,7 +12,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 /** An upload can make an object whose parts are too much for one write. So must an import. */
 final class LargeObjects {
   /** So many parts fit in a write, whatever their locations. */
-  private static final int FEW_PARTS = 1000;
+  static final int FEW_PARTS = 1000;
 
   private LargeObjects() {}
 

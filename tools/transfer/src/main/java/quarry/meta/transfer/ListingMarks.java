@@ -1,6 +1,7 @@
 package quarry.meta.transfer;
 
 import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,9 @@ final class ListingMarks {
     this.client = client;
   }
 
-  /** Must end before a row is stored or confirmed, so that whoever finds its record finds the mark. */
+  /**
+   * Must end before a row is stored or confirmed, so that whoever finds its record finds the mark.
+   */
   CompletableFuture<?> raise(String bucket) {
     long timeMs = requireNonNull(buckets.get(bucket)).listedMs;
     return timeMs == 0

@@ -20,6 +20,9 @@ final class Plan {
   private static final String DELETED_MEANWHILE =
       "the key may have been deleted while the import ran; import the file again to find out";
 
+  private static final String REMOVED_MEANWHILE =
+      "the bucket may have been removed while the import ran; import the file again to find out";
+
   private static final String FREES_BLOB =
       "the row would take a counted blob from its record, and so announce it as free; if that is"
           + " right, add --blobs-kept";
@@ -138,6 +141,9 @@ final class Plan {
     } else if (deletes.needsWatch(winner.row())
         && !deletes.watch.isAsNoted(bucket, key, tracking, tombstone)) {
       leave(settlement).unsettled(winner.row().place(), DELETED_MEANWHILE);
+    } else if (deletes.needsSameBucket(winner.row())
+        && !deletes.watch.isAsPrepared(bucket, tracking)) {
+      leave(settlement).unsettledAlike(winner.row().place(), REMOVED_MEANWHILE);
     } else if (!winner.state().deleted() && deletes.vetoOfFreeKeys != null) {
       leave(settlement).unsettledAlike(winner.row().place(), deletes.vetoOfFreeKeys);
     } else if (!winner.state().deleted()) {
@@ -145,6 +151,7 @@ final class Plan {
       boolean isGuarded =
           isMigrating()
               || deletes.needsWatch(winner.row())
+              || deletes.needsSameBucket(winner.row())
               || (deletes.areTracked && deletes.foreign.govern(winner.row()));
       add(key, settlement, isGuarded ? put.ifNotDeletedSince(tracking, tombstone) : put)
           .stored(winner.state());
@@ -157,7 +164,8 @@ final class Plan {
   }
 
   /** Settles a free key again, over its tombstone, without the rows that may have been deleted. */
-  private Settlement afterDeletes(Settlement ofAll, KeyRows key, Tombstone tombstone, long listedMs) {
+  private Settlement afterDeletes(
+      Settlement ofAll, KeyRows key, Tombstone tombstone, long listedMs) {
     ImportCounts leftOut = new ImportCounts();
     List<Row> rows = new ArrayList<>(key.rows());
     rows.removeIf(row -> !deletes.foreign.admit(bucket, row, tracking, leftOut));

@@ -1,7 +1,7 @@
 package quarry.meta.transfer;
 
-import java.time.Instant;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -177,8 +177,10 @@ final class Settlement {
     if (!doubts.isEmpty()) {
       return "another row of the key is unsettled";
     } else if (mayPredateListing(change)) {
-      return ("a listing that was imported earlier may show the key as late as %s, which is after this row"
-          + " and its file; if the row is still right, give it the present time as placedMs").formatted(Instant.ofEpochMilli(evidence.listedMs()));
+      return ("a listing that was imported earlier may show the key as late as %s, which is after"
+                  + " this row and its file; if the row is still right, give it the present time as"
+                  + " placedMs")
+          .formatted(Instant.ofEpochMilli(evidence.listedMs()));
     }
     return isUndated(change) ? UNDATED_CHANGE : null;
   }

@@ -15,11 +15,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.files.Parallel;
 import quarry.meta.protocol.wire.CreateBucket;
+import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.sort.StableSort;
 
 /**
@@ -38,7 +40,11 @@ final class SortedInput implements Closeable {
   private static final int ROW_BITS = 40;
 
   private record BucketRow(
-      String name, CreateBucket made, Place place, ExportFormat.@Nullable Origin export) {}
+      String name,
+      long createdMs,
+      Supplier<UpdateBucket> config,
+      Place place,
+      ExportFormat.@Nullable Origin export) {}
 
   /**
    * What one file's good rows list, with old versions aside.
@@ -57,6 +63,7 @@ final class SortedInput implements Closeable {
   final int lanes;
 
   private final StableSort sorter;
+  private final ConfigSpool configs;
   private final RowPacking packing = new RowPacking();
   private final Deque<Integer> freeLanes = new ArrayDeque<>();
   private final SortedMap<Integer, List<BucketRow>> bucketRowsByFile = new TreeMap<>();
@@ -74,6 +81,7 @@ final class SortedInput implements Closeable {
 
   SortedInput(Path scratch, int lanes) {
     this.sorter = new StableSort(scratch, lanes);
+    this.configs = new ConfigSpool(scratch);
     this.lanes = lanes;
     IntStream.range(0, lanes).forEach(freeLanes::add);
   }
@@ -117,7 +125,8 @@ final class SortedInput implements Closeable {
 
     void addBucket(
         String name, CreateBucket made, Place place, ExportFormat.@Nullable Origin origin) {
-      bucketRows.add(new BucketRow(name, made, place, origin));
+      bucketRows.add(
+          new BucketRow(name, made.getCreatedMs(), configs.keep(made.getInitial()), place, origin));
     }
 
     void countOldVersion() {
@@ -164,7 +173,8 @@ final class SortedInput implements Closeable {
                         other -> other.sharesLogWith(export) && other.index() > export.index()))
         .forEach(outdated::add);
     for (List<BucketRow> rows : bucketRowsByFile.values()) {
-      rows.forEach(row -> bucket(row.name).addRow(row.place, row.made, row.export));
+      rows.forEach(
+          row -> bucket(row.name).addRow(row.place, row.createdMs, row.config, row.export));
     }
     buckets.values().forEach(bucket -> bucket.exports.removeAll(outdated));
     buckets.values().removeIf(bucket -> bucket.exports.isEmpty() && !bucket.namedElsewhere);
@@ -202,6 +212,8 @@ final class SortedInput implements Closeable {
 
   @Override
   public void close() throws IOException {
-    sorter.close();
+    try (configs) {
+      sorter.close();
+    }
   }
 }

@@ -1,12 +1,12 @@
 package quarry.meta.transfer;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ final class StoredKeys {
    * @param version of that object
    * @param listedMs see {@link Settlement.Evidence#listedMs}
    */
-  record Key(KeyRows rows, @Nullable Present object, long version, Tombstone tombstone, long listedMs) {
+  record Key(
+      KeyRows rows, @Nullable Present object, long version, Tombstone tombstone, long listedMs) {
     boolean isClients() {
       return object != null && object.writer() == Present.Writer.CLIENT;
     }
@@ -89,7 +90,8 @@ final class StoredKeys {
     long timeMs =
         createdMs.computeIfAbsent(
             bucket,
-            name -> client.statBucket(name).map(found -> found.created().toEpochMilli()).orElse(0L));
+            name ->
+                client.statBucket(name).map(found -> found.created().toEpochMilli()).orElse(0L));
     return version == timeMs ? timeMs : 0;
   }
 

@@ -1,11 +1,11 @@
 package quarry.meta.namespace.write.op;
 
-import quarry.meta.protocol.ListingMark;
 import com.google.protobuf.ByteString;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
+import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
 

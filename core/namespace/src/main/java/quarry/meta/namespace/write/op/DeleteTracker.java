@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write.op;
 
-import quarry.meta.protocol.ListingMark;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.namespace.codec.RowKey;
@@ -11,6 +10,7 @@ import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.ImportReceipts;
+import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.DeleteTracking.State;
 import quarry.meta.protocol.wire.ErrorCode;

@@ -1,8 +1,8 @@
 package quarry.meta.namespace.write.op;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.util.NavigableSet;
+import java.util.function.Predicate;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.TombstoneRows;
