@@ -56,7 +56,11 @@ class OldNodesTest {
       cli.ok("import", rows, "--state-dir", dir, "--revive");
       await()
           .atMost(MixedCluster.PATIENCE)
-          .untilAsserted(() -> assertThat(cli.run("ledgerview", "usage").out()).contains("fresh"));
+          .untilAsserted(
+              () ->
+                  assertThat(cli.run("ledgerview", "usage").out())
+                      .as(() -> cluster.log(LocalCluster.LEDGERVIEW))
+                      .contains("fresh"));
       cli.ok("ledgerview", "verify");
 
       for (Cli.Run run :
