@@ -24,3 +24,9 @@ Its proxy has no store behind it, so it answered 503 to the HEADs that it rightl
 | The fault runs of CI drew random seeds | The seed follows from the commit, and a failure prints it with the nodes' last lines |
 | `RunTest` thawed its replica by a time taken before the run | The time counts from the replica's first answer |
 | `OnCallTest` made a handshake within a node's notice of 2 s | The handshake comes before the signal. The poll and the stat must still fit in the notice |
+
+## Found by a full run of CI
+
+- `FreshnessTest` took versions for log indexes, which failed once [a cluster's versions began at random](bugs/write-reaches-another-cluster.md). It now compares a pin's uploads and parts with the version that the same pin lists.
+- A fault run stood still for 25 minutes, because something had sent SIGSTOP to the rig itself. The sender is unknown: many tests shared the machine, whose process ids came round every few minutes.
+  `ChildProcess` could do that, since it signalled an id first, and only then looked whether its process still ran. It now looks first. No test shows this, since a test cannot choose an id.

@@ -225,11 +225,14 @@ final class ReadTable {
             Kind.IN_SESSION,
             (at, ask) ->
                 at.java(ask, s -> s.uploads().parts(at.upload).getPartsCount() * s.index())));
-    // Ids and versions are indexes, so one from after the pin shows here.
-    snapshot("uploads", s -> Math.max(s.index(), newestUpload(s.uploads())));
+    // Ids and versions rise together, and the key is put after each upload has begun.
+    snapshot("uploads", s -> newestUpload(s.uploads()) < keyVersion(s) ? s.index() : 0);
     snapshot(
         "uploads",
-        s -> Math.max(s.index(), s.uploads().parts(BUCKET, KEY).getRecord().getVersion()));
+        s ->
+            s.uploads().parts(BUCKET, KEY).getRecord().getVersion() == keyVersion(s)
+                ? s.index()
+                : 0);
     snapshot(
         "scanOtherRows",
         s -> s.scanOtherRows().iterator().next().getSerializedSize() > 0 ? s.index() : 0);
@@ -273,6 +276,10 @@ final class ReadTable {
                                 r.bucket(BUCKET)
                                     .key(PARTED)
                                     .uploadId(Long.toString(at.upload.id()))))));
+  }
+
+  private static long keyVersion(Snapshot snapshot) {
+    return snapshot.list(ListQuery.of(BUCKET).prefix(KEY)).objects().getFirst().version();
   }
 
   private static long newestUpload(Uploads uploads) {

@@ -112,9 +112,10 @@ public final class ChildProcess {
   }
 
   private void signal(String name) throws IOException {
-    Process kill =
-        new ProcessBuilder("sh", "-c", "kill -" + name + " " + life.process.pid()).start();
-    if (!isAlive() || kill.onExit().join().exitValue() != 0) {
+    Process process = life.process;
+    ProcessBuilder kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid());
+    // The id of a process that has ended may be another's by now.
+    if (!process.isAlive() || kill.start().onExit().join().exitValue() != 0) {
       throw new IOException("cannot send SIG" + name + " to " + id);
     }
   }
