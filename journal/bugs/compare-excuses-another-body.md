@@ -1,7 +1,7 @@
 # `compare` lets any later write explain another body
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** testing/cases/operator/compare-excuses-another-body
 
@@ -13,6 +13,18 @@ A listing with bodies and no etags had `v2` where the record had `v1`. After a p
 
 The change stream has no bodies, so `Mismatch.isExplainedBy` gives each logged record the row's own body. That came with [the fix for false differences](compare-passes-stale-keys-and-other-bodies.md), and was never released.
 
-## What remains
+## Fix
 
-No fix has been tried. If a row has a body and no etag, a logged record proves nothing, and the key could count as undecided.
+A logged record explains another body only if the key has since lost that record's bytes: it is gone, or has another size or etag.
+Otherwise the key is different if the stored object is older than the inventory, and undecided if it is newer.
+
+Counting every row with a body and no etag as undecided was rejected, since each plain delete would then fail the comparison.
+The log has no bodies, so that of an object that was deleted, replaced or renamed after the inventory is still not compared.
+
+## Cost
+
+A new body under the same size and etag is undecided until a newer inventory.
+
+## Test
+
+`CompareTest.onlyAWriteThatReplacesTheBodyExplainsAnotherBody`.

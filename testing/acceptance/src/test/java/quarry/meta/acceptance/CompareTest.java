@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Cursor;
+import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.RenameOp;
@@ -238,6 +240,23 @@ class CompareTest {
 
     client.delete(bucket, "a");
     assertThat(run(stored, "--bucket", bucket, "--as-of", asOf).out()).contains("1 changed");
+  }
+
+  @Test
+  void onlyAWriteThatReplacesTheBodyExplainsAnotherBody() throws IOException {
+    String row = "{\"key\":\"a\",\"size\":1,\"etag\":\"e\",\"modifiedMs\":5,\"body\":\"%s\"}";
+    Path stored = Files.writeString(dir.resolve("stored.jsonl"), row.formatted("eA=="));
+    Path other = Files.writeString(dir.resolve("other.jsonl"), row.formatted("eQ=="));
+    cli.ok("import", stored, "--bucket", bucket, "--state-dir", dir);
+    Instant asOf = beginInventory();
+    byte[] bytes = {'z'};
+
+    client.patch(bucket, PatchOp.of("a", ByteString.copyFrom(bytes)));
+    assertThat(run(other, "--bucket", bucket, "--as-of", asOf).out()).contains("1 different");
+    client.put(bucket, PutOp.of("a", 1, "e").body(bytes));
+    assertThat(run(other, "--bucket", bucket, "--as-of", asOf).out()).contains("1 undecided");
+    client.put(bucket, PutOp.of("a", 1, "f").body(bytes));
+    assertThat(run(other, "--bucket", bucket, "--as-of", asOf).out()).contains("1 changed");
   }
 
   @Test

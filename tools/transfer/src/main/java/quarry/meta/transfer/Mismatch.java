@@ -13,9 +13,10 @@ import quarry.meta.protocol.wire.ObjectRecord;
  * A key on which an inventory and the cluster disagree. A write since the inventory may explain it.
  *
  * @param listed the inventory's object, if it has one
+ * @param stored what the cluster has, if its body is not the inventory's
  * @param verdicts what it comes to if the log shows no such write
  */
-record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
+record Mismatch(@Nullable Row listed, @Nullable OtherBody stored, String cause, Verdicts verdicts) {
   /** The store and the cluster each date a write by their own clock. */
   private static final long CLOCK_MARGIN_MS = Age.CLOCK_MARGIN.toMillis();
 
@@ -28,12 +29,15 @@ record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
   /** If the log goes back to the inventory, and if it does not. */
   record Verdicts(Verdict byWholeLog, Verdict byShortLog) {}
 
+  /** A stored object whose body is not the row's, and whether it is from after the inventory. */
+  record OtherBody(long size, String etag, boolean isLater) {}
+
   /** Returns null if the two agree. */
   static @Nullable Mismatch of(@Nullable Row listed, @Nullable ObjectRecord recorded, long asOfMs) {
     if (listed == null) {
       return recorded == null
           ? null
-          : new Mismatch(null, "is not in the inventory", ofUnlisted(recorded, asOfMs));
+          : new Mismatch(null, null, "is not in the inventory", ofUnlisted(recorded, asOfMs));
     }
     String cause = recorded == null ? "is only in the inventory" : difference(listed, recorded);
     if (cause == null) {
@@ -42,7 +46,12 @@ record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
     // A delete leaves no time, and a change to the same bytes need not.
     boolean mayBeLater =
         recorded == null || arrivalMs(recorded) >= asOfMs || otherObject(listed, recorded) == null;
-    return new Mismatch(listed, cause, new Verdicts(DIFFERENT, mayBeLater ? UNDECIDED : DIFFERENT));
+    OtherBody stored =
+        recorded != null && hasOtherBody(listed, recorded)
+            ? new OtherBody(recorded.getSize(), recorded.getEtag(), arrivalMs(recorded) >= asOfMs)
+            : null;
+    return new Mismatch(
+        listed, stored, cause, new Verdicts(DIFFERENT, mayBeLater ? UNDECIDED : DIFFERENT));
   }
 
   private static Verdicts ofUnlisted(ObjectRecord recorded, long asOfMs) {
@@ -68,15 +77,28 @@ record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
     return Math.max(record.getModifiedMs(), record.getPlacedMs());
   }
 
-  /** Whether the inventory lists this record, which the key has held since the inventory began. */
-  boolean isExplainedBy(ObjectRecord held) {
+  /** What a record shows that the key has held since the inventory began. */
+  Verdict judgeBy(ObjectRecord held) {
     if (listed == null) {
-      return false;
+      return DIFFERENT;
     }
     // The change stream leaves out bodies.
     ObjectRecord row = listed.state().record();
     ObjectRecord whole = row.hasBody() ? held.toBuilder().setBody(row.getBody()).build() : held;
-    return difference(listed, whole) == null;
+    if (difference(listed, whole) != null) {
+      return DIFFERENT;
+    } else if (stored == null
+        || stored.size != held.getSize()
+        || !stored.etag.equals(held.getEtag())) {
+      return CHANGED;
+    }
+    // Nothing shows that the stored body is not that record's.
+    return stored.isLater ? UNDECIDED : DIFFERENT;
+  }
+
+  private static boolean hasOtherBody(Row row, ObjectRecord recorded) {
+    return (row.export() != null || row.state().record().hasBody())
+        && !row.state().hasBodyOf(row.state().with(recorded));
   }
 
   /** Compares the fields that the inventory gives. An export gives them all. */
@@ -106,8 +128,7 @@ record Mismatch(@Nullable Row listed, String cause, Verdicts verdicts) {
     } else if ((isWhole || !listed.getAttributes().isEmpty())
         && !listed.getAttributes().equals(recorded.getAttributes())) {
       return "has other attributes in the inventory";
-    } else if ((isWhole || listed.hasBody())
-        && !row.state().hasBodyOf(row.state().with(recorded))) {
+    } else if (hasOtherBody(row, recorded)) {
       return "has another body in the inventory";
     }
     return null;

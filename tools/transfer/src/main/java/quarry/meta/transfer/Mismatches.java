@@ -1,8 +1,10 @@
 package quarry.meta.transfer;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import quarry.meta.client.QuarryClient;
@@ -18,12 +20,19 @@ final class Mismatches {
   private static final int MAX_BYTES = 128 << 20;
   private static final int OVERHEAD_BYTES = 400;
   private static final int NAMED_PER_BUCKET = 100;
+  private static final String UNKNOWN_BODY =
+      "has another body in the inventory, and the log does not show whether a later write changed"
+          + " it; use a newer inventory";
 
   private record Name(String bucket, ByteString key) {}
 
   private record Pending(BucketComparison counts, Mismatch mismatch) {}
 
   private final Map<Name, Pending> pending = new LinkedHashMap<>();
+
+  /** The keys that a logged record would explain, if it were known to have had the row's body. */
+  private final Set<Name> doubtedBodies = new HashSet<>();
+
   private final QuarryClient client;
   private final Observer observer;
   private final Consumer<String> onDifferingBucket;
@@ -55,9 +64,15 @@ final class Mismatches {
     long sinceMs = pending.values().stream().mapToLong(left -> left.counts.asOfMs).min().orElse(0);
     long wholeSinceMs = new ChangesSince(client, sinceMs).replay(this::excuse);
     pending.forEach(
-        (name, left) ->
+        (name, left) -> {
+          if (doubtedBodies.contains(name)) {
+            countUndecided(left.counts, name.key, UNKNOWN_BODY);
+          } else {
             countUnexplained(
-                left.counts, name.key, left.mismatch, wholeSinceMs <= left.counts.asOfMs));
+                left.counts, name.key, left.mismatch, wholeSinceMs <= left.counts.asOfMs);
+          }
+        });
+    doubtedBodies.clear();
     pending.clear();
     bytes = 0;
   }
@@ -78,13 +93,22 @@ final class Mismatches {
         moved -> moved.mismatch.listed() == null);
   }
 
-  private static boolean explains(Change change, Pending found) {
+  private boolean explains(Change change, Pending found) {
     if (found.mismatch.listed() == null) {
       // No put of an old record does, since an import may have just brought back a deleted key.
       return change.hasAfter() && Mismatch.isFromAfter(change.getAfter(), found.counts.asOfMs);
     }
-    return (change.hasBefore() && found.mismatch.isExplainedBy(change.getBefore()))
-        || (change.hasAfter() && found.mismatch.isExplainedBy(change.getAfter()));
+    Name name = new Name(change.getBucket(), change.getKey());
+    return (change.hasBefore() && explains(name, change.getBefore(), found.mismatch))
+        || (change.hasAfter() && explains(name, change.getAfter(), found.mismatch));
+  }
+
+  private boolean explains(Name name, ObjectRecord held, Mismatch mismatch) {
+    Mismatch.Verdict verdict = mismatch.judgeBy(held);
+    if (verdict == Mismatch.Verdict.UNDECIDED) {
+      doubtedBodies.add(name);
+    }
+    return verdict == Mismatch.Verdict.CHANGED;
   }
 
   private void excuseIf(Name name, long timeMs, Predicate<Pending> isExplained) {
