@@ -45,6 +45,9 @@ public final class Authority {
    */
   static final String CLIENTS_LIST_FILE = "clients-" + Revocations.FILE;
 
+  /** In a voter's record, from before its revocation is signed until the cluster confirms it. */
+  private static final String UNCONFIRMED_FILE = "revocation-unconfirmed";
+
   /** A credential, as the authority remembers it. */
   public record Issued(Holder holder, Instant expires, boolean revoked) {}
 
@@ -124,7 +127,7 @@ public final class Authority {
     copyIfPresent(AuthorityChange.HTTPS_FILE, folder);
     if (role.isNode()) {
       copy(AccessKeys.FILE, folder);
-      copy(Revocations.FILE, folder);
+      copyNodesList(folder);
       copyIfPresent(AdoptedKeys.FILE, folder);
     } else {
       writeKeys(holder);
@@ -221,6 +224,11 @@ public final class Authority {
 
   /** Returns the new list, which the nodes still have to be sent. Safe to repeat. */
   public Revocations revoke(String name) throws IOException {
+    for (Issued each : named(name)) {
+      if (!each.revoked() && each.holder().role() == Role.VOTER) {
+        PrivateFiles.write(record(each.holder().keyId()).path(), UNCONFIRMED_FILE, "");
+      }
+    }
     return revokeIds(named(name).stream().map(credential -> credential.holder().keyId()).toList());
   }
 
@@ -241,6 +249,37 @@ public final class Authority {
           && !folder.equals(own.path())) {
         PrivateFiles.write(folder, Revocations.FILE, confirmed.text());
       }
+    }
+    for (Issued voter : unconfirmedVoters()) {
+      if (confirmed.keyIds().contains(voter.holder().keyId())) {
+        Files.delete(unconfirmedMark(voter));
+      }
+    }
+  }
+
+  /** The revoked voters that the cluster may still count on. */
+  List<Issued> unconfirmedVoters() throws IOException {
+    List<Issued> voters = new ArrayList<>();
+    for (Issued each : issued()) {
+      if (each.revoked() && Presence.exists(unconfirmedMark(each))) {
+        voters.add(each);
+      }
+    }
+    return voters;
+  }
+
+  private Path unconfirmedMark(Issued voter) {
+    return record(voter.holder().keyId()).path().resolve(UNCONFIRMED_FILE);
+  }
+
+  /** Nodes spread their lists with no check for a majority, so they get no unconfirmed voter. */
+  void copyNodesList(Path folder) throws IOException {
+    Set<String> keyIds = new HashSet<>(revocations().keyIds());
+    if (keyIds.removeAll(unconfirmedVoters().stream().map(v -> v.holder().keyId()).toList())) {
+      PrivateFiles.write(
+          folder, Revocations.FILE, Revocations.sign(keyIds, Signer.of(own).key()).text());
+    } else {
+      copy(Revocations.FILE, folder);
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import quarry.meta.client.CredentialFolder;
@@ -54,6 +55,7 @@ public final class AuthorityChange {
   }
 
   private void trust(Signer coming) throws IOException {
+    requireConfirmedVoters();
     Signer present = Signer.of(own);
     if (!own.authority().equals(present.certificate())) {
       throw new IllegalArgumentException(
@@ -74,6 +76,7 @@ public final class AuthorityChange {
             && !own.authorities().contains(Signer.read(next).certificate()))) {
       throw new IllegalArgumentException("no new authority is trusted yet; run the 'trust' step");
     }
+    requireConfirmedVoters();
     if (Presence.exists(next)) {
       new DurableFiles().rename(next, own.path().resolve(Signer.FILE));
     }
@@ -100,6 +103,7 @@ public final class AuthorityChange {
 
   /** The last step: the old authority is no longer trusted, and its key is deleted. */
   public void retire() throws IOException {
+    requireConfirmedVoters();
     List<X509Certificate> only = List.of(Signer.of(own).certificate());
     boolean isIssued = Presence.exists(own.path().resolve(Signer.FILE)) && Files.notExists(next);
     for (Holder holder : valid()) {
@@ -113,6 +117,19 @@ public final class AuthorityChange {
     Files.deleteIfExists(own.path().resolve(CredentialFolder.KEY_FILE));
   }
 
+  /** A revoked voter gets no new certificate, so a replacement shuts it out if it still runs. */
+  private void requireConfirmedVoters() throws IOException {
+    for (Authority.Issued voter : authority.unconfirmedVoters()) {
+      if (voter.expires().isAfter(Instant.now())) {
+        throw new IllegalArgumentException(
+            ("the cluster never confirmed the revocation of %s, and may need that voter for a"
+                    + " majority. Nothing was changed. First repeat its 'credentials revoke' or, if"
+                    + " you have added that name again, revoke a spare credential")
+                .formatted(voter.holder().name()));
+      }
+    }
+  }
+
   private void publish(List<X509Certificate> trusted) throws IOException {
     PrivateFiles.write(own.path(), CredentialFolder.AUTHORITY_FILE, Certificates.pem(trusted));
     for (Holder holder : valid()) {
@@ -121,7 +138,7 @@ public final class AuthorityChange {
       authority.copy(CredentialFolder.AUTHORITY_FILE, folder);
       authority.copy(HTTPS_FILE, folder);
       if (holder.role().isNode()) {
-        authority.copy(Revocations.FILE, folder);
+        authority.copyNodesList(folder);
       }
     }
   }

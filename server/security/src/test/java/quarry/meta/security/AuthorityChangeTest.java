@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,32 @@ class AuthorityChangeTest {
     NodeSecurity restarted = new NodeSecurity(node.path());
     assertThat(restarted.trusts(node.certificate())).isTrue();
     assertThat(restarted.trusts(old)).isFalse();
+  }
+
+  @Test
+  void everyStepWaitsUntilAVotersRevocationIsConfirmed() throws Throwable {
+    for (ThrowingCallable step :
+        List.<ThrowingCallable>of(change::trustNew, () -> change.issue(DAY), change::retire)) {
+      authority.add("voter-2", Role.VOTER, List.of(), DAY);
+      Revocations signed = authority.revoke("voter-2");
+      assertThatThrownBy(step).hasMessageContaining("never confirmed the revocation of voter-2");
+
+      authority.tellNodes(signed);
+      step.call();
+    }
+  }
+
+  @Test
+  void aNewNodeLearnsOfAVotersRevocationOnlyOnceItIsConfirmed() throws IOException {
+    String keyId = Holder.of(node.certificate()).keyId();
+    Revocations signed = authority.revoke("voter-1");
+    Path early = authority.add("early", Role.LISTENER, List.of(), DAY);
+    assertThat(new NodeSecurity(early).isRevoked(keyId)).isFalse();
+
+    authority.tellNodes(signed);
+    Path late = authority.add("late", Role.LISTENER, List.of(), DAY);
+    assertThat(new NodeSecurity(early).isRevoked(keyId)).isTrue();
+    assertThat(new NodeSecurity(late).isRevoked(keyId)).isTrue();
   }
 
   @Test

@@ -60,6 +60,7 @@ class ClientTrustTest {
       throws IOException {
     NodeTrust trust = (NodeTrust) copy.clientTls();
     String older = authority.revoke("voter-1").text();
+    authority.tellNodes(authority.revocations());
     new AuthorityChange(authority).trustNew();
     new AuthorityChange(authority).issue(DAY);
     Revocations newest = authority.revoke("voter-2");
