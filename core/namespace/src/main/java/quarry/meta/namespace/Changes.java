@@ -249,9 +249,10 @@ public final class Changes {
     return Arrays.copyOf(bytes.array(), bytes.position());
   }
 
-  private static ChangeEntry restOfFullEntry(Payload payload) {
+  private ChangeEntry restOfFullEntry(Payload payload) {
     ChangeEntry.Builder rest =
         withSettings(payload, Settings::isOfData)
+            .setShowsAbsentDeletes(filter.knowsObjectModel())
             .setObjects(payload.totals().objects())
             .setDigest(payload.totals().digest());
     for (Effect effect : payload.effects()) {

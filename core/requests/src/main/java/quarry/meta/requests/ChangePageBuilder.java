@@ -118,7 +118,12 @@ final class ChangePageBuilder {
   }
 
   private static Reply reply(long applied, ByteString entries, LogCursor end) {
-    ChangePage rest = ChangePage.newBuilder().setLastIndex(end.getIndex()).setCursor(end).build();
+    ChangePage rest =
+        ChangePage.newBuilder()
+            .setLastIndex(end.getIndex())
+            .setCursor(end)
+            .setShowsAbsentDeletes(true)
+            .build();
     return Reply.newBuilder()
         .setIndex(applied)
         .setBody(entries.concat(rest.toByteString()))

@@ -18,6 +18,7 @@ import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.backup.ObjectMerge;
 import quarry.meta.backup.Overlay;
+import quarry.meta.client.Cursor;
 import quarry.meta.namespace.Tally;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.OtherRows;
@@ -51,6 +52,10 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   /** Known once the other rows have been scanned. */
   private OptionalLong otherRowsDigest = OptionalLong.empty();
 
+  /** The last entry so far. An archive has none for an election, so it may end before the index. */
+  private Point replayed;
+
+  private long deletesKnownThrough;
   private long loggedObjects;
   private long loggedDigest;
 
@@ -64,7 +69,9 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
       throws IOException {
     this.archive = archive;
     this.base = base;
+    this.replayed = base;
     this.index = index;
+    this.deletesKnownThrough = index;
     this.onlyBucket = onlyBucket;
     this.overlay = overlay;
     this.changed = new RowSorter(scratch, RowSorter.BUFFER_BYTES, overlay::combine);
@@ -112,6 +119,10 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   }
 
   private void apply(ChangeEntry entry) throws IOException {
+    replayed = new Point(entry.getIndex(), entry.getHash(), entry.getTimeMs());
+    if (overlay instanceof Deletions deletions && deletions.mayMissDeleteIn(entry)) {
+      deletesKnownThrough = Math.min(deletesKnownThrough, entry.getIndex() - 1);
+    }
     loggedObjects = entry.getObjects();
     loggedDigest = entry.getDigest();
     for (SettingChange setting : entry.getSettingsList()) {
@@ -300,6 +311,17 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   @Override
   public long historyId() {
     return archive.historyId();
+  }
+
+  @Override
+  public Cursor cursor() {
+    Point at = index == archive.end().index() ? archive.end() : replayed;
+    return archive.cursorAt(at.index(), at.hash());
+  }
+
+  @Override
+  public long deletesKnownThrough() {
+    return deletesKnownThrough;
   }
 
   @Override

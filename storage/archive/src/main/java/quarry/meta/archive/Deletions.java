@@ -51,6 +51,12 @@ record Deletions(long afterIndex, long throughIndex, @Nullable String by) implem
     return changes;
   }
 
+  /** Whether the entry's node may have left out a delete that {@link #changesIn} would give. */
+  boolean mayMissDeleteIn(ChangeEntry entry) {
+    return !entry.getShowsAbsentDeletes()
+        && entry.getIndex() > (by == null ? throughIndex : afterIndex);
+  }
+
   @Override
   public byte[] valueOf(long index, Change change) {
     byte[] value = new byte[1 + change.getAfter().getSerializedSize()];

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import quarry.meta.client.Cursor;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.StoredRow;
@@ -33,6 +34,18 @@ public interface BackupSource {
   }
 
   long index();
+
+  /**
+   * Its place in the log, with a hash if one is known. No change lies between that and its index.
+   */
+  default Cursor cursor() {
+    return new Cursor(clusterId(), historyId(), index(), 0);
+  }
+
+  /** For deleted objects: a key that was deleted again after this index may still be among them. */
+  default long deletesKnownThrough() {
+    return index();
+  }
 
   /** Whether it is all of the namespace. The log has a count and a digest only for that. */
   default boolean isWhole() {

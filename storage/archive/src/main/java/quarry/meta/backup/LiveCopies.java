@@ -53,7 +53,8 @@ public final class LiveCopies {
       Optional<BackupSource> begun =
           copy.sealed()
               .filter(source -> isRecent && source.token().equals(partial.token()))
-              .filter(source -> source.historyId() == session.cursor().historyId());
+              .filter(source -> source.historyId() == session.cursor().historyId())
+              .filter(source -> Branch.of(source.cursor(), session) != Branch.LOST);
       if (begun.isPresent()) {
         observer.onNotice("Going on with the backup at index " + begun.get().index());
       } else if (partial.token().isPresent() || !copy.isIntact()) {

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketInfo;
+import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
@@ -75,6 +76,11 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
   @Override
   public long historyId() {
     return snapshot.cursor().historyId();
+  }
+
+  @Override
+  public Cursor cursor() {
+    return snapshot.cursor();
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import quarry.meta.backup.wire.SpoolSeal;
+import quarry.meta.client.Cursor;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.Pin;
@@ -57,7 +58,10 @@ final class SpooledNamespace implements BackupSource {
                 LogCursor.newBuilder()
                     .setClusterId(pinned.clusterId())
                     .setHistoryId(pinned.historyId())
-                    .setIndex(pinned.index()))
+                    .setIndex(pinned.index())
+                    .setHash(pinned.cursor().hash())
+                    .setEra(pinned.cursor().era())
+                    .setEraIndex(pinned.cursor().eraIndex()))
             .setLimited(!pinned.isWhole())
             .setEstimatedObjects(pinned.loggedObjects())
             .setOtherRowsLevel(pinned.otherRowsLevel())
@@ -93,6 +97,11 @@ final class SpooledNamespace implements BackupSource {
   @Override
   public long historyId() {
     return pin.getCursor().getHistoryId();
+  }
+
+  @Override
+  public Cursor cursor() {
+    return Cursor.of(pin.getCursor());
   }
 
   @Override

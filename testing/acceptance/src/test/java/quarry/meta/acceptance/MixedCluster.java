@@ -30,8 +30,9 @@ final class MixedCluster implements AutoCloseable {
   enum Build {
     FIRST("0.1.0"),
     SECOND("0.2.0"),
-    /** The only one that runs beside this build. */
+    /** The oldest that runs beside this build. */
     OLD("0.3.0"),
+    FOURTH("0.4.0"),
     NEW("");
 
     final String release;

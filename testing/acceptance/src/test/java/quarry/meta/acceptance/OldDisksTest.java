@@ -10,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +37,9 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
+import quarry.meta.transfer.ImportOptions;
+import quarry.meta.transfer.Importer;
+import quarry.meta.transfer.Observer;
 
 /** The only voter's whole machine goes back to an image, so the history keeps its id. */
 @Tag("slow")
@@ -134,6 +139,69 @@ class OldDisksTest {
       assertThat(client.resume(kept).stat(BUCKET, "kept").exists()).isTrue();
       assertThat(fresh.changesAfter(kept).nextPage(Duration.ZERO).getLastIndex())
           .isGreaterThan(kept.index());
+    }
+  }
+
+  @Test
+  void anExportOfWhatWasLostIsFromElsewhere() throws Exception {
+    start(0);
+    Cli cli = new Cli(dir.resolve("c"));
+    Path lost = dir.resolve("lost.jsonl");
+    Path later = dir.resolve("later.jsonl");
+    client.put(BUCKET, PutOp.of("deleted", 1, "e"));
+    takeImage();
+    lengthenLog();
+    long index = cli.ok("export", lost, "--json").json().required("index").asLong();
+    goBackToImage();
+    try (QuarryClient fresh = connect()) {
+      fresh.delete(BUCKET, "deleted");
+      while (fresh.index() <= index) {
+        fresh.put(BUCKET, PutOp.of("new", 1, "e"));
+      }
+      cli.ok("export", later);
+
+      assertThat(cli.run("import", lost, "--state-dir", dir).code()).isEqualTo(4);
+      assertThat(fresh.stat(BUCKET, "deleted").exists()).isFalse();
+      assertThat(cli.run("import", lost, later, "--state-dir", dir).code()).isEqualTo(4);
+      cli.ok("import", later, "--state-dir", dir);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anImportResumesOnlyIfItsRowsAreStillThere(boolean losesRows) throws Exception {
+    start(0);
+    takeImage();
+    int rows = 250_000;
+    StringBuilder text = new StringBuilder("bucket,key,size,etag,modifiedMs\n");
+    for (int row = 0; row < rows; row++) {
+      text.append(BUCKET + ",").append(1_000_000 + row).append(",1,e,1767225601500\n");
+    }
+    List<Path> files = List.of(Files.writeString(dir.resolve("keys.csv"), text));
+    Observer stopping =
+        new Observer() {
+          @Override
+          public void onProgress(double fraction, long done) {
+            if (Arrays.toString(dir.toFile().list()).matches(".*quarry-import-\\w+\\.json.*")) {
+              throw new CancellationException();
+            }
+          }
+
+          @Override
+          public void onNotice(String notice) {}
+        };
+    assertThatThrownBy(
+            () -> new Importer(files, ImportOptions.DEFAULTS, stopping).load(client, dir, false))
+        .isInstanceOf(CancellationException.class);
+    if (losesRows) {
+      goBackToImage();
+    }
+
+    Cli.Run run = new Cli(dir.resolve("c")).ok("import", files.getFirst(), "--state-dir", dir);
+
+    assertThat(run.err()).contains(losesRows ? "may have lost the rows" : "Resuming");
+    try (QuarryClient fresh = connect()) {
+      assertThat(OperationsTest.objects(fresh, BUCKET).size()).isEqualTo(rows);
     }
   }
 

@@ -3,6 +3,7 @@ package quarry.meta.transfer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -67,19 +68,19 @@ final class DeletedKeys {
       Map<String, InputBucket> buckets,
       ImportOptions options,
       long firstIndex) {
-    OwnExports own = new OwnExports(client, buckets, options.revives());
     this.client = client;
     this.revives = options.revives();
-    this.exports = own;
     this.areTracked =
         buckets.isEmpty()
             || client.migrations().tracking(buckets.keySet().iterator().next()).isPresent();
+    OwnExports own = new OwnExports(client, buckets, options.revives(), areTracked);
+    this.exports = own;
     this.vetoOfFreeKeys =
         areTracked || options.revives() || options.writersStopped() ? null : UNGUARDED;
     LoggedDeletes sinceFirstRun =
         areTracked || options.revives() || buckets.values().stream().allMatch(own::aloneName)
             ? null
-            : new LoggedDeletes(client, firstIndex, buckets, _ -> true);
+            : new LoggedDeletes(client, firstIndex, buckets, _ -> true, OptionalLong.empty());
     this.foreign = new ForeignRows(inputs, options, own, sinceFirstRun);
     this.watch = new DeleteWatch(client.migrations(), this::read);
     this.listings = new ListingMarks(client, buckets);

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.OptionalLong;
+import quarry.meta.backup.BackupSource;
+import quarry.meta.client.Cursor;
 import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.MetadataEntry;
@@ -25,30 +27,63 @@ final class ExportFormat {
    * The log that an export is of, and the index at which it was true.
    *
    * @param historyId 0 if the export names none
+   * @param hash of the log at the index; 0 if the export names none
+   * @param deletesKnownThrough its rows reflect the deletes of absent keys only up to this index
+   * @param isLost whether the cluster has the export's history, but no longer its place in the log
    */
-  record Origin(String clusterId, long historyId, long index) {
+  record Origin(
+      String clusterId,
+      long historyId,
+      long index,
+      long hash,
+      long deletesKnownThrough,
+      boolean isLost) {
+    Origin(String clusterId, long historyId, long index) {
+      this(clusterId, historyId, index, 0, index, false);
+    }
+
+    Cursor cursor() {
+      return new Cursor(clusterId, historyId, index, hash);
+    }
+
+    Origin asLost() {
+      return new Origin(clusterId, historyId, index, hash, deletesKnownThrough, true);
+    }
+
     /** Whether nothing shows that the two are of different logs. */
     boolean mayShareLogWith(Origin other) {
       return clusterId.equals(other.clusterId)
+          && isLost == other.isLost
           && (historyId == other.historyId || historyId == 0 || other.historyId == 0);
     }
 
     boolean sharesLogWith(Origin other) {
-      return clusterId.equals(other.clusterId) && historyId != 0 && historyId == other.historyId;
+      return mayShareLogWith(other) && historyId != 0 && historyId == other.historyId;
     }
   }
 
   private ExportFormat() {}
 
-  static void writeStart(JsonGenerator out, Origin origin, boolean hasNewData) throws IOException {
+  static void writeStart(JsonGenerator out, BackupSource source, boolean hasNewData)
+      throws IOException {
     out.writeStartObject();
     out.writeStringField("format", NAME);
     out.writeNumberField("version", hasNewData ? NEW_DATA_VERSION : PLAIN_VERSION);
-    out.writeStringField("clusterId", origin.clusterId);
-    if (origin.historyId != 0) {
-      out.writeStringField("historyId", HexFormat.of().toHexDigits(origin.historyId));
+    out.writeStringField("clusterId", source.clusterId());
+    if (source.historyId() != 0) {
+      out.writeStringField("historyId", HexFormat.of().toHexDigits(source.historyId()));
     }
-    out.writeNumberField("index", origin.index);
+    out.writeNumberField("index", source.index());
+    Cursor place = source.cursor();
+    if (place.hash() != 0) {
+      out.writeStringField("hash", HexFormat.of().toHexDigits(place.hash()));
+      if (place.index() != source.index()) {
+        out.writeNumberField("hashIndex", place.index());
+      }
+    }
+    if (source.deletesKnownThrough() != source.index()) {
+      out.writeNumberField("deletesKnownThrough", source.deletesKnownThrough());
+    }
     endLine(out);
   }
 
@@ -64,14 +99,22 @@ final class ExportFormat {
   }
 
   static Origin originOf(JsonNode start) throws IOException {
-    String historyId = start.path("historyId").asText("0");
-    if (!historyId.matches("\\p{XDigit}{1,16}")) {
-      throw new IOException("the export's historyId is not in hex, or has over 16 digits");
-    }
+    long index = Math.max(0, start.path(start.has("hashIndex") ? "hashIndex" : "index").asLong());
     return new Origin(
         start.path("clusterId").asText(),
-        HexFormat.fromHexDigitsToLong(historyId),
-        Math.max(0, start.path("index").asLong()));
+        hexOf(start, "historyId"),
+        index,
+        hexOf(start, "hash"),
+        Math.clamp(start.path("deletesKnownThrough").asLong(index), 0, index),
+        false);
+  }
+
+  private static long hexOf(JsonNode start, String field) throws IOException {
+    String digits = start.path(field).asText("0");
+    if (!digits.matches("\\p{XDigit}{1,16}")) {
+      throw new IOException("the export's " + field + " is not in hex, or has over 16 digits");
+    }
+    return HexFormat.fromHexDigitsToLong(digits);
   }
 
   static void writeEnd(JsonGenerator out, long rows, long objects, OptionalLong digest)

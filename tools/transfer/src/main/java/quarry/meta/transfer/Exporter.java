@@ -256,10 +256,8 @@ public final class Exporter {
 
   /** It is not compressed, so that its length is the same for each version. */
   private static byte[] start(BackupSource source, boolean gzip, boolean hasNewData) {
-    ExportFormat.Origin origin =
-        new ExportFormat.Origin(source.clusterId(), source.historyId(), source.index());
     return encode(
-        out -> ExportFormat.writeStart(out, origin, hasNewData), gzip, Deflater.NO_COMPRESSION);
+        out -> ExportFormat.writeStart(out, source, hasNewData), gzip, Deflater.NO_COMPRESSION);
   }
 
   private static byte[] encode(Lines lines, boolean gzip, int level) {

@@ -79,11 +79,15 @@ public final class Importer {
     String history = client.clusterId() + "/" + client.historyId();
     Path stateFile = ResumePoint.fileFor(stateFolder, history, inputs, options);
     ResumePoint start = ResumePoint.read(stateFile);
-    if (!start.equals(ResumePoint.START)) {
+    if (!start.equals(ResumePoint.START) && !start.holdsIn(client)) {
+      observer.onNotice("The cluster may have lost the rows of an earlier run; starting again");
+      start = ResumePoint.START;
+    } else if (!start.equals(ResumePoint.START)) {
       observer.onNotice("Resuming from " + stateFile + "; delete it to start again");
     }
     try (SortedInput input = new SortedInput(stateFolder)) {
-      InputReader.read(inputs, options, observer, input);
+      InputReader.read(
+          inputs, options, observer, input, export -> OwnExports.place(export, client));
       ImportReport report = store(client, input, start, stateFile, blobsKept).plus(input.dropped());
       Files.deleteIfExists(stateFile);
       return report;
@@ -101,8 +105,7 @@ public final class Importer {
       throws IOException {
     SortedKeys keys = input.keys();
     keys.skip(saved.rows());
-    ResumePoint start =
-        saved.equals(ResumePoint.START) ? ResumePoint.startAt(client.readIndex()) : saved;
+    ResumePoint start = saved.equals(ResumePoint.START) ? ResumePoint.startIn(client) : saved;
     DeletedKeys deletes =
         new DeletedKeys(client, inputs, input.buckets, options, start.firstIndex());
     if (!deletes.areTracked) {
@@ -126,7 +129,8 @@ public final class Importer {
                 () -> {
                   ImportCounts tally = writer.write(chunk, rows == input.size());
                   boolean mayResume = rows < input.size() && !writer.holdsRowsBack();
-                  return record(tally, before, rows, input, mayResume ? stateFile : null);
+                  ResumePoint done = before.advancedTo(rows, tally.report(), client);
+                  return record(tally, done, input, mayResume ? stateFile : null);
                 },
                 writing);
       }
@@ -138,12 +142,7 @@ public final class Importer {
   }
 
   private ResumePoint record(
-      ImportCounts tally,
-      ResumePoint before,
-      long rows,
-      SortedInput input,
-      @Nullable Path stateFile) {
-    ResumePoint done = before.advancedTo(rows, tally.report());
+      ImportCounts tally, ResumePoint done, SortedInput input, @Nullable Path stateFile) {
     long bad = done.report().bad() + input.dropped().bad();
     // Before the checkpoint, since a resumed import does not meet these rows again.
     tally.notices().stream()

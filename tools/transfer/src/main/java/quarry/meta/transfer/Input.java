@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.commons.codec.digest.DigestUtils;
 import quarry.meta.protocol.Texts;
 
@@ -53,13 +54,14 @@ record Input(
     }
   }
 
-  RowReader rows(TextFile text, Observer observer) throws IOException {
+  RowReader rows(TextFile text, Observer observer, UnaryOperator<ExportFormat.Origin> placing)
+      throws IOException {
     Consumer<String> unknown =
         name -> observer.onNotice(file + ": ignoring the field " + Texts.quote(name));
     BufferedReader lines = new BufferedReader(text);
     requireText(lines);
     return switch (format) {
-      case JSONL -> new JsonRows(text, lines, unknown);
+      case JSONL -> new JsonRows(text, lines, unknown, placing);
       case INVENTORY ->
           new CsvRows(
               text,

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import quarry.meta.files.Parallel;
 
 /** Reads the inputs to their end, and reports each bad row as it is met. */
@@ -16,12 +17,18 @@ final class InputReader {
   private final ImportOptions options;
   private final Observer observer;
   private final SortedInput target;
+  private final UnaryOperator<ExportFormat.Origin> placing;
   private final AtomicLong bytesSeen = new AtomicLong();
   private final AtomicLong rowsSeen = new AtomicLong();
   private long totalBytes;
   private long badRows;
 
-  private InputReader(ImportOptions options, Observer observer, SortedInput target) {
+  private InputReader(
+      ImportOptions options,
+      Observer observer,
+      SortedInput target,
+      UnaryOperator<ExportFormat.Origin> placing) {
+    this.placing = placing;
     this.options = options;
     this.observer = observer;
     this.target = target;
@@ -30,7 +37,18 @@ final class InputReader {
   /** Reads as many files at once as the target has lanes. */
   static void read(List<Input> inputs, ImportOptions options, Observer observer, SortedInput target)
       throws IOException {
-    InputReader reader = new InputReader(options, observer, target);
+    read(inputs, options, observer, target, UnaryOperator.identity());
+  }
+
+  /** Likewise, with a cluster that can tell which exports are of a log that it has lost. */
+  static void read(
+      List<Input> inputs,
+      ImportOptions options,
+      Observer observer,
+      SortedInput target,
+      UnaryOperator<ExportFormat.Origin> placing)
+      throws IOException {
+    InputReader reader = new InputReader(options, observer, target, placing);
     for (Input input : inputs) {
       reader.totalBytes += Files.size(input.file());
     }
@@ -75,7 +93,7 @@ final class InputReader {
 
   private RowReader open(Input input, TextFile text) throws IOException {
     try {
-      return input.rows(text, observer);
+      return input.rows(text, observer, placing);
     } catch (IOException e) {
       throw new IOException(input.file() + ": " + e.getMessage(), e);
     }

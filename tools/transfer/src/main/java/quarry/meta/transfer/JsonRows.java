@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Texts;
 
@@ -34,6 +35,7 @@ final class JsonRows implements RowReader {
   private final TextFile file;
   private final BufferedReader lines;
   private final Consumer<String> unknownName;
+  private final UnaryOperator<ExportFormat.Origin> placing;
   private final Map<String, Optional<ImportColumn>> columns = new HashMap<>();
   private final List<ExportFormat.Origin> wholeExports = new ArrayList<>();
   private long line;
@@ -48,7 +50,12 @@ final class JsonRows implements RowReader {
 
   private ExportFormat.@Nullable Origin export;
 
-  JsonRows(TextFile file, BufferedReader lines, Consumer<String> unknownName) {
+  JsonRows(
+      TextFile file,
+      BufferedReader lines,
+      Consumer<String> unknownName,
+      UnaryOperator<ExportFormat.Origin> placing) {
+    this.placing = placing;
     this.file = file;
     this.lines = lines;
     this.unknownName = unknownName;
@@ -114,7 +121,7 @@ final class JsonRows implements RowReader {
     if (ExportFormat.isStart(mark)) {
       requireNoOpenExport();
       exportRows = 0;
-      export = ExportFormat.originOf(mark);
+      export = placing.apply(ExportFormat.originOf(mark));
       return true;
     } else if (ExportFormat.isEnd(mark, exportRows)) {
       if (export != null && ExportFormat.isOfWhole(mark)) {

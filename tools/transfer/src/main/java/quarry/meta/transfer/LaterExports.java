@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * last, where their times need not: a put can give a time of its own, and a move keeps it.
  */
 final class LaterExports {
-  private record Log(String clusterId, long historyId) {}
+  private record Log(String clusterId, long historyId, boolean isLost) {}
 
   private record Exported(ExportFormat.Origin origin, Row row) {}
 
@@ -23,7 +23,7 @@ final class LaterExports {
       ExportFormat.Origin origin = row.export();
       if (origin != null) {
         latest.merge(
-            new Log(origin.clusterId(), origin.historyId()),
+            new Log(origin.clusterId(), origin.historyId(), origin.isLost()),
             new Exported(origin, row),
             (kept, next) -> next.origin.index() > kept.origin.index() ? next : kept);
       }

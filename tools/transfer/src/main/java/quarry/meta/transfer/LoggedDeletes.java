@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -29,38 +31,53 @@ final class LoggedDeletes {
 
   private record Name(String bucket, ByteString key) {}
 
+  private record Delete(long index, boolean wasAbsent) {}
+
   private final QuarryClient client;
   private final Map<String, InputBucket> buckets;
   private final Predicate<InputBucket> followsKeys;
+  private final long afterIndex;
+  private final boolean needsAbsent;
   private final Set<String> createdBuckets = new HashSet<>();
 
   /** The index of each bucket's latest delete. */
   private final Map<String, Long> deletedBuckets = new HashMap<>();
 
-  /** The index of each key's latest delete. */
-  private final Map<Name, Long> deleted = new HashMap<>();
+  /** Each key's latest delete. */
+  private final Map<Name, Delete> deleted = new HashMap<>();
 
   private final ChangeStream changes;
   private @Nullable String whyUnknown;
   private long bytes;
 
+  /**
+   * @param absentAfterIndex from where on the deletes of absent keys must be known, if they must
+   */
   LoggedDeletes(
       QuarryClient client,
       long afterIndex,
       Map<String, InputBucket> buckets,
-      Predicate<InputBucket> followsKeys) {
+      Predicate<InputBucket> followsKeys,
+      OptionalLong absentAfterIndex) {
+    this.afterIndex = afterIndex;
+    this.needsAbsent = absentAfterIndex.isPresent();
     this.client = client;
     this.buckets = buckets;
     this.followsKeys = followsKeys;
     this.changes =
         client
             .withObjectModel()
-            .changesAfter(new Cursor(client.clusterId(), client.historyId(), afterIndex, 0));
+            .changesAfter(
+                new Cursor(
+                    client.clusterId(),
+                    client.historyId(),
+                    absentAfterIndex.orElse(afterIndex),
+                    0));
   }
 
   /** Reads the removals of the same buckets, from the log's first entry up to now. */
   LoggedDeletes ofBucketsFromTheStart() {
-    LoggedDeletes all = new LoggedDeletes(client, 0, buckets, _ -> false);
+    LoggedDeletes all = new LoggedDeletes(client, 0, buckets, _ -> false, OptionalLong.empty());
     all.catchUp();
     return all;
   }
@@ -81,7 +98,18 @@ final class LoggedDeletes {
 
   /** Returns the index of the latest delete of the row's key, or 0. */
   long ofKey(String bucket, Row row) {
-    return deleted.getOrDefault(new Name(bucket, row.state().record().getKey()), 0L);
+    return latest(bucket, row).index;
+  }
+
+  /** Likewise, but 0 unless the key had no record by then. */
+  long ofAbsentKey(String bucket, Row row) {
+    Delete latest = latest(bucket, row);
+    return latest.wasAbsent ? latest.index : 0;
+  }
+
+  private Delete latest(String bucket, Row row) {
+    return deleted.getOrDefault(
+        new Name(bucket, row.state().record().getKey()), new Delete(0, false));
   }
 
   /** Reads the deletes up to now. */
@@ -89,12 +117,16 @@ final class LoggedDeletes {
     long end = whyUnknown == null ? client.readIndex() : 0;
     try {
       while (whyUnknown == null && changes.cursor().index() < end) {
-        for (ChangeEntry entry : ChangePages.allEntries(changes.nextPage(WAIT))) {
+        ChangePage page = changes.nextPage(WAIT);
+        for (ChangeEntry entry : ChangePages.allEntries(page)) {
           entry.getChangesList().forEach(change -> note(entry.getIndex(), change));
           entry.getAbsentDeletesList().forEach(change -> note(entry.getIndex(), change));
         }
         if (bytes > MAX_BYTES) {
           giveUp("too many have been to keep track of");
+        } else if (needsAbsent && !page.getShowsAbsentDeletes()) {
+          giveUp(
+              "a node of release 0.4.0 does not show every delete; upgrade it, and import again");
         }
       }
     } catch (QuarryException e) {
@@ -118,7 +150,14 @@ final class LoggedDeletes {
         && !change.hasAfter()
         && followsKeys.test(bucket)) {
       Name name = new Name(change.getBucket(), change.getKey());
-      bytes += deleted.put(name, index) == null ? name.key.size() + KEY_OVERHEAD_BYTES : 0;
+      if (index <= afterIndex && change.hasBefore()) {
+        deleted.remove(name); // The rows reflect this delete, and so any before it.
+        return;
+      }
+      bytes +=
+          deleted.put(name, new Delete(index, !change.hasBefore())) == null
+              ? name.key.size() + KEY_OVERHEAD_BYTES
+              : 0;
     }
   }
 

@@ -2,9 +2,11 @@ package quarry.meta.transfer;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.backup.Branch;
 import quarry.meta.client.QuarryClient;
 
 /**
@@ -25,21 +27,37 @@ final class OwnExports {
 
   /**
    * @param revive whether rows may take free keys and make buckets, even if those were deleted
+   * @param areTracked whether the format level logs the deletes of absent keys
    */
-  OwnExports(QuarryClient client, Map<String, InputBucket> buckets, boolean revive) {
+  OwnExports(
+      QuarryClient client, Map<String, InputBucket> buckets, boolean revive, boolean areTracked) {
     this.start =
         new ExportFormat.Origin(client.clusterId(), client.historyId(), client.readIndex());
-    OptionalLong first =
+    List<ExportFormat.Origin> own =
         buckets.values().stream()
             .flatMap(bucket -> bucket.exports.stream())
             .filter(this::isOwn)
-            .mapToLong(ExportFormat.Origin::index)
-            .min();
+            .toList();
+    OptionalLong first = own.stream().mapToLong(ExportFormat.Origin::index).min();
+    OptionalLong known = own.stream().mapToLong(ExportFormat.Origin::deletesKnownThrough).min();
     this.deletes =
         first.isEmpty() || revive
             ? null
             : new LoggedDeletes(
-                client, first.getAsLong(), buckets, bucket -> bucket.hasExportedObjects);
+                client,
+                first.getAsLong(),
+                buckets,
+                bucket -> bucket.hasExportedObjects,
+                areTracked ? known : OptionalLong.empty());
+  }
+
+  /** Marks an export of the cluster's history if the voters have since gone back to before it. */
+  static ExportFormat.Origin place(ExportFormat.Origin export, QuarryClient client) {
+    boolean isLost =
+        export.sharesLogWith(new ExportFormat.Origin(client.clusterId(), client.historyId(), 0))
+            && export.hash() != 0
+            && Branch.of(export.cursor(), client) == Branch.LOST;
+    return isLost ? export.asLost() : export;
   }
 
   /**
@@ -82,6 +100,11 @@ final class OwnExports {
       return null;
     }
     String ofKey = ifDeleted("key", deletes.ofKey(bucket, row), export);
+    long againAt = deletes.ofAbsentKey(bucket, row);
+    if (ofKey == null && againAt > export.deletesKnownThrough()) {
+      return "the key was deleted again at index %s, which the archive does not show%s"
+          .formatted(againAt, REMEDY);
+    }
     // The name can go to another bucket while the import runs.
     return ofKey != null ? ofKey : ifDeleted("bucket", deletes.ofBucket(bucket), export);
   }

@@ -6,6 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.codec.digest.DigestUtils;
+import quarry.meta.backup.Branch;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.Session;
 import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
 
@@ -16,12 +19,13 @@ import quarry.meta.files.WholeFile;
  * @param rows how many rows of the {@link SortedInput} are done
  * @param report what became of those
  * @param firstIndex the log's index before the import's first run; 0 in {@link #START}
+ * @param cursor the token of a place in the log that covers those rows; empty in {@link #START}
  */
-record ResumePoint(int version, long rows, ImportReport report, long firstIndex) {
-  /** Earlier versions lack the first index, so they are not resumed. */
-  private static final int VERSION = 4;
+record ResumePoint(int version, long rows, ImportReport report, long firstIndex, String cursor) {
+  /** Earlier versions lack the cursor, so they are not resumed. */
+  private static final int VERSION = 5;
 
-  static final ResumePoint START = new ResumePoint(VERSION, 0, ImportReport.EMPTY, 0);
+  static final ResumePoint START = new ResumePoint(VERSION, 0, ImportReport.EMPTY, 0, "");
 
   /**
    * The name covers everything that gives a position its meaning, so a changed file starts afresh.
@@ -48,18 +52,35 @@ record ResumePoint(int version, long rows, ImportReport report, long firstIndex)
     try {
       ResumePoint saved =
           Presence.exists(file) ? JsonRows.JSON.readValue(file.toFile(), ResumePoint.class) : START;
-      return saved != null && saved.version == VERSION && saved.report != null ? saved : START;
+      return saved != null
+              && saved.version == VERSION
+              && saved.report != null
+              && saved.cursor != null
+          ? saved
+          : START;
     } catch (JsonProcessingException damaged) {
       return START;
     }
   }
 
-  ResumePoint advancedTo(long newRows, ImportReport added) {
-    return new ResumePoint(VERSION, newRows, report.plus(added), firstIndex);
+  /** Whether the cluster can show that it has not gone back to old disks, and lost the rows. */
+  boolean holdsIn(Session session) {
+    try {
+      return Branch.of(Cursor.parse(cursor), session) == Branch.SAME;
+    } catch (IllegalArgumentException damaged) {
+      return false;
+    }
   }
 
-  static ResumePoint startAt(long firstIndex) {
-    return new ResumePoint(VERSION, 0, ImportReport.EMPTY, firstIndex);
+  ResumePoint advancedTo(long newRows, ImportReport added, Session writer) {
+    return new ResumePoint(
+        VERSION, newRows, report.plus(added), firstIndex, Branch.mark(writer).token());
+  }
+
+  static ResumePoint startIn(Session session) {
+    long firstIndex = session.readIndex();
+    return new ResumePoint(
+        VERSION, 0, ImportReport.EMPTY, firstIndex, Branch.mark(session).token());
   }
 
   void write(Path file) throws IOException {
