@@ -21,7 +21,6 @@ What independent model-run testing suspected from the code and did not show. The
 - A backup whose link was cut after 30 of about 42 MB left no `.partial`, and started again at a new index (seen once; O3). Probably no range was whole yet.
 - A second restore with `init` files whose `votersAdded` has since grown, restarted before the first election (read: `RollCall.isOutdated`).
 - Not run: any of this under TLS, power cuts with lost unsynced data, `reset-time` with an archive, moving addresses, and voters restored from different backups with one started late (two of three did not serve alone).
-- A half-written backup is resumed by its history id alone (`LiveCopies.forBackup`), so within ten minutes of a return to old disks it would be of the lost branch.
 - An interrupted `import --overwrite` should resume past its rows even if the bucket was removed meanwhile.
 - `Signer.end` ignores the rest of a company's chain. `renew` gave no warning under a root that ends before the new certificate (seen once).
 - After a zeroed page of `ledgerview_period_rows`, `PeriodTables.improve` may delete a later period's rows through the stale index.

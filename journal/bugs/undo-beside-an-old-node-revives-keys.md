@@ -1,7 +1,7 @@
 # Undoing a mass delete beside a node of 0.4.0 brings back deleted keys
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** testing/cases/operator/undo-beside-an-old-listener-revives-a-deleted-key
 
@@ -13,6 +13,23 @@ The voter and the commands had been upgraded, and the listener had not. A client
 
 A node of 0.4.0 shows no [deletes of absent keys](undo-forgets-buckets-and-later-deletes.md), and neither `LoggedDeletes` nor the archiver can tell its pages from those that had none.
 
-## What remains
+## Fix
 
-No fix has been tried. The import could leave free keys unsettled while a node runs 0.4.0. An archive lacks these deletes for good, so it would have to record which stretches came from such a node.
+A stream without such deletes proves nothing unless its node says that it shows them. A node now marks each page, and each full entry, which is what an archive keeps.
+
+- **The import** leaves free keys unsettled once it meets an unmarked page at format level 3, and says to upgrade that node.
+- **`export --deleted`** writes `deletesKnownThrough` in its first line if an entry that could hide such a delete is unmarked. The import reads those deletes from the cluster's log, which has them whoever served the archiver.
+
+So after the listener's upgrade, the same file brings back the right keys with no flag.
+
+The first plan was to find the deletes among the `other_rows` of 0.4.0's full entries. They are not there, since tombstones are no part of the data.
+Refusing the export was rejected, because no archive of 0.4.0 could then undo anything. A leader of 0.4.0 logs no such delete, so nothing can recover those.
+
+## Cost
+
+Two bytes in each page and each archived entry. The cluster's own exports take no free key while a node of 0.4.0 serves the changes.
+An undo from entries that such a node gave needs the log to go back to them, or else `--revive`. With `--by`, a key that the same credential deleted twice in them is unsettled.
+
+## Test
+
+`UndoInAnUpgradeTest`, with a listener of 0.4.0.

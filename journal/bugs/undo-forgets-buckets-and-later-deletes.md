@@ -47,4 +47,4 @@ A delete of an absent key adds its key to the log, and a blind delete to each st
 
 ## What remains
 
-A leader of 0.4.0 logs no delete of an absent key, and a listener of 0.4.0 shows none, so that part holds only once all nodes are upgraded.
+A leader of 0.4.0 logs no delete of an absent key, so that part holds only once the voters are upgraded. For listeners, see [the later fix](undo-beside-an-old-node-revives-keys.md).
