@@ -31,3 +31,4 @@ change sides after its first page, and sending none would fail them while listen
 ## Tests
 
 `ProxyTest.listenersGetHeadsAndListingsAndNothingElse`. Its loads and waits used HeadBucket to reach a listener, and now use HeadObject with the same limits.
+An independent model-run reading found it as strict as before.

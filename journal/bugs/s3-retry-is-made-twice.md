@@ -40,6 +40,22 @@
 - Every S3 write with an id stores two rows, and a copy four. A copy takes a stat again, as in 0.4.0.
 - `Idempotency` has two more fields, which are left out for older leaders.
 
+## What the fix broke
+
+Independent model-run testing ran pools of four forked pyarrow workers, with 40 tasks each and no fault.
+
+| Each task | Tasks that got 504 | After the repair |
+|---|---|---|
+| Writes its own key, with or without making a shared folder | 0 | 0 |
+| Also writes one empty `_SUCCESS` | 5 | 0 |
+| Writes `running` and then `done` to one shared key | 12 | 6 in another run; nothing changed for it |
+| The same, and calls again after an error | Not run | 0 left unfinished |
+
+The marker held the right bytes, but under another call's version. Any version of an equal record now counts as the effect in place, and the reply then has the current index (`anEqualWriteByAnotherCallLeavesTheEffectInPlace`).
+
+The third job's call is exactly like a resend, so its 504 stands. So does the block of 30 minutes, which is on one id and one write. Lifting it after a retry that was only refused would still apply no call twice.
+But that retry's late original could then follow its 504, and only the caller's clock would rule that out.
+
 ## What remains
 
 Level 2 cannot log answers. Refusing every retry there would fail calls at each restart of an upgrade from 0.3.0, and was not built.
@@ -48,3 +64,5 @@ Level 2 cannot log answers. Refusing every retry there would fail calls at each 
 ## Tests
 
 `SharedSdkIdsTest` has each rule and a seeded model, and `S3ConditionsTest` has the port's steps. `aRetryBelowTheThirdLevelSparesALaterPut` is expected to fail.
+An independent model-run check found the changed `S3ConditionsTest` as strict as before. The simulator's `ForkedWorkers` was weaker: five workers in six signed in the same second, so few later calls were applied.
+Most groups now have dates of their own, and first attempts are also resent.

@@ -106,6 +106,24 @@ class SharedSdkIdsTest {
     }
   }
 
+  /** The workers of a pool all write one marker, each under the ids that the others use too. */
+  @Test
+  void anEqualWriteByAnotherCallLeavesTheEffectInPlace() {
+    for (Write.Builder write : List.of(put("k", "marker"), copy())) {
+      Request twin = attempt(write, FIRST_ATTEMPT);
+      node.write(twin);
+      node.write(put("k", "between"));
+      long rewrittenAt = node.write(write).getIndex();
+      long version = node.stat("k").getVersion();
+
+      for (Reply again : List.of(node.write(twin), send(write, LATER_ATTEMPT))) {
+        assertThat(again.getError()).isEqualTo(ErrorCode.OK);
+        assertThat(again.getIndex()).isGreaterThanOrEqualTo(rewrittenAt);
+      }
+      assertThat(node.stat("k").getVersion()).isEqualTo(version);
+    }
+  }
+
   @Test
   void aResendIsNeitherDeniedItsWinNorWinsAfterItsRefusal() {
     Request winner = attempt(putIfAbsent("lock", "same"), FIRST_ATTEMPT);

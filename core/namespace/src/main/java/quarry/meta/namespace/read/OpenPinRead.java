@@ -16,7 +16,6 @@ import quarry.meta.protocol.wire.Request;
 
 /** Pins the lasting view that it is run on, on a worker. */
 record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Read {
-  /** A client answers this cause by trying other listeners, and never a voter. */
   @Override
   public Reply attempt(ReadContext context) {
     NamespaceView view = context.view();

@@ -114,12 +114,15 @@ final class Decider {
     Outcome then = earlier.outcome();
     boolean isStillTrue =
         then.error() == ErrorCode.OK
-            ? now.succeeds() && now.txn().onlyRepeats(then.number())
+            ? now.succeeds() && now.txn().onlyRepeats(_ -> true)
             : then.equals(now.outcome());
     if (!isStillTrue) {
       return WriteReplies.of(AMBIGUOUS_RETRY);
     }
-    Draft.Result again = now.reply(attempt, earlier);
+    // If another call has written the same since, other data may lie just after the earlier index.
+    boolean isRewritten =
+        now.succeeds() && !now.txn().onlyRepeats(version -> version == then.number());
+    Draft.Result again = now.reply(attempt, isRewritten ? new LoggedOutcome(0, then, 0) : earlier);
     return attempt.request.getIdempotency().getTentative()
         ? index -> again.at(index).setCause(Cause.REPEATED)
         : again;

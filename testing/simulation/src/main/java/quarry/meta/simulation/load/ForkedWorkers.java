@@ -16,7 +16,7 @@ import quarry.meta.simulation.world.World;
 
 /**
  * Workers that have inherited one SDK's state, and so make the same write under the same id. Any of
- * their attempts may be lost, or be overtaken by the next.
+ * their attempts may be lost, be resent by a proxy, or be overtaken by the next.
  */
 final class ForkedWorkers {
   private static final int WORKERS = 3;
@@ -52,10 +52,12 @@ final class ForkedWorkers {
   }
 
   void start() {
+    // By whole seconds, most groups would share one date, and few later calls would count as new.
+    long tick = dice.chance(0.7) ? 1 : World.SECONDS;
     for (int worker = 0; worker < WORKERS; worker++) {
       int call = worker;
       long delay = delay();
-      world.after(delay, () -> call(call, 1 + delay / World.SECONDS));
+      world.after(delay, () -> call(call, 1 + delay / tick));
     }
   }
 
@@ -64,6 +66,9 @@ final class ForkedWorkers {
     if (dice.chance(0.8)) {
       world.after(
           dice.chance(0.3) ? delay() : 0, () -> attempt(call, SdkAttempt.FIRST_ATTEMPT, signedAt));
+    }
+    if (dice.chance(0.2)) {
+      world.after(delay(), () -> attempt(call, SdkAttempt.FIRST_ATTEMPT, signedAt));
     }
     if (dice.chance(0.4)) {
       world.after(delay(), () -> attempt(call, SdkAttempt.LATER_ATTEMPT, signedAt));
