@@ -33,6 +33,9 @@ One more setting.
 Independent model-run testing of it found another way (jobs-bucket-endpoint-is-listed-from-quarry). `core-site.xml` had a bucket's seeds, and a job set that bucket's endpoint to another store.
 `Settings` took the job's endpoint without asking where the seeds were set. It now looks at the site's files first.
 
+Reading Spark's file opened one more, which independent model-run testing found (testing/cases/proxy/sparks-endpoint-is-listed-from-quarry). Another store's endpoint in that file was paired with the seeds in `core-site.xml`.
+The file now counts only if the seeds come from it (`SparkDefaultsTest.theEndpointComesFromTheFileWhoseSeedsCount`).
+
 ## What remains
 
 Seeds may reach a process only in the job's merged settings, as on an executor without Spark's file. Nothing then says which endpoint they were set beside. testing/cases/proxy/sparks-seeds-answer-for-a-jobs-endpoint shows it.

@@ -3,6 +3,7 @@ package quarry.meta.hadoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
@@ -63,9 +64,12 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
     if (isSet(conf, SEEDS_ENDPOINT)) {
       return conf.getTrimmed(SEEDS_ENDPOINT);
     }
-    Configuration site = new Configuration();
-    SparkDefaults.read(System.getenv()).forEach(site::set);
     String ownSeeds = ofBucket + ".quarry.seeds";
+    Configuration site = new Configuration();
+    Map<String, String> spark = SparkDefaults.read(System.getenv());
+    if (givesTheSeeds(spark, ownSeeds, isSet(site, ownSeeds))) {
+      spark.forEach(site::set);
+    }
     String ownEndpoint = ofBucket + ".endpoint";
     if (isSet(site, ownSeeds) && site.get(ownSeeds).equals(conf.get(ownSeeds))) {
       return site.getTrimmed(isSet(site, ownEndpoint) ? ownEndpoint : ENDPOINT, "");
@@ -73,6 +77,11 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
       return isSet(conf, ownSeeds) ? conf.getTrimmed(ENDPOINT) : null;
     }
     return (isSet(site, SEEDS) || isSet(site, ownSeeds) ? site : conf).getTrimmed(ENDPOINT, "");
+  }
+
+  /** Spark's defaults may name another store than the one beside the seeds in Hadoop's files. */
+  static boolean givesTheSeeds(Map<String, String> spark, String ownSeeds, boolean hadoopHasOwn) {
+    return spark.containsKey(ownSeeds) || (spark.containsKey(SEEDS) && !hadoopHasOwn);
   }
 
   private static boolean hasTemporaryKeys(Configuration conf) throws IOException {

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SparkDefaultsTest {
   @Test
@@ -22,6 +24,21 @@ class SparkDefaultsTest {
     assertThat(endpoint(Map.of("SPARK_HOME", home.toString(), "SPARK_CONF_DIR", home.toString())))
         .isEqualTo("https://b");
     assertThat(endpoint(Map.of("SPARK_HOME", conf.toString()))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "endpoint, false, false",
+    "quarry.seeds, true, false",
+    "quarry.seeds, false, true",
+    "bucket.b.quarry.seeds, true, true"
+  })
+  void theEndpointComesFromTheFileWhoseSeedsCount(
+      String name, boolean hadoopHasOwn, boolean isSparks) {
+    Map<String, String> spark = Map.of("fs.s3a." + name, "a:7100");
+
+    assertThat(Settings.givesTheSeeds(spark, "fs.s3a.bucket.b.quarry.seeds", hadoopHasOwn))
+        .isEqualTo(isSparks);
   }
 
   private static String endpoint(Map<String, String> environment) throws IOException {
