@@ -45,6 +45,11 @@ The fourth form still let each prompt response start the time anew. A write at t
 Now no response counts, as in HTTP/2. That knowingly brings back the 503s of a very deep pipeline, since a refusal loses nothing. The test that required the old rule gave way to
 `aPipelinedWriteIsAsOldAsItsRequest` and `aShortPipelineThatIsKeptFullNeverGrowsOld`. Letting only writes' responses count would have passed both old tests, and left the bug.
 
+Independent model-run testing showed that this fifth form never dated a socket anew while it stayed full. A healthy node refused a pipeline of 128 puts of 1 KiB after 4.9 s, though none had waited over 0.32 s.
+`Arrivals` now dates such bytes by the kernel's count of bytes received (`AbandonedWriteTest.aPipelineThatNeverEmptiesItsSocketDoesNotGrowOld`).
+The same check found the two tests above stricter on a write's age, but no match for the removed one: a write behind 5 s of prompt answers was served in 0.4.0, and is now refused.
+A writer that resends after a 503, as 0.4.0's manual asks, finished 8,000 pipelined puts with 48 refusals on 3 connections, each put once.
+
 A request that is held on the way looks the same as a fresh one. For that a caller can send `x-quarry-deadline`. S3's `x-amz-date` cannot serve, since it may be 15 minutes off.
 
 ## Tests

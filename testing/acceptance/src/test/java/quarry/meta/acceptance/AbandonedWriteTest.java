@@ -115,6 +115,23 @@ class AbandonedWriteTest {
     assertThat(keys.stream().map(this::etagOf)).containsExactly("new", "new", "new");
   }
 
+  /** More is in flight than one read takes, though each request waits only for a moment. */
+  @Test
+  void aPipelineThatNeverEmptiesItsSocketDoesNotGrowOld() throws Exception {
+    int depth = 12;
+    String padding = "User-Agent: " + "x".repeat(8000) + "\r\n";
+    try (Socket pipeline = connect(voter)) {
+      for (int i = 0; i < depth; i++) {
+        send(pipeline, "put", padding, put("k", "new"));
+      }
+      long end = System.currentTimeMillis() + 2 * WAIT_MS;
+      while (System.currentTimeMillis() < end) {
+        assertThat(nextStatus(pipeline)).isEqualTo(200);
+        send(pipeline, "put", padding, put("k", "new"));
+      }
+    }
+  }
+
   @Test
   void aNodeThatCouldNotDateRequestsDoesNotStart() throws Exception {
     Path log = dir.resolve("without-epoll.log");

@@ -39,6 +39,7 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final LoopPolls polls;
+  private final Arrivals arrivals = new Arrivals();
 
   /** The last read, or the end of a time in which the socket was not read. */
   private long activeAt;
@@ -54,6 +55,7 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
   /** For how long the node has left bytes unread, since the last response or quiet. */
   private long stalledNanos;
 
+  private boolean emptiedSocket;
   private boolean fellBehind;
 
   WriteAge(Channel channel) {
@@ -71,6 +73,7 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
+    unreadAfter = arrivals.onRead(((ByteBuf) bytes).readableBytes(), unreadAfter);
     // Reading is off while whole requests wait in the decoder.
     if (channel.config().isAutoRead()) {
       long quietNanos = polls.beganAfter() - activeAt;
@@ -84,7 +87,7 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
       countStall(later(activeAt, polls.beganAfter()));
       undecodedAfter = unreadAfter;
     }
-    boolean emptiedSocket = ((ByteBuf) bytes).isWritable();
+    emptiedSocket = ((ByteBuf) bytes).isWritable();
     if (emptiedSocket) {
       unreadAfter = later(unreadAfter, polls.beganAfter());
     }
@@ -110,6 +113,12 @@ final class WriteAge extends ChannelInboundHandlerAdapter {
     // A response draws a reset from a caller that has closed.
     responseAt = sentAfter;
     stalledNanos = 0;
+    if (!emptiedSocket
+        && !fellBehind
+        && channel.isActive()
+        && channel instanceof EpollSocketChannel socket) {
+      arrivals.count(socket);
+    }
   }
 
   /** Whether requests on this connection may be of any age. */
