@@ -74,6 +74,8 @@ What independent model-run testing suspected from the code and did not show. The
 
 ## The latest fixes
 
+- `reset-time --were-right` judges by the sum of the steps, so it should accept a step forward that was partly taken back and waited out.
+- Neither `status` nor an alert shows an unconfirmed `time-unwatched`. Only `bill` and `--time` do.
 - A pin is given the node's current settings, not those at its index (`Reads`).
 - `voter lead` with no id takes its starting term from any node, so it may report success early.
 - An idle Java client never refreshes its list of voters.

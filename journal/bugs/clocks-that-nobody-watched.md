@@ -32,7 +32,7 @@ A jump of over 3 minutes counts as an outage only if a monotonic clock or an ope
 
 ## Cost
 
-A voter replaces a small file on tmpfs about once a second. A long power cut costs one `reset-time`, and so does an upgrade from level 2 after a long outage or a mirror's gap. Until then `adopt` marks those periods for good.
+A voter replaces a small file on tmpfs about once a second. A long power cut costs one `reset-time`, and so does an upgrade from level 2 after a long outage or a mirror's gap. Until then `adopt` marks those periods for good, [unless it confirms them](lost-cluster-cannot-confirm-an-outage.md).
 Readers learn of that second confirmation within a minute, and the archiver takes a pin a minute until it comes. Pins and manifests have new fields, which earlier releases ignore.
 
 ## Tests
@@ -40,7 +40,10 @@ Readers learn of that second confirmation within a minute, and the archiver take
 `ClockStepRecordTest`, `ClockFileTest`, `WrongClocksTest` and `WrongClockTest`. `TrueBillsTest` holds a mirror's periods against true time, under seeded steps, outages, reboots, gaps and adoptions.
 
 Three tests had asserted the bug. `ClockStepsTest` expected no doubt after clocks came up an hour ahead, and `ClockStepRecordTest` none after two unmeasured hours.
-`WrongClockTest` expected an answer after a jump that only old nodes had seen. The set-up of ledger/verify-proves-month-that-archive-doubts relies on the bug too.
+`WrongClockTest` expected an answer after a jump that only old nodes had seen. The set-up of ledger/verify-proves-month-that-archive-doubts relies on the bug too, so its copy in `testing/cases/adapted.patch` confirms the wrong clock by mistake.
+
+A model-run review read those three changes, and found them as strict as before. `EntryLevels` now allows `time-unwatched` at level 2, and real voters of 0.3.0 and 0.4.0 stored it and restarted.
+A mirror of 0.4.0 honoured the new doubt. An archiver of 0.4.0 kept the manifest's `unwatched_time`, though that release's `--time` ignores it.
 
 ## What remains
 

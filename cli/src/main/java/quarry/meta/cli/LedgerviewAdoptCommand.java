@@ -6,6 +6,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.host.Adoption;
+import quarry.meta.ledgerview.host.Adoption.OldClocks;
 import quarry.meta.ledgerview.host.ClientSource;
 import quarry.meta.ledgerview.sql.Database;
 
@@ -32,14 +33,23 @@ final class LedgerviewAdoptCommand extends LedgerviewSubcommand {
           "Adopt a cluster that is behind the billed time. Periods are marked as closed early.")
   private boolean wasAhead;
 
+  @Option(
+      names = "--old-clocks-were-right",
+      description = "Make provisional periods exact. Without it, they are marked as closed early.")
+  private boolean wereRight;
+
   record Adopted(String clusterId, boolean changed) {}
 
   @Override
   int run() throws IOException {
+    if (wasAhead && wereRight) {
+      throw new IllegalArgumentException("the old clocks cannot have been both ahead and right");
+    }
+    OldClocks clocks = wasAhead ? OldClocks.AHEAD : wereRight ? OldClocks.RIGHT : OldClocks.UNKNOWN;
     try (ClientSource source = connect();
         Database database = new Database(database())) {
       boolean changed =
-          Adoption.adopt(database, from, new SourceReader(source), servedSince.millis(), wasAhead);
+          Adoption.adopt(database, from, new SourceReader(source), servedSince.millis(), clocks);
       print(
           new Adopted(source.clusterId(), changed),
           changed

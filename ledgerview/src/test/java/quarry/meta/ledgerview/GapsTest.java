@@ -21,6 +21,7 @@ import quarry.meta.ledgerview.audit.PeriodVerifier;
 import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.host.Adoption;
+import quarry.meta.ledgerview.host.Adoption.OldClocks;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
@@ -465,7 +466,7 @@ class GapsTest extends OnEachEngine {
     try (Database database = new Database(rig.dialect())) {
       assertThatThrownBy(() -> Adoption.adopt(database, "cluster-a", source))
           .hasMessageContaining("Set its voters' clocks");
-      assertThat(Adoption.adopt(database, "cluster-a", source, Long.MAX_VALUE, true)).isTrue();
+      assertThat(Adoption.adopt(database, "cluster-a", source, Long.MAX_VALUE, OldClocks.AHEAD)).isTrue();
     }
   }
 
@@ -524,7 +525,7 @@ class GapsTest extends OnEachEngine {
     rig.stopConcurrentReader();
     try (Database database = new Database(rig.dialect());
         MirrorProcess mirror = new MirrorProcess(rig.url, restored, List.of(new BucketUsage()))) {
-      Adoption.adopt(database, "cluster-a", new SourceReader(restored), servedSinceMs, false);
+      Adoption.adopt(database, "cluster-a", new SourceReader(restored), servedSinceMs, OldClocks.UNKNOWN);
       rig.pollUnchecked(100, mirror.withMeter(null, archive));
       assertThat(mirror.failures).isEmpty();
     }

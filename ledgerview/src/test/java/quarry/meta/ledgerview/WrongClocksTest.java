@@ -17,10 +17,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.follow.Source;
+import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
 import quarry.meta.ledgerview.audit.MonthCoverage;
 import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.host.Adoption;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.BucketUsage;
@@ -390,6 +392,64 @@ class WrongClocksTest extends OnEachEngine {
     }
 
     assertThat(closedEarly()).containsExactly(200, 300, 400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutageOfALostClusterIsConfirmedAtItsAdoption(boolean wasBeforeUpgrade) throws Exception {
+    if (wasBeforeUpgrade) {
+      cluster.inPins.setUnwatchedTime(new UnwatchedTime(0, millis(520)).encode());
+    } else {
+      cluster.clocks = cluster.clocks.unwatched(millis(250), millis(490));
+    }
+    tick(490, 520);
+    mirror();
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+
+    restoreAndVouchAt(530);
+    try (MirrorProcess mirror = new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))) {
+      rig.pollUnchecked(100, mirror.withMeter(length, null));
+      confirm(531);
+      rig.pollUnchecked(100, mirror);
+    }
+
+    assertThat(exact("usage_periods")).containsExactly(0, 100, 200, 300, 400);
+  }
+
+  @Test
+  void butNotWhileItsTimeIsAheadOfTheNewClusters() throws Exception {
+    step(250, 520);
+    mirror();
+
+    assertThatThrownBy(() -> restoreAndVouchAt(300)).hasMessageContaining("the cluster's time is");
+    try (Database database = new Database(rig.dialect())) {
+      assertThatThrownBy(() -> database.confirmClocks(millis(300)))
+          .hasMessageContaining("cannot both be right");
+    }
+    assertThat(exact("usage_periods")).containsExactly(0, 100);
+  }
+
+  @Test
+  void norAreStepsThatWereUndone() throws Exception {
+    step(250, 320);
+    step(320, 250);
+    tick(325, 520);
+    mirror();
+
+    restoreAndVouchAt(530);
+
+    assertThat(closedEarly()).containsExactly(200, 300);
+  }
+
+  private void restoreAndVouchAt(int second) {
+    var inBackup = cluster.clocks;
+    cluster = new FakeCluster("cluster-b", rig.random);
+    cluster.clocks = inBackup.unwatched(0, millis(second));
+    at(second, Op.put("a", 1));
+    try (Database database = new Database(rig.dialect())) {
+      SourceReader source = new SourceReader(cluster);
+      Adoption.adopt(database, "cluster-a", source, Long.MAX_VALUE, Adoption.OldClocks.RIGHT);
+    }
   }
 
   @Test

@@ -20,6 +20,16 @@ import quarry.meta.protocol.wire.ErrorCode;
 
 /** Turns a database to a restored cluster, unless that is a mistake. */
 public final class Adoption {
+  /** What the operator says of the former cluster's clocks. */
+  public enum OldClocks {
+    /** Provisional periods are marked for good. */
+    UNKNOWN,
+    /** Likewise, and if the new cluster's time is behind the meter's, the meter's is wrong. */
+    AHEAD,
+    /** Provisional periods become exact, as {@code reset-time} would have made them. */
+    RIGHT
+  }
+
   private Adoption() {}
 
   /**
@@ -28,17 +38,16 @@ public final class Adoption {
    * @param from the cluster that the caller takes the database to mirror
    */
   public static boolean adopt(Database database, String from, SourceReader cluster) {
-    return adopt(database, from, cluster, Long.MAX_VALUE, false);
+    return adopt(database, from, cluster, Long.MAX_VALUE, OldClocks.UNKNOWN);
   }
 
   /**
    * With an operator's word on what the database cannot know.
    *
    * @param servedSinceMs this cluster alone has served callers since this earlier time
-   * @param wasAhead if this cluster's time is behind the meter's, it is the meter's that is wrong
    */
   public static boolean adopt(
-      Database database, String from, SourceReader cluster, long servedSinceMs, boolean wasAhead) {
+      Database database, String from, SourceReader cluster, long servedSinceMs, OldClocks clocks) {
     String mirrored = database.clusterId();
     if (mirrored.equals(cluster.clusterId()) && isOfThisLog(database, cluster)) {
       return false;
@@ -49,12 +58,15 @@ public final class Adoption {
     }
     long clusterMs = timeOf(cluster);
     long reachedMs = database.reachedMs();
-    if (!wasAhead && clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
+    if (clocks != OldClocks.AHEAD && clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
       throw new IllegalStateException(
           ("the cluster's time is %s, but billing has reached %s. Set its voters' clocks, run"
                   + " `quarry-meta reset-time`, and adopt it again. If it is the old cluster's"
                   + " clocks that were wrong, add --old-clocks-were-ahead")
               .formatted(Instant.ofEpochMilli(clusterMs), Instant.ofEpochMilli(reachedMs)));
+    }
+    if (clocks == OldClocks.RIGHT) {
+      database.confirmClocks(clusterMs);
     }
     database.adopt(cluster.clusterId(), cluster.historyId(), Math.min(servedSinceMs, clusterMs));
     return true;

@@ -91,6 +91,22 @@ public final class Database implements AutoCloseable {
   }
 
   /**
+   * Lifts the open doubts of a cluster that is lost, and so cannot confirm its own clocks.
+   *
+   * @throws IllegalStateException with nothing changed, if the meter is ahead of this time
+   */
+  public void confirmClocks(long nowMs) {
+    main.update(
+        sql -> {
+          Schema schema = new Schema(sql);
+          if (schema.exists()) {
+            schema.migrate();
+            SqlPeriodStore.confirmClocks(sql, nowMs);
+          }
+        });
+  }
+
+  /**
    * Turns the database to another cluster or history, such as a restored one. Closed periods stay
    * as they are, and every view is emptied to be built again. It may be repeated after a crash.
    *

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.sql;
 
 import com.google.protobuf.ByteString;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +182,17 @@ final class SqlPeriodStore implements PeriodStore {
     }
     MeterState lost = new MeterState(row.state().length(), MeterState.Phase.LOST, open);
     MeterRow.write(sql, index, new History(row.history().id(), 0), lost, 0);
+  }
+
+  /** See {@link Database#confirmClocks}. */
+  static void confirmClocks(Sql sql, long nowMs) throws SQLException {
+    OpenPeriod open = MeterRow.read(sql) == null ? null : MeterRow.lock(sql).state().open();
+    if (open != null && open.timeMs() - TimeStep.TOLERANCE_MS > nowMs) {
+      throw new IllegalStateException(
+          "the cluster's time is %s, but the old one's reached %s, so they cannot both be right"
+              .formatted(Instant.ofEpochMilli(nowMs), Instant.ofEpochMilli(open.timeMs())));
+    }
+    new DoubtTable(sql).liftOpen();
   }
 
   /** Turns the meter to another log. It keeps what it has measured of the open period. */

@@ -126,6 +126,11 @@ public final class DoubtTable {
         toMs);
   }
 
+  /** On an operator's word that the clocks were right. Ended doubts keep their marks. */
+  public void liftOpen() throws SQLException {
+    sql.update("DELETE FROM ledgerview_time_doubts WHERE to_ms IS NULL");
+  }
+
   /** For a database that leaves its cluster, which then cannot confirm the open doubt. */
   public void markProvisional() throws SQLException {
     sql.update(PeriodTables.MARK + BillingSchema.IS_PROVISIONAL);
