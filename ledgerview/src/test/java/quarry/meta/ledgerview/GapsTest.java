@@ -466,7 +466,8 @@ class GapsTest extends OnEachEngine {
     try (Database database = new Database(rig.dialect())) {
       assertThatThrownBy(() -> Adoption.adopt(database, "cluster-a", source))
           .hasMessageContaining("Set its voters' clocks");
-      assertThat(Adoption.adopt(database, "cluster-a", source, Long.MAX_VALUE, OldClocks.AHEAD)).isTrue();
+      assertThat(Adoption.adopt(database, "cluster-a", source, Long.MAX_VALUE, OldClocks.AHEAD))
+          .isTrue();
     }
   }
 
@@ -525,7 +526,8 @@ class GapsTest extends OnEachEngine {
     rig.stopConcurrentReader();
     try (Database database = new Database(rig.dialect());
         MirrorProcess mirror = new MirrorProcess(rig.url, restored, List.of(new BucketUsage()))) {
-      Adoption.adopt(database, "cluster-a", new SourceReader(restored), servedSinceMs, OldClocks.UNKNOWN);
+      Adoption.adopt(
+          database, "cluster-a", new SourceReader(restored), servedSinceMs, OldClocks.UNKNOWN);
       rig.pollUnchecked(100, mirror.withMeter(null, archive));
       assertThat(mirror.failures).isEmpty();
     }

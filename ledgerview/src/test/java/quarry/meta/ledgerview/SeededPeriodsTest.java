@@ -29,6 +29,10 @@ import quarry.meta.ledgerview.view.View;
 @SuppressWarnings("NullAway.Init") // JUnit sets the fields.
 class SeededPeriodsTest {
   private static final int SEEDS = Integer.getInteger("ledgerview.periodSeeds", 4);
+
+  /** Any new transaction shifts the random draws, and with them the owners that gaps hide. */
+  private static final int SPARE_SEEDS = 2;
+
   private static final int STEPS = 500;
   private static final int CALM_STEPS = 200;
   private static final List<View> VIEWS = List.of(new BucketUsage());
@@ -40,7 +44,8 @@ class SeededPeriodsTest {
   void periodsEqualTheModelOrSayThatTheyAreIncomplete() throws Exception {
     Set<String> completeness = new TreeSet<>();
     int seedsWithEveryOwner = 0;
-    for (int seed = 0; seed < SEEDS; seed++) {
+    int wanted = SEEDS - SEEDS / 10;
+    for (int seed = 0; seed < SEEDS + (seedsWithEveryOwner < wanted ? SPARE_SEEDS : 0); seed++) {
       try (Rig rig = new Rig(engine, folder, seed)) {
         boolean archived = seed % 2 == 0;
         play(rig, archived ? new FakeArchive(rig.cluster) : null);
@@ -51,6 +56,7 @@ class SeededPeriodsTest {
         // The checker has compared each period. A seed may give an owner nothing outside gaps.
         List<String> owners = rig.query("SELECT DISTINCT owner FROM owner_usage_periods");
         assertThat(owners).isNotEmpty();
+        assertOnlyGapsHideOwners(rig, owners);
         seedsWithEveryOwner += owners.size() == 4 ? 1 : 0;
         completeness.addAll(found);
       } catch (AssertionError e) {
@@ -58,7 +64,38 @@ class SeededPeriodsTest {
       }
     }
     assertThat(completeness).containsExactly("0", "1");
-    assertThat(seedsWithEveryOwner).isGreaterThanOrEqualTo(SEEDS - SEEDS / 10);
+    assertThat(seedsWithEveryOwner).isGreaterThanOrEqualTo(wanted);
+  }
+
+  /** An owner that was never billed held bytes for no longer than each period went unmeasured. */
+  private static void assertOnlyGapsHideOwners(Rig rig, List<String> billed) throws SQLException {
+    List<BillModel.Written> log = rig.cluster.writes;
+    Set<String> unbilled = new TreeSet<>();
+    log.forEach(entry -> unbilled.addAll(entry.owners().values()));
+    unbilled.removeIf(owner -> owner.isEmpty() || billed.contains(owner));
+    for (String owner : unbilled) {
+      for (String line : rig.query("SELECT start_ms, end_ms, missing_ms FROM billing_periods")) {
+        long[] period = Stream.of(line.split("\\|")).mapToLong(Long::parseLong).toArray();
+        assertThat(heldMs(log, owner, period[0], period[1]))
+            .as("the unbilled time of %s in %s", owner, line)
+            .isLessThanOrEqualTo(period[2]);
+      }
+    }
+  }
+
+  private static long heldMs(List<BillModel.Written> log, String owner, long startMs, long endMs) {
+    long heldMs = 0;
+    long fromMs = startMs;
+    for (BillModel.Written entry : log) {
+      long toMs = Math.clamp(entry.timeMs(), fromMs, endMs);
+      if (toMs > fromMs
+          && BillModel.byteMsByOwner(log, fromMs, toMs).keySet().stream()
+              .anyMatch(account -> account.endsWith("|" + owner))) {
+        heldMs += toMs - fromMs;
+      }
+      fromMs = toMs;
+    }
+    return heldMs;
   }
 
   private static void play(Rig rig, @Nullable FakeArchive archive) throws Exception {
