@@ -24,7 +24,7 @@ Only the last was built, and none was measured.
 Nodes send a tenant's patterns with each of its writes. The count of a location that a tenant brings gets one more byte, so it does not matter who deletes the last record.
 
 The leader reads the uncounted records and parts once into a Bloom filter, and adds each later one as it is decided. A location that the filter lacks is announced by the delete itself.
-Any other moves into a part that belongs to no object. Such rows already survive elections and restores, and the stream already announces them as `parts-freed`, so no format changes.
+Any other moves into a part that belongs to no object. Such rows already survive elections and restores, and the stream already announces them as `parts-freed`, here [under the last holder's key](bugs/prefix-collector-misses-withheld-blobs.md), so no format changes.
 The next pass looks for up to 65,536 such locations. Those that it does not find are announced. Those that it finds lose their count silently, and are left to the other bucket's collector.
 
 ## Cost

@@ -51,6 +51,23 @@ class TenantsBlobsTest {
     assertThat(changes().getLast().getFreesList()).containsExactly(utf8("own"));
   }
 
+  /** A collector may follow only a prefix. */
+  @Test
+  void aWithheldBlobIsAnnouncedUnderTheKeyOfItsLastHolder() {
+    asTenant(batch(0, i -> put("dir/" + i, "dir/" + i)));
+    asTenant(putInParts("parts", "parts"));
+    asTenant(batch(0, i -> delete("dir/" + i)));
+    asTenant(delete("parts"));
+    assertThat(freed()).isEmpty();
+
+    drain();
+
+    assertThat(changes())
+        .filteredOn(change -> change.getFreesCount() > 0)
+        .allMatch(change -> change.getFreesList().equals(List.of(change.getKey())))
+        .hasSize(1001);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aForeignLocationIsNeverAnnouncedWhateverHoldsItAndWhoeverDeletesIt(boolean tenantDeletes) {

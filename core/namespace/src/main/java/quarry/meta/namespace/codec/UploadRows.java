@@ -82,16 +82,6 @@ public final class UploadRows {
     return key(RowKind.PART_REMOVAL, bucket, key, id);
   }
 
-  /** Returns the removal of parts that only keep blobs from being announced. It names no object. */
-  public static RowKey withheldKey(ByteString bucket, long id) {
-    return removalKey(bucket, ByteString.EMPTY, id);
-  }
-
-  /** Whether a removal's key is a {@link #withheldKey}. */
-  public static boolean isWithheld(byte[] removal) {
-    return Keys.nameOffset(removal, removal.length) + SUFFIX_BYTES == removal.length;
-  }
-
   /** Returns how the rows of the uploads under a prefix begin. */
   public static byte[] start(ByteString bucket, ByteString prefix) {
     return shifted(RowKind.UPLOAD.key(bucket, prefix));

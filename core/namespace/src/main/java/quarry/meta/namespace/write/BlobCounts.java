@@ -47,8 +47,8 @@ final class BlobCounts {
   private final BitSet shared = new BitSet();
   private final Map<Integer, List<ByteString>> freed = new HashMap<>();
 
-  /** The locations that cannot be announced yet, by bucket. */
-  private final Map<ByteString, List<ByteString>> unproven = new LinkedHashMap<>();
+  /** The locations that cannot be announced yet, by the change that would have done so. */
+  private final Map<Integer, List<ByteString>> unproven = new LinkedHashMap<>();
 
   private int withheldBytes;
 
@@ -64,7 +64,7 @@ final class BlobCounts {
   /** Adds the new counts to the transaction. The other rows are read in the same round. */
   void count(Transaction txn, List<RowKey> otherRows) {
     write(txn, otherRows);
-    unproven.forEach((bucket, blobs) -> withhold(bucket, blobs, txn));
+    unproven.forEach((change, blobs) -> withhold(change, blobs, txn));
   }
 
   boolean gainsHolders(ByteString location) {
@@ -157,7 +157,7 @@ final class BlobCounts {
         (id, tally) -> {
           rows.add(PartRows.PartSet.key(id));
           if (tally.gained < 0) {
-            rows.add(removalOf(id, tally));
+            rows.add(removalOf(id, tally.lastDrop));
           }
         });
     rows.addAll(otherRows);
@@ -189,16 +189,16 @@ final class BlobCounts {
   private void announce(ByteString location, int change, Verdict verdict) {
     switch (verdict) {
       case FREE -> freed.computeIfAbsent(change, _ -> new ArrayList<>()).add(location);
-      case UNKNOWN -> {
-        ByteString bucket = Keys.bucketOf(changes.get(change).key().bytes());
-        unproven.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(location);
-      }
+      case UNKNOWN -> unproven.computeIfAbsent(change, _ -> new ArrayList<>()).add(location);
       case HELD -> {} // The other bucket's collector frees it, when its record there goes.
     }
   }
 
-  /** Keeps the blobs in parts of no object, which are announced as they are removed. */
-  private void withhold(ByteString bucket, List<ByteString> blobs, Transaction txn) {
+  /**
+   * Keeps the blobs in parts of no object, which are announced as they are removed. That happens
+   * under the change's key, since a collector may follow only a prefix.
+   */
+  private void withhold(int change, List<ByteString> blobs, Transaction txn) {
     long id = txn.newVersion();
     int number = 0;
     for (ByteString location : blobs) {
@@ -208,7 +208,7 @@ final class BlobCounts {
       txn.insert(row, part);
       withheldBytes += row.bytes().length + part.length;
     }
-    txn.insert(UploadRows.withheldKey(bucket, id), PartRows.Removal.ofAll());
+    txn.insert(removalOf(id, change), PartRows.Removal.ofWithheld());
   }
 
   private void writePartSet(long id, Tally tally, Transaction txn) {
@@ -220,14 +220,17 @@ final class BlobCounts {
       txn.put(row, new PartRows.PartSet(holders, parts.used()).encode());
     } else if (holders == 0) {
       txn.delete(row);
-      txn.put(removalOf(id, tally), PartRows.Removal.ofAll());
+      txn.put(removalOf(id, tally.lastDrop), PartRows.Removal.ofAll());
     }
   }
 
-  private RowKey removalOf(long id, Tally tally) {
-    byte[] object = changes.get(tally.lastDrop).key().bytes();
-    ByteString key = ByteString.copyFrom(object).substring(Keys.nameOffset(object, object.length));
-    return UploadRows.removalKey(Keys.bucketOf(object), key, id);
+  private RowKey removalOf(long id, int change) {
+    byte[] row = changes.get(change).key().bytes();
+    ByteString key =
+        RowKind.of(row) == RowKind.OBJECT
+            ? ByteString.copyFrom(row).substring(Keys.nameOffset(row, row.length))
+            : UploadRows.keyOf(row);
+    return UploadRows.removalKey(Keys.bucketOf(row), key, id);
   }
 
   /**

@@ -37,8 +37,8 @@ final class HolderSearch {
     Withheld found = new Withheld(new ArrayList<>(), new ArrayList<>());
     try (StoreCursor removals = store.cursor(from.bytes(), RowKind.PART_REMOVAL.end())) {
       while (found.locations.size() < enough && removals.next()) {
-        byte[] key = removals.copyKey();
-        if (UploadRows.isWithheld(key)) {
+        if (isWithheld(removals)) {
+          byte[] key = removals.copyKey();
           found.removals.add(new RowKey(key));
           long id = UploadRows.idOf(key);
           try (StoreCursor parts =
@@ -51,6 +51,10 @@ final class HolderSearch {
       }
     }
     return found;
+  }
+
+  static boolean isWithheld(StoreCursor removal) {
+    return PartRows.Removal.isWithheld(valueOf(removal));
   }
 
   static Step uncounted(StoreView store, RowKey from) {

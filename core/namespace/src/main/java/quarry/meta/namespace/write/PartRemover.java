@@ -69,11 +69,12 @@ final class PartRemover {
 
   /** Must see every effect that is decided. */
   void onDecided(Effect effect, Draft draft) {
+    byte[] after = effect.after();
     if (effect.key().kind() != RowKind.PART_REMOVAL) {
       return;
-    } else if (effect.after() == null) {
+    } else if (after == null) {
       due.remove(effect.key());
-    } else if (effect.before() == null && UploadRows.isWithheld(effect.key().bytes())) {
+    } else if (effect.before() == null && PartRows.Removal.isWithheld(after)) {
       withheld.onWithheld();
     } else if (due.size() < MAX_KNOWN) {
       due.add(effect.key());
@@ -110,11 +111,10 @@ final class PartRemover {
       try (StoreCursor rows =
           view.rows().cursor(RowKind.PART_REMOVAL.first(), RowKind.PART_REMOVAL.end())) {
         while (found.size() < MAX_KNOWN && rows.next()) {
-          byte[] key = rows.copyKey();
-          if (UploadRows.isWithheld(key)) {
+          if (HolderSearch.isWithheld(rows)) {
             hasWithheld = true;
           } else {
-            found.add(new RowKey(key));
+            found.add(new RowKey(rows.copyKey()));
           }
         }
       }
