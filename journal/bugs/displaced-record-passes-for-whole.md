@@ -23,8 +23,10 @@ Setting `partial` was rejected: an older client would throw at `location()`, whi
 
 ## Cost
 
-One more field in the protocol, and a few bytes in the log. A leader of 0.4.0 marks nothing. Nor is the change stream's `before` marked, which the manual says never has a body.
+One more field in the protocol, and a few bytes in the log. A leader of 0.4.0 marks nothing, and a node of 0.4.0 leaves the mark out of its JSON. Nor is the change stream's `before` marked, which the manual says never has a body.
 
 ## Tests
 
 `DisplacedBodiesTest`, and `WritingTest.aDisplacedRecordThatLacksItsBodyIsPartial`.
+
+An independent model-run review found the changed tests as strict as before. `WriteWeightTest` also demands the mark, and `OldProgramsTest` and `ExportFileTest` skip only the new field, which no stored record can have.

@@ -1,7 +1,7 @@
 # The example store took an empty mount point for its folder
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** clients12/collector-before-its-volume-leaks-blobs
 
@@ -57,4 +57,7 @@ An unmarked folder must now hold all of the first 1,000 blobs. The empty marks o
 
 ## What remains
 
-Where the bucket has no blob outside the mount point, nothing tells that from a store's real folder, so `init` believes its caller. A volume that returns between a delete and its look for the mark leaks that blob; that was only read.
+Where the bucket has no blob outside the mount point, nothing tells that from a store's real folder, so `init` believes its caller. A later mount then hides the blobs of confirmed objects.
+`ObjectStoreMishapsTest.anEmptyBucketsMountPointIsNotWrittenEvenAfterInit` is expected to fail. Demanding that the folder be on a mounted volume would refuse every store on the root file system.
+
+A volume that returns between a delete and its look for the mark leaks that blob; that was only read.

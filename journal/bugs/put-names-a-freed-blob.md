@@ -23,6 +23,8 @@ Keeping a count of zero for ever would close the bug, but every replica and back
 
 A put of a counted location reads two more rows, in the round that reads its count. Each freed blob logs a row of 26 bytes. Neither was measured.
 
+The import of 0.4.0 sends a row without a time as an ordinary put. If that names a freed location, the import reports its whole batch as bad and exits with 2, even with `--blobs-kept --overwrite --revive`. The new import stores it.
+
 ## What remains
 
 - A put after the row has expired is accepted.
@@ -32,3 +34,5 @@ A put of a counted location reads two more rows, in the round that reads its cou
 ## Tests
 
 `SplitMovesTest`, whose `aFreedLocationIsRefusedForEver` is expected to fail.
+
+An independent model-run review found `UndoHistory` as strict as before. It draws the same random numbers, and a blob whose put is now refused reaches the same key as a part.

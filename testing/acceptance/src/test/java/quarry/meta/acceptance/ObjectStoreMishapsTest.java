@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListQuery;
@@ -360,6 +361,21 @@ class ObjectStoreMishapsTest {
 
     assertThatIOException().isThrownBy(store::init).withMessageContaining("mount its volume");
     assertThat(files()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/example-store-uses-its-mount-point.md",
+      withExceptions = AssertionError.class)
+  void anEmptyBucketsMountPointIsNotWrittenEvenAfterInit() throws IOException {
+    unmount();
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              store.init();
+              store.put("k", DATA);
+            });
   }
 
   @Test
