@@ -1,7 +1,7 @@
 # A tenant can have another tenant's live location announced as free
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of security
 
 ## How it showed
@@ -16,6 +16,12 @@ A location is opaque, and the leader indexes only those of buckets that count. S
 ## Fix
 
 A blob that a tenant brought or dropped is announced only once the leader has proof that no uncounted record or part holds it. [The decision](../tenants-locations.md) has the options, the cost and the limits.
+
+## What remains
+
+A leader of 0.4.0 checks nothing, and in an upgrade it can take over by itself. One that led for ten seconds announced 34 locations that another bucket held.
+A node of 0.4.0 does not say that a put is a tenant's. That location stays unmarked after the upgrade, so an operator's delete announces it. Closing that would take proof for every caller's blobs.
+`TenantsBlobsTest.aForeignLocationThatCameThroughAnOldNodeIsNotAnnounced` is expected to fail.
 
 ## Tests
 

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Change;
@@ -85,6 +86,19 @@ class TenantsBlobsTest {
 
     assertThat(freed()).containsExactly("own");
     assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/tenant-announces-a-foreign-location.md",
+      withExceptions = AssertionError.class)
+  void aForeignLocationThatCameThroughAnOldNodeIsNotAnnounced() {
+    node.write(put("theirs", "L").setBucket(PLAIN));
+    node.write(request(put("a", "L")).toBuilder().setCaller("tenant").build());
+    node.write(delete("a"));
+    drain();
+
+    assertThat(freed()).isEmpty();
   }
 
   @Test
