@@ -13,6 +13,9 @@ import quarry.meta.protocol.wire.Write;
 
 /** Looks at a write as a list of operations on objects, whether or not it is a batch. */
 public final class Writes {
+  /** The time of placing that an import stores if it knows none. */
+  private static final long PLACED_BY_IMPORT = 1;
+
   private Writes() {}
 
   /** Empty for a write that names no object. */
@@ -50,6 +53,21 @@ public final class Writes {
       case CHECK -> op.getCheck().getKey();
       case DELETE, OP_NOT_SET -> op.getDelete().getKey();
     };
+  }
+
+  /** The records of the write's puts, less those that have the form of an import's. */
+  public static List<ObjectRecord> putByNoImport(Write write) {
+    return operations(write).stream()
+        .filter(op -> op.hasPut() && !mayBeImports(op.getPut()))
+        .map(op -> op.getPut().getRecord())
+        .toList();
+  }
+
+  private static boolean mayBeImports(Put put) {
+    return (put.getIfAbsent() || put.hasIfVersion())
+        && (put.getKeepModified()
+            || put.hasIfDeletes()
+            || put.getRecord().getPlacedMs() == PLACED_BY_IMPORT);
   }
 
   /** Returns the rename that has a copy's keys and conditions. */

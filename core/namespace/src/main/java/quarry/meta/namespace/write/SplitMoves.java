@@ -11,11 +11,9 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.Writes;
-import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Request;
 
 /**
@@ -25,9 +23,6 @@ import quarry.meta.protocol.wire.Request;
  */
 final class SplitMoves {
   private static final byte[] NO_DETAIL = {1};
-
-  /** The time of placing that an import stores if it knows none. */
-  private static final long PLACED_BY_IMPORT = 1;
 
   private final Request request;
   private final BlobCounts blobs;
@@ -44,9 +39,9 @@ final class SplitMoves {
   SplitMoves(Request request, List<Effect> changes, BlobCounts blobs) {
     this.request = request;
     this.blobs = blobs;
-    for (BatchOp op : Writes.operations(request.getWrite())) {
-      ObjectRecord record = op.getPut().getRecord();
-      if (blobs.gainsHolders(record.getLocation()) && !mayBeImports(op.getPut())) {
+    // With --blobs-kept the operator vouches for freed blobs, as when a delete is undone.
+    for (ObjectRecord record : Writes.putByNoImport(request.getWrite())) {
+      if (blobs.gainsHolders(record.getLocation())) {
         taken.put(RecentFact.freed(record.getLocation()), record);
       }
     }
@@ -130,13 +125,5 @@ final class SplitMoves {
         && !Records.hasBody(record)
         && Records.location(record).isEmpty()
         && Records.decode(record).getUploadId() == 0;
-  }
-
-  /** With {@code --blobs-kept} the operator vouches for freed blobs, as when a delete is undone. */
-  private static boolean mayBeImports(Put put) {
-    return (put.getIfAbsent() || put.hasIfVersion())
-        && (put.getKeepModified()
-            || put.hasIfDeletes()
-            || put.getRecord().getPlacedMs() == PLACED_BY_IMPORT);
   }
 }
