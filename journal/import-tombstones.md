@@ -43,7 +43,7 @@ A cluster that removed a bucket below level 3 holds the same bytes as one that n
 first loads for ever. But the doubt has an end in time: a file that was begun at level 3 cannot list what was removed before.
 
 The first entry of level 3 logs `removed-buckets/since`: 0 if the namespace has no past, and otherwise the entry's time. A new bucket's claim starts at that time, so
-making the bucket by hand does not let an old file in. Backups carry the setting. One without it gets the time of the restore. An entry below level 3 removes it, since 0.3.0 can have restored a newer backup.
+making the bucket by hand does not let an old file in. A restore [drops the setting](bugs/import-takes-a-lost-bucket-for-new.md), and so gets its own time. An entry below level 3 removes it, since 0.3.0 can have restored a newer backup.
 
 Below level 3 the import reads the log from its first entry, and refuses if the log is trimmed or shows a removal. Reading it only when a bucket proved missing failed: that can be in a callback, which may not block.
 

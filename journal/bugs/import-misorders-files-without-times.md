@@ -23,6 +23,11 @@
 - `listedAfter` lets a file confirm only its own rows, and those of files with an earlier time. `returnOfStored` also tests each file that is named after the winner's.
 - Each bucket keeps [the time of its latest listing](../import-order.md#order-between-commands). A change from before that time is unsettled.
 
+Model-run testing of the third fix found two faults in it:
+
+- It held back only rows that won by their time, so an older inventory still undid a newer one's storage class. That now takes `--reclassify` (`ImportOrderTest.anOlderInventoryTakesNoClassBack`).
+- An object under the mark's reserved key failed every import of a listing. The leader now ignores that object, and a file's delete marker for the key is a bad row (`anObjectUnderTheListingMarksKeyStopsNoImport`). Under a leader of 0.4.0 the import still stops.
+
 ## A wrong test
 
 A first attempt made 5 of `ImportModelTest`'s 40 migrations unsettled, and was withdrawn. But the test asked for the bug. It gives all of a command's files a time after their last change, and names them in any order.

@@ -19,6 +19,7 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.OrderedStore;
@@ -106,8 +107,11 @@ public final class Loader {
     add(new Row(Keys.object(bucket, object.getKey()), Records.encode(object, version, modifiedMs)));
   }
 
+  /** Drops the claim to know every removed bucket: those made after the backup are gone too. */
   public void addSetting(String name, ByteString value) {
-    settings.put(name, value);
+    if (!name.equals(RemovedBuckets.SINCE)) {
+      settings.put(name, value);
+    }
   }
 
   /** Takes over what another loader has counted, so that this one can finish for both. */

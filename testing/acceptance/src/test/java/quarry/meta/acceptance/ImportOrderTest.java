@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
@@ -27,6 +28,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** An import lets no older data win, and reports what it cannot settle. */
@@ -391,6 +393,57 @@ class ImportOrderTest {
 
     assertThat(load(deleted, "--as-of", JUNE.plusSeconds(1)).code()).isZero();
     assertThat(stored()).isEmpty();
+  }
+
+  @Test
+  void anOlderInventoryTakesNoClassBack() throws IOException {
+    client.put(bucket, PutOp.of("a", 5, "e").modified(JANUARY));
+    Instant since = client.migrations().begin(bucket);
+    Path older = inventory(since.plusMillis(1), "GLACIER");
+    assertThat(load(inventory(since.plusMillis(2), "STANDARD")).code()).isZero();
+
+    assertThat(load(older).code()).isEqualTo(4);
+    assertThat(stored()).containsExactly("a e STANDARD");
+
+    assertThat(load(older, "--reclassify").code()).isZero();
+    assertThat(stored()).containsExactly("a e GLACIER");
+  }
+
+  @Test
+  void aListingWithoutTimesKeepsItsObjectFromADeleteInTheSameCommand() throws IOException {
+    load(csv("a,5,e," + JANUARY + ",,"));
+
+    Cli.Run run = load(csv("a,5,e,,,"), csv("a,,," + JUNE + ",,true"), "--as-of", MARCH);
+
+    assertThat(stored()).containsExactly("a e STANDARD");
+    assertThat(run.code()).isEqualTo(4);
+  }
+
+  @Test
+  void anObjectUnderTheListingMarksKeyStopsNoImport() throws IOException {
+    client.put(bucket, PutOp.of(ListingMark.KEY, 1, "e"));
+
+    assertThat(load(inventory(JUNE, "STANDARD")).code()).isZero();
+    Path marker = jsonl("{'key':'\\u0000listed\\u0000','isDeleteMarker':true,'modifiedMs':5}");
+    assertThat(load(marker).err()).contains("reserved");
+
+    assertThat(stored()).hasSize(2);
+  }
+
+  @Test
+  void aRepeatedImportLeavesCountBlobsOff() throws IOException {
+    Path file =
+        jsonl("{'bucket':'" + bucket + "-c','createdMs':1,'bucketConfig':{'countBlobs':true}}");
+    cli.ok("import", file, "--state-dir", dir);
+    client.updateBucket(bucket + "-c", BucketUpdate.of().countBlobs(false));
+
+    Cli.Run run = cli.run("import", file, "--state-dir", dir);
+
+    assertThat(client.describeBucket(bucket + "-c").value().countsBlobs()).isFalse();
+    assertThat(run.code()).isNotZero();
+    assertThat(run.err()).contains("update-bucket");
+    cli.ok("update-bucket", bucket + "-c", "--count-blobs");
+    cli.ok("import", file, "--state-dir", dir);
   }
 
   @Test

@@ -41,7 +41,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 class MigrationTest {
   private static final Instant JANUARY = Instant.parse("2020-01-01T10:00:30Z");
 
-  private final String bucket;
+  private String bucket;
   private QuarryClient client;
   private Cli cli;
   @TempDir private Path dir;
@@ -348,6 +348,32 @@ class MigrationTest {
       load(csv("a,,," + JANUARY.plusSeconds(100) + ",,true"), "--as-of", JANUARY.plusSeconds(200));
 
       assertThat(keys()).containsExactly("a");
+    }
+  }
+
+  @Test
+  void aBucketThatWasMadeAfterTheBackupIsNotNewToTheRestoredCluster() throws Exception {
+    Path backup = dir.resolve("backup");
+    Path home = dir.resolve("restored");
+    cli.ok("backup", backup);
+    bucket += "-later";
+    Path file = listing("a");
+    assertThat(load(file, "--as-of", JANUARY.plusSeconds(300)).code()).isZero();
+    client.delete(bucket, "a");
+    int port = LoopbackPorts.findFree(18);
+    Cli.PLAIN.ok("restore", backup, "--dir", home, "--voters", 1, "--base-port", port);
+    ClusterSpec spec = new ClusterSpec(home).listeners(1).small().withoutLedgerview();
+    try (LocalCluster cluster = LocalCluster.start(spec);
+        QuarryClient restored = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      client = restored;
+      cli = new Cli(home);
+      client.createBucket("first-write");
+
+      assertRefused(load(file, "--as-of", JANUARY.plusSeconds(300)), "restore", "later inventory");
+      assertThat(client.statBucket(bucket)).isEmpty();
+
+      assertThat(load(listing("b"), "--as-of", Instant.now().plusSeconds(1)).code()).isZero();
+      assertThat(keys()).containsExactly("b");
     }
   }
 

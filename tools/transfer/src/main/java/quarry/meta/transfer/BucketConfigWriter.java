@@ -70,6 +70,10 @@ final class BucketConfigWriter {
                 throw new IllegalArgumentException(
                     "the file's records of %s may share blobs, and countBlobs is %s there but %s in the cluster; it can be changed only on an empty bucket. No object was stored"
                         .formatted(name, config.getCountBlobs(), bucket.countsBlobs()));
+              } else if (mayHaveStoppedCounting(bucket)) {
+                throw new IllegalArgumentException(
+                    "the file has countBlobs for %s, but somebody may have turned it off in the cluster; if the file is right, run 'quarry-meta update-bucket %s --count-blobs'. No object was stored"
+                        .formatted(name, name));
               }
               return cluster.updateBucket(
                   name,
@@ -77,6 +81,11 @@ final class BucketConfigWriter {
                       ? BucketUpdate.of().countBlobs(true)
                       : BucketConfigs.toUpdate(BucketConfigs.withoutQuotas(config)));
             });
+  }
+
+  /** Counting marks a bucket for good, and turning it on and off takes two updates. */
+  private static boolean mayHaveStoppedCounting(BucketDetails bucket) {
+    return bucket.usesObjectModel() && bucket.toRecord().getConfig().getVersion() > 1;
   }
 
   /**

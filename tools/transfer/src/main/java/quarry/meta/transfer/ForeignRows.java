@@ -70,7 +70,7 @@ final class ForeignRows {
     String problem = tracking.getSinceMs() == 0 ? null : timeProblem(fileMs, tracking);
     return problem == null
         ? null
-        : "a bucket %s may have been removed before format level 3 began at %s, and %s%s"
+        : "a bucket %s may have been removed before format level 3 or a restore, at %s, and %s%s"
             .formatted(bucket, Instant.ofEpochMilli(tracking.getSinceMs()), problem, OR_REVIVE);
   }
 
@@ -108,9 +108,14 @@ final class ForeignRows {
    * for that, only a migration's start can lie provably between the two.
    */
   boolean isFromAfter(Row row, long version, DeleteTracking tracking) {
-    return options.reclassify()
+    return areVouchedFor()
         || (version < tracking.getVersion()
             && timeProblem(row.begun().earliestMs(), tracking) == null);
+  }
+
+  /** Whether the user vouches that the files are newer than the records. */
+  boolean areVouchedFor() {
+    return options.reclassify();
   }
 
   /** Returns why tombstones may lack a delete that the row has not seen, or null. */

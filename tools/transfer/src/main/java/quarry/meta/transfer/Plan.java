@@ -199,6 +199,11 @@ final class Plan {
           }
 
           @Override
+          public boolean isVouchedFor() {
+            return deletes.foreign.areVouchedFor();
+          }
+
+          @Override
           public long listedMs() {
             return listedMs;
           }

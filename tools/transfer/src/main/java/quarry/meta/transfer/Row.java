@@ -32,12 +32,16 @@ record Row(Place place, KeyState state, ExportFormat.@Nullable Origin export, Be
     return Math.max(state.arrivalMs(), fileMs());
   }
 
+  /** A listed object without a time may have been written at any moment until its file is read. */
+  boolean isOpenEnded() {
+    return fileMs() != 0 && !state.dated() && !givesArrival();
+  }
+
   /**
    * How late the key may have taken the row's state, if its record will not show that, or else 0.
-   * An object without a time may have been written at any moment until its file is read.
    */
   long listedMs() {
-    if (fileMs() != 0 && !state.dated() && !givesArrival()) {
+    if (isOpenEnded()) {
       return Math.max(fileMs(), System.currentTimeMillis());
     }
     return mayHoldAfter(state.arrivalMs()) ? fileMs() : 0;

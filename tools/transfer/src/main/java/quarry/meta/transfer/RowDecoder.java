@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.URLCodec;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.Validation;
@@ -61,6 +62,8 @@ final class RowDecoder {
     ObjectRecord.Builder record = ObjectRecord.newBuilder().setKey(key(row));
     if (!deleted) {
       readObject(row, record);
+    } else if (record.getKey().equals(ListingMark.KEY_BYTES)) {
+      throw new BadRow("delete markers for this key are reserved; delete the key yourself");
     }
     if (!row.text(ImportColumn.PLACED_MS).isEmpty()) {
       record.setPlacedMs(number(row, ImportColumn.PLACED_MS, "placedMs"));

@@ -42,6 +42,11 @@ final class Settlement {
       return false;
     }
 
+    /** Whether the user says that the files' classes are newer than the stored ones. */
+    default boolean isVouchedFor() {
+      return false;
+    }
+
     /** How late another command's file may have shown the key as it is stored, or 0. */
     default long listedMs() {
       return 0;
@@ -176,20 +181,23 @@ final class Settlement {
   private @Nullable String objectionTo(Winner change) {
     if (!doubts.isEmpty()) {
       return "another row of the key is unsettled";
+    } else if (isUndated(change)) {
+      return UNDATED_CHANGE;
     } else if (mayPredateListing(change)) {
       return ("a listing that was imported earlier may show the key as late as %s, which is after"
-                  + " this row and its file; if the row is still right, give it the present time as"
-                  + " placedMs")
+              + " this row and its file; if the row is still right, give it the present time as"
+              + " placedMs")
           .formatted(Instant.ofEpochMilli(evidence.listedMs()));
     }
-    return isUndated(change) ? UNDATED_CHANGE : null;
+    return null;
   }
 
-  /** Whether it wins by its time, though the key may have come back to the stored state since. */
+  /** Whether the key may have come back to the stored state since this change. */
   private boolean mayPredateListing(Winner change) {
     return stored != null
         && knownMs < evidence.listedMs()
-        && Age.ofArrival(change.state, stored.state()) == Age.NEWER
+        && (Age.ofArrival(change.state, stored.state()) == Age.NEWER
+            || (changesClass(change, stored) && !evidence.isVouchedFor()))
         && !(stored.state().deleted() && change.state.deleted())
         && !change.state.equals(stored.state().timedAs(change.state));
   }
@@ -197,7 +205,7 @@ final class Settlement {
   /**
    * Returns the last row of the winner's file, or of a later one, if it lists the stored object
    * that the winner would remove. That is how a rename away and back reads, if it has no time of
-   * its own.
+   * its own. An earlier file counts too if its row {@link Row#isOpenEnded}.
    */
   private @Nullable Row returnOfStored(KeyRows key) {
     if (winner == null || stored == null || SameObject.isShown(winner.state, stored.state())) {
@@ -205,13 +213,13 @@ final class Settlement {
     }
     Set<Path> files = new HashSet<>();
     for (Row row : key.rows().reversed()) {
+      boolean isEarlierFile = files.contains(winner.row.place().file());
       if (files.add(row.place().file())
+          && (!isEarlierFile || row.isOpenEnded())
           && !row.givesArrival()
           && !evidence.isEarlier(row)
           && SameObject.isShown(row.state(), stored.state())) {
         return row;
-      } else if (files.contains(winner.row.place().file())) {
-        break;
       }
     }
     return null;
@@ -226,12 +234,12 @@ final class Settlement {
       return false;
     }
     // Anything else only fills in what an earlier import did not know.
-    return stored.writer() != Writer.IMPORT
-        || !change
-            .state
-            .record()
-            .getStorageClass()
-            .equals(stored.state().record().getStorageClass());
+    return stored.writer() != Writer.IMPORT || changesClass(change, stored);
+  }
+
+  private static boolean changesClass(Winner change, Present stored) {
+    String before = stored.state().record().getStorageClass();
+    return !change.state.record().getStorageClass().equals(before);
   }
 
   private String rival() {

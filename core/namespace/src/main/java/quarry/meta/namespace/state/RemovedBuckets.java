@@ -23,14 +23,17 @@ public final class RemovedBuckets {
   private static final int BIT_NUMBER_BITS = 11;
   private static final int BITS_PER_NAME = 5;
 
-  private static final String SINCE = PREFIX + "since";
+  /** The setting that holds {@link #sinceMs}. */
+  public static final String SINCE = PREFIX + "since";
+
   private static final String SHARED = PREFIX + "shared/";
 
   private RemovedBuckets() {}
 
   /**
    * Returns the time from which removals are recorded, or 0 if all are. Those below format level 3
-   * left no trace. It is empty until that level's first entry.
+   * left no trace, nor did buckets that a restore lost. It is empty until the cluster's first entry
+   * of that level.
    */
   public static OptionalLong sinceMs(Settings settings) {
     ByteString since = settings.get(SINCE);

@@ -33,11 +33,11 @@ final class DeleteChange implements ObjectChange {
   @Override
   public ErrorCode apply(Transaction txn, long version) {
     byte[] old = txn.get(key);
-    if (delete.getIfAbsent() && old != null) {
-      return ErrorCode.PRECONDITION_FAILED;
-    } else if (ListingMark.isRaisedBy(delete)) {
+    if (ListingMark.isRaisedBy(delete)) {
       deletes.onListed(txn, version, delete.getMarkerMs());
       return ErrorCode.OK;
+    } else if (delete.getIfAbsent() && old != null) {
+      return ErrorCode.PRECONDITION_FAILED;
     }
     ErrorCode error =
         Conditions.check(
