@@ -84,3 +84,4 @@ What independent model-run testing suspected from the code and did not show. The
 - Not run: `adopt` twice with no mirror between, and an old cluster that runs on beside its restored one.
 - After all voters go back to old disks, versions repeat, and a stale `ifVersion` matched in three runs of three. That is [fixed](bugs/versions-repeat-after-old-disks.md).
 - By reading, an S3 delete that repeats an SDK's id gets the first delete's index, even if the key was put and deleted since. A stale read from that index could find the object.
+- Read, not run: in a plaintext cluster, `TrialDials` counts as a client. At a voter that is full of clients, each dial can evict the oldest connection of the busiest address, or count as a refusal.

@@ -31,6 +31,7 @@ the machine's id and name, and the path. `--moved` is asked for when both differ
 
 `CopyGuardTest`, and `OldFolderTest.aSoleVotersCopyStartsElsewhereOnlyOnceTheMoveIsVouchedFor`. The model and the simulator have no addresses that could tell.
 `FolderHomeTest` and `OldFolderTest.aCopyAtTheSameAddressTakesNoWriteThatItsOriginalWouldLack` cover copied files. The latter replaces an expected failure whose copy had to take a write.
+An independent model-run review found it as strict: the steps are the same, and the original must now serve, where before it could also refuse. No test shows the clone of a whole disk, below.
 
 ## Cost
 

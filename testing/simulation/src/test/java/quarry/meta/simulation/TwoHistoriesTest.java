@@ -339,6 +339,15 @@ class TwoHistoriesTest {
         .isEqualTo(node(story.leader()).replica().gate().historyId());
   }
 
+  @Test
+  void aListenerReportsVotersThatWentBackPastAPromotion() {
+    Story before = beforeTheFork();
+    before.addVoter(before.cluster.machine("v4"));
+    Survivor survivor = survivorOf(before, 1);
+
+    assertRefusesAndKeepsItsData(afterGoingBack(), survivor);
+  }
+
   private static void assertRefusesAndKeepsItsData(Story story, Survivor survivor) {
     Machine listener = restore(story, survivor);
     story.await(() -> node(listener).replica().holdsOtherHistory());

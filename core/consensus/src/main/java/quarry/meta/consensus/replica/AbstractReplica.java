@@ -88,7 +88,8 @@ abstract class AbstractReplica implements Replica {
 
   @Override
   public boolean holdsOtherHistory() {
-    return parts().checks().isDiverged() || (parts().fence().isFencedOut() && !gate().isServing());
+    boolean fencedOut = parts().fence().isFencedOut() || parts().growth().isFencedOut();
+    return parts().checks().isDiverged() || (fencedOut && !gate().isServing());
   }
 
   @Override

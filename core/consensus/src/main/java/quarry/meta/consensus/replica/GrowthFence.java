@@ -4,7 +4,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,16 +25,28 @@ import quarry.meta.consensus.wire.PeerMessage;
 final class GrowthFence implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(GrowthFence.class);
 
+  /** A voter that merely lags has caught up, or stopped serving, well within this time. */
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Transport transport;
+  private final LongSupplier nanos;
   private final BooleanSupplier claimsToBeCurrent;
   private @Nullable Entry newestEntry;
   private int logged;
   private volatile int votersAdded;
   private final Set<String> warnedOf = new HashSet<>();
+  private @Nullable Long ignoringSince;
+  private boolean fencedOut;
 
-  GrowthFence(Transport transport, BooleanSupplier claimsToBeCurrent) {
+  GrowthFence(Transport transport, LongSupplier nanos, BooleanSupplier claimsToBeCurrent) {
     this.transport = transport;
+    this.nanos = nanos;
     this.claimsToBeCurrent = claimsToBeCurrent;
+  }
+
+  /** Whether voters have long served without the promotion, and no node that has it was heard. */
+  boolean isFencedOut() {
+    return fencedOut;
   }
 
   /** The number of the newest promotion in the store or the log. Safe on any thread. */
@@ -51,14 +65,30 @@ final class GrowthFence implements Transport {
 
   /** Only for a listener, whose whole log is committed. */
   boolean admits(Peer from, boolean fromVoter, PeerMessage message) {
-    if (!message.hasVotersAdded() || message.getVotersAdded() >= votersAdded) {
+    if (!message.hasVotersAdded()) {
       return true;
     }
-    if (fromVoter && warnedOf.add(from.id())) {
-      LOG.warn(
-          "Ignoring {} while it lacks a voter that was added. It may be an old image", from.id());
+    if (message.getVotersAdded() >= votersAdded) {
+      ignoringSince = null;
+      fencedOut = false;
+      return true;
+    }
+    if (fromVoter) {
+      onIgnored(from);
     }
     return false;
+  }
+
+  private void onIgnored(Peer voter) {
+    long now = nanos.getAsLong();
+    if (ignoringSince == null) {
+      ignoringSince = now;
+    }
+    fencedOut = now - ignoringSince >= PATIENCE_NANOS;
+    if (warnedOf.add(voter.id())) {
+      LOG.warn(
+          "Ignoring {} while it lacks a voter that was added. It may be an old image", voter.id());
+    }
   }
 
   @Override

@@ -58,7 +58,7 @@ final class ReplicaParts {
             applier::held,
             progress::committedHistory,
             position -> HashChain.holds(ports.log(), position));
-    this.growth = new GrowthFence(fence, this::claimsToBeCurrent);
+    this.growth = new GrowthFence(fence, ports.clock()::nanos, this::claimsToBeCurrent);
     growth.update(applier.held().getMembership(), ports.log().membershipEntries());
     this.host = ports.withTransport(growth);
     this.applier = applier;
