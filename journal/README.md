@@ -149,6 +149,7 @@ The reviews are model-labelled.
 | [bad-input](bad-input.md) | Nearly valid random input on every port, and what it catches and misses | Yes |
 | [guards](guards.md) | Which test fails when each guard is removed | As of the commits that it names |
 | [known-faults](known-faults.md) | Which test would catch each of 35 faults that were reported in other systems | Yes |
+| [suspected-faults](suspected-faults.md) | What became of each known fault and lead of 0.4.0, with the evidence | As of 0.5.0 |
 | [review-of-quorum](review-of-quorum.md) | A review of the roll call and of membership changes | Its fixes are |
 | [review-of-listeners](review-of-listeners.md) | A review of the format level, histories, reads, catch-up and the listener store | Its fixes are |
 | [review-of-writes](review-of-writes.md) | A review of writes, credentials, backups, import, Ledgerview and the budget | Its fixes are |

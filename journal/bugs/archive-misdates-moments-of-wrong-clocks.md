@@ -1,7 +1,7 @@
 # An archive misdates some moments at which the clocks were ahead
 
 - **Kind:** wrong answer
-- **State:** fixed; an assumption remains
+- **State:** narrowed
 - **Found by:** reading the fix of [a moment that the clocks jumped over](archive-answers-for-a-moment-that-a-clock-jumped-over.md)
 
 ## How it showed in 0.3.0

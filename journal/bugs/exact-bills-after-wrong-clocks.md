@@ -1,7 +1,7 @@
 # Bills were wrong after wrong clocks, and said that they were exact
 
 - **Kind:** wrong answer
-- **State:** fixed; an assumption remains
+- **State:** narrowed
 - **Found by:** a model-run review of bills, and independent model-run testing of known limits and of leads
 - **Cases:** known/bill-exact-after-unseen-reset-time, leads/month-stays-exact-after-clock-jump, known/usage-periods-wrong-after-reset-time
 

@@ -1,7 +1,7 @@
 # `import` frees the blob of a renamed object
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** a model-run review of shared blobs, and then shown by independent model-run testing
 - **Cases:** leads/import-frees-the-blob-of-a-renamed-object, testing/cases/import/swap-between-buckets-frees-a-live-blob, testing/cases/import/changes-that-fit-the-quota-are-refused, testing/cases/import/held-back-row-loses-to-an-older-marker
 

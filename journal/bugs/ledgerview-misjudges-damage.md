@@ -1,7 +1,7 @@
 # Ledgerview misjudges damage to its database
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of disk faults and the operator's tools
 - **Cases:** disks/flipped-bit-passes-the-bills-checksum, leads/edited-view-goes-on-as-following, disks/one-failed-read-empties-a-view, testing/cases/operator/rebuild-after-a-zeroed-page-empties-the-view, testing/cases/operator/bad-sector-under-postgresql-stops-billing
 

@@ -1,7 +1,7 @@
 # An old mirror left a wrong meter, whose bills passed for exact
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of bills
 - **Cases:** ledger/old-mirror-skips-parts-and-bills-stay-wrong, ledger/old-mirror-leaves-exact-bill-without-owners
 

@@ -1,7 +1,7 @@
 # The proxy gives a listing's token to the other side
 
 - **Kind:** wrong answer
-- **State:** fixed; a rare refusal remains
+- **State:** narrowed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** clients/proxy-listing-skips-keys-when-listeners-go-unready
 

@@ -1,7 +1,7 @@
 # A power cut or one failed sync destroys a voter's store
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of disks
 - **Cases:** disks/power-cut-destroys-a-voters-store, disks/one-failed-sync-destroys-a-voters-store
 

@@ -1,7 +1,7 @@
 # Voters serve an old log despite evidence of later writes
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of consensus and the operator's tools
 - **Cases:** consensus/trust-disk-ignores-a-running-voters-watermark, leads/trust-disk-forgets-a-listeners-evidence, leads/old-images-serve-beside-a-listener-that-knows-better, operator/folders-of-a-first-restore-replace-the-cluster, leads/copies-from-before-the-first-start-lose-every-write, operator/bootstrap-empties-a-loaded-cluster
 

@@ -1,7 +1,7 @@
 # Wrong clocks are misjudged during an upgrade, or at an adoption
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the fixes to clocks and adoptions
 - **Cases:** jump-back-beside-old-followers-leaves-bill-exact, adopt-keeps-bills-of-clocks-that-were-ahead, adopt-on-the-slow-machine-voids-every-past-bill
 
