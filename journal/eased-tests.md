@@ -30,3 +30,17 @@ Its proxy has no store behind it, so it answered 503 to the HEADs that it rightl
 - `FreshnessTest` took versions for log indexes, which failed once [a cluster's versions began at random](bugs/write-reaches-another-cluster.md). It now compares a pin's uploads and parts with the version that the same pin lists.
 - A fault run stood still for 25 minutes, because something had sent SIGSTOP to the rig itself. The sender is unknown: many tests shared the machine, whose process ids came round every few minutes.
   `ChildProcess` could do that, since it signalled an id first, and only then looked whether its process still ran. It now looks first. No test shows this, since a test cannot choose an id.
+
+## Review
+
+An independent model-run review read these changes, and did not run them. No limit or assertion was eased, but `OnCallTest` and the proxy in an upgrade each cover one thing less.
+
+| Test | Verdict |
+|---|---|
+| `SmallClientTest`, `BatchReadsTest` | Stricter: every earlier case stays, with its limits. The 200 KiB case checks each answer, but its floor of 500 answers is below the 1,000 that this pool once had |
+| `KeptRowsTest`, `recorder.py` | Stricter |
+| `testing/history` | Runs from 0.3.0 and without an upgrade check what they did. From 0.4.0, voters stay in the load balancer, but the proxy is recorded only after the upgrade |
+| `RunTest` | As strict. The replica still stands for a second, against the same two bounds |
+| `OnCallTest` | The same assertions, and one more. Its stat now uses an open connection, so it does not show that a stopping node accepts a new native one |
+| `FreshnessTest` | As strict. The upload and the put that follow the pin would each fail the new comparison. It now relies on the pin's listing, whose index another row checks |
+| `ClientTrustTest` | As strict. Its set-up confirms the first revocation, as `replace-authority` now requires. That writes to no client's folder, and the events, seeds and assertion are the same |
