@@ -25,7 +25,7 @@ Both branches have one history id, and neither file has a hash or an era. `OwnEx
 
 - **An export** has the log's hash in its first line. If the cluster refuses that hash, or has not reached the index, the export is from elsewhere. Its index then orders it against neither the cluster nor the new branch's exports. Release 0.4.0 ignores the field, so the version stays.
 - **A note** has a cursor that covers its rows. Unless the cluster confirms it, the import starts again.
-- **A half-written backup** was resumed by its history id alone, and now gets the same check. That was found by reading. `testing/cases/operator/backup-resumes-on-a-lost-branch` checks it, outside CI.
+- **A half-written backup** was resumed by its history id alone, and now gets the same check. That was found by reading. `testing/cases/operator/backup-resumes-on-a-lost-branch` shows it.
 
 An era would outlast the log, where a hash does not. But an archive keeps no eras, and its export is the same, byte for byte, as a live one at that index. So [some exports cannot be checked](unchecked-export-of-a-lost-branch.md).
 
@@ -35,4 +35,4 @@ One read of changes for each export and each resumption, and below format level 
 
 ## Tests
 
-`OldDisksTest.anExportOfWhatWasLostIsFromElsewhere` and `anImportResumesOnlyIfItsRowsAreStillThere`.
+`OldDisksTest.anExportOfWhatWasLostIsFromElsewhere`, `aBackupResumesOnlyIfItsLogIsStillThere` and `anImportResumesOnlyIfItsRowsAreStillThere`.

@@ -23,6 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.backup.BackupInfo;
+import quarry.meta.backup.BackupWriter;
+import quarry.meta.backup.LiveCopies;
+import quarry.meta.backup.PartialBackup;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
@@ -202,6 +206,47 @@ class OldDisksTest {
     assertThat(run.err()).contains(losesRows ? "may have lost the rows" : "Resuming");
     try (QuarryClient fresh = connect()) {
       assertThat(OperationsTest.objects(fresh, BUCKET).size()).isEqualTo(rows);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupResumesOnlyIfItsLogIsStillThere(boolean losesLog) throws Exception {
+    start(0);
+    takeImage();
+    client.put(BUCKET, PutOp.of("first", 1, "e"));
+    long index = client.readIndex();
+    Path file = dir.resolve("b.qmb");
+    // A file that takes its name fails the last step.
+    assertThatThrownBy(() -> backUp(client, file, () -> Files.createFile(file)))
+        .isInstanceOf(IOException.class);
+    Files.delete(file);
+    if (losesLog) {
+      goBackToImage();
+    }
+
+    try (QuarryClient fresh = connect()) {
+      int added = 0;
+      while (added < 2 || fresh.index() <= index + 10) {
+        fresh.put(BUCKET, PutOp.of("new-" + added++, 1, "e"));
+      }
+      assertThat(backUp(fresh, file, () -> {}).objects()).isEqualTo(losesLog ? added : 1);
+    }
+  }
+
+  private static BackupInfo backUp(Session from, Path file, Step beforeWriting) throws IOException {
+    LiveCopies.Observer silent =
+        new LiveCopies.Observer() {
+          @Override
+          public void onProgress(double fraction, long rows) {}
+
+          @Override
+          public void onNotice(String notice) {}
+        };
+    try (PartialBackup partial = new PartialBackup(file)) {
+      beforeWriting.run();
+      return new LiveCopies(from, silent)
+          .forBackup(file, partial, source -> BackupWriter.write(source, partial, _ -> {}));
     }
   }
 
