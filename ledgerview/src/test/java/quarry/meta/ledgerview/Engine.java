@@ -8,6 +8,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.UUID;
+import quarry.meta.ledgerview.sql.Dialects;
+import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.periods.Evidence;
 
 /** The databases that each test runs against. */
 enum Engine {
@@ -47,6 +50,14 @@ enum Engine {
   static String inventoryOf(String url) {
     return url.startsWith("jdbc:sqlite:") ? url + "-objects" : url;
   }
+
+/** For a story in which a mirror, and no damage, left the tables of {@link Evidence} so. */
+static void executeAsMirror(String url, String... statements) throws SQLException {
+execute(url, statements);
+try (Connection connection = DriverManager.getConnection(url)) {
+new Evidence(new Sql(connection, Dialects.of(url))).seal();
+}
+}
 
   /** Runs the statements in one transaction. */
   static void execute(String url, String... statements) throws SQLException {

@@ -222,7 +222,7 @@ class PeriodRepairTest extends OnEachEngine {
   void theOldArchiveCompletesNothingThatIsNotKnownToPrecedeTheAdoption(String change)
       throws Exception {
     Archive old = adoptAnEmptyCluster();
-    Engine.execute(rig.url, change);
+    Engine.executeAsMirror(rig.url, change);
 
     repair(old);
 

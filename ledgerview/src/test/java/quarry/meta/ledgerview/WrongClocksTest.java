@@ -195,7 +195,7 @@ class WrongClocksTest extends OnEachEngine {
       throws Exception {
     at(750);
     mirror();
-    Engine.execute(
+    Engine.executeAsMirror(
         rig.url,
         "DELETE FROM ledgerview_time_jumps",
         "INSERT INTO ledgerview_time_resets SELECT 1, time_ms, 0 FROM ledgerview_meter");
@@ -298,7 +298,7 @@ class WrongClocksTest extends OnEachEngine {
     at(86_400);
     at(later);
     mirror();
-    Engine.execute(rig.url, "DELETE FROM ledgerview_time_jumps WHERE to_ms = " + millis(later));
+    Engine.executeAsMirror(rig.url, "DELETE FROM ledgerview_time_jumps WHERE to_ms = " + millis(later));
     step(later, later - 270);
     confirm(later - 270);
     mirror();
@@ -649,7 +649,7 @@ class WrongClocksTest extends OnEachEngine {
   void anyPeriodOfFormatTwoBeforeSuchAGapIsInDoubt() throws Exception {
     tick(270, 420);
     mirror();
-    Engine.execute(
+    Engine.executeAsMirror(
         rig.url,
         "DELETE FROM ledgerview_time_jumps",
         "INSERT INTO ledgerview_time_resets SELECT 1, time_ms, 0 FROM ledgerview_meter");
@@ -667,7 +667,7 @@ class WrongClocksTest extends OnEachEngine {
   void soIsOneBeforeAGapInALogThatTheDatabaseHasLeft(boolean isLeft) throws Exception {
     tick(255, 420);
     mirror();
-    Engine.execute(
+    Engine.executeAsMirror(
         rig.url, "INSERT INTO ledgerview_time_resets SELECT 1, time_ms, 0 FROM ledgerview_meter");
     tick(425, 600);
     missUpTo(610);

@@ -17,6 +17,7 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
+import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
@@ -120,6 +121,7 @@ public final class Database implements AutoCloseable {
             return;
           }
           schema.migrate();
+new Evidence(sql).lockAndMend();
           SqlPeriodStore.replaceLostRow(sql);
           MeterRow meter = MeterRow.read(sql);
           String formerCluster = schema.clusterId();
@@ -133,6 +135,7 @@ public final class Database implements AutoCloseable {
             new AdoptionTable(sql)
                 .add(new AdoptionTable.Log(formerCluster, meter.history().id()), servedSinceMs);
           }
+new Evidence(sql).seal();
         };
     // The main file comes last, since it is the one that tells whether the work is done.
     Dialect apart = dialect.inventory();
@@ -164,14 +167,26 @@ public final class Database implements AutoCloseable {
       StoredPeriod before, PeriodUsage proved, String clusterId, long servedSinceMs) {
     main.update(sql -> new Schema(sql).migrate());
     return main.transact(
-        sql ->
-            new AdoptionTable(sql)
+        sql -> {
+new Evidence(sql).lockAndMend();
+return new AdoptionTable(sql)
                     .isWhollyOf(
                         new AdoptionTable.Log(clusterId, proved.period().historyId()),
                         before,
                         servedSinceMs)
-                && SqlPeriodStore.complete(sql, before, proved, clusterId));
-  }
+                && SqlPeriodStore.complete(sql, before, proved, clusterId);
+});
+}
+
+/** Puts back any rows that the tables of {@link Evidence} have lost. Any thread may call it. */
+public void mendEvidence() {
+try (DatabaseSnapshot snapshot = read()) {
+if (snapshot.hasWholeEvidence()) {
+return;
+}
+}
+update(main, sql -> new Evidence(sql).lockAndMend());
+}
 
   /**
    * Verifies each closed period that an earlier format left, and gives it today's checksum. Returns

@@ -20,6 +20,7 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.views.Catalog;
@@ -42,6 +43,9 @@ public final class DatabaseSnapshot implements AutoCloseable {
   private @Nullable PeriodTables periods;
   private @Nullable ViewState meterProgress;
   private @Nullable MeterState meter;
+
+/** Null once it has been found whole, and in a format that keeps no copy of it. */
+private @Nullable Evidence unchecked;
 
   /** Why an inventory that is kept apart cannot be read. Only who needs it is told. */
   private @Nullable RuntimeException inventoryFailure;
@@ -99,6 +103,7 @@ public final class DatabaseSnapshot implements AutoCloseable {
   private void addBilling(Sql sql) throws SQLException {
     Schema schema = new Schema(sql);
     periods = new PeriodTables(sql, schema.hasTimeTables(), schema.hasDoubts());
+unchecked = schema.hasEvidence() ? new Evidence(sql) : null;
     MeterRow row = MeterRow.read(sql);
     if (row != null) {
       meterProgress = row.view(sql.nowMs());
@@ -152,14 +157,30 @@ public final class DatabaseSnapshot implements AutoCloseable {
     return meter;
   }
 
-  /** The closed periods. They can be read until the snapshot is closed. */
+  /** The closed periods. They can be read until the snapshot is closed. Throws if the {@link Evidence} by which they are judged is damaged. */
   public PeriodTables periods() {
     if (periods == null) {
       throw new IllegalStateException(
           database + " has no billing periods yet; `ledgerview run` starts to measure them");
     }
+if (unchecked != null) {
+try {
+unchecked.requireWhole();
+} catch (SQLException e) {
+throw new DatabaseException(database, e);
+}
+unchecked = null;
+}
     return periods;
   }
+
+boolean hasWholeEvidence() {
+try {
+return unchecked == null || unchecked.isWhole();
+} catch (SQLException e) {
+throw new DatabaseException(database, e);
+}
+}
 
   /** When the newest incomplete billing period ended, or 0. */
   public long lastIncompletePeriodEndMs() {

@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
+import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.views.RowTable;
 
 /** Rids PostgreSQL of a corrupt page by giving its table or index new files. */
@@ -18,7 +19,7 @@ final class PageRepair {
 
   /** Billing goes on without their rows. */
   private static final List<String> EXPENDABLE =
-      List.of(BillingSchema.METER, "ledgerview_meter_pages", "ledgerview_gaps");
+      List.of(BillingSchema.METER, "ledgerview_meter_pages", "ledgerview_gaps", Evidence.COPY);
 
   /** In any language, a message has the relation's name or the path of its file. */
   private static final String NAMED_RELATIONS =

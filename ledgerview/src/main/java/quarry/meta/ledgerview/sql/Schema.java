@@ -12,6 +12,7 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
+import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.TimeTables;
 import quarry.meta.ledgerview.sql.periods.UnrecordedResets;
@@ -47,7 +48,8 @@ final class Schema {
               "time_doubts",
               "gaps",
               "former_logs",
-              "adoptions")
+              "adoptions",
+"evidence")
           .map(name -> "ledgerview_" + name)
           .toList();
 
@@ -126,6 +128,10 @@ final class Schema {
       return;
     }
     List<String> before = sql.tables();
+if (hasEvidence() && hasBilling()) {
+// A table has been dropped. Its rows must not be sealed as absent.
+new Evidence(sql).requireWhole();
+}
     if (!hasAdditions()) {
       create(ADDITIONS);
       create(sql.dialect().functions());
@@ -161,6 +167,11 @@ final class Schema {
     if (hadOldMeter) {
       sql.update("UPDATE ledgerview_meter SET checked_periods = ?", BillingSchema.MAY_HAVE_SKIPPED);
     }
+if (!sql.columns(BillingSchema.METER).contains("evidence_checksum")) {
+create(List.of(Evidence.ADD_CHECKSUM));
+}
+create(List.of(Evidence.CREATE_COPY));
+new Evidence(sql).seal();
     shareNewTables(before);
     sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);
   }
@@ -230,6 +241,10 @@ final class Schema {
     return sql.tables().contains(BillingSchema.DOUBTS)
         && sql.query(older, _ -> true, FOURTH_FORMAT).isEmpty();
   }
+
+boolean hasEvidence() throws SQLException {
+return isInFormat(FORMAT);
+}
 
   void requireNewest() throws SQLException {
     if (!isInFormat(FORMAT)) {

@@ -16,6 +16,7 @@ import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.jdbc.StatementSize;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
+import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.GapCodec;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
@@ -214,7 +215,9 @@ final class SqlGapStore implements GapStore {
     connection.update(
         sql -> {
           MeterRow.lock(sql);
-          new TimeTables(sql).shortenJump(endMs, passedMs);
+          new Evidence(sql).mend();
+new TimeTables(sql).shortenJump(endMs, passedMs);
+new Evidence(sql).seal();
         });
   }
 
@@ -243,6 +246,7 @@ final class SqlGapStore implements GapStore {
   /** Returns whether the gap is still to be filled, and from where this mirror has got to. */
   private boolean lock(Sql sql, Gap gap) throws SQLException {
     MeterRow.lock(sql);
+new Evidence(sql).mend();
     TimeTables times = new TimeTables(sql);
     if (times.resetTimes().size() != gap.resets() && times.hasResetIn(gap.firstNumber())) {
       forget(sql, gap.lastIndex());

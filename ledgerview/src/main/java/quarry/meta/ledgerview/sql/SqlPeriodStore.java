@@ -28,6 +28,7 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
+import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.HiddenResets;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
@@ -110,9 +111,10 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public Stored load() {
     mustDiscard = true;
+own.update(sql -> new Evidence(sql).mend());
     Stored whole = readIfWhole();
     Stored stored = whole != null ? whole : own.transact(sql -> load(sql, pages));
-    servedSinceMs = own.transact(sql -> new AdoptionTable(sql).servedSinceMs());
+    servedSinceMs = readEvidence(sql -> new AdoptionTable(sql).servedSinceMs());
     return stored;
   }
 
@@ -266,6 +268,7 @@ final class SqlPeriodStore implements PeriodStore {
           if (!claim(sql, expected)) {
             return false;
           }
+new Evidence(sql).mend();
           pages.write(sql, commit.pages());
           MeterRow.write(
               sql, progress.index(), progress.history(), commit.state(), pages.checksum());
@@ -294,6 +297,9 @@ final class SqlPeriodStore implements PeriodStore {
           if (commit.unwatched() != null) {
             new DoubtTable(sql).openFromFirstJumpIn(commit.unwatched());
           }
+if (commit.doubts() != null || commit.unexplainedJumpMs() != null || !commit.timeSteps().isEmpty() || commit.unwatched() != null) {
+new Evidence(sql).seal();
+}
           return true;
         });
   }
@@ -322,28 +328,37 @@ final class SqlPeriodStore implements PeriodStore {
 
   @Override
   public Set<Long> resetTimes() {
-    return own.transact(sql -> new TimeTables(sql).resetTimes());
+    return readEvidence(sql -> new TimeTables(sql).resetTimes());
   }
 
   @Override
   public boolean mayLackDoubts() {
-    return own.transact(sql -> new DoubtTable(sql).isUnknown());
+    return readEvidence(sql -> new DoubtTable(sql).isUnknown());
   }
 
   @Override
   public boolean mayLackOldResets() {
-    return own.transact(sql -> !new HiddenResets(sql).areJudged());
-  }
+    return readEvidence(sql -> !new HiddenResets(sql).areJudged());
+}
+
+private <T> T readEvidence(WriterConnection.Work<T> read) {
+return own.transact(sql -> {
+new Evidence(sql).mend();
+return read.run(sql);
+});
+}
 
   @Override
   public void judgeOldResets(@Nullable TimeReset last, boolean isInGap, boolean isFinal) {
     own.update(
         sql -> {
           MeterRow.lock(sql);
+new Evidence(sql).mend();
           HiddenResets resets = new HiddenResets(sql);
           resets.mark(last, isInGap);
           if (isFinal) {
             resets.setJudged();
+new Evidence(sql).seal();
           }
         });
   }
@@ -366,6 +381,7 @@ final class SqlPeriodStore implements PeriodStore {
 
   private static void distrustPeriods(Sql sql) throws SQLException {
     MeterRow.lock(sql);
+new Evidence(sql).mend();
     new PeriodTables(sql).makeUncheckedIncomplete();
     // Each holds a copy of the meter.
     sql.update("DELETE FROM ledgerview_gaps");
