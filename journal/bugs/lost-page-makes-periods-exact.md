@@ -1,7 +1,7 @@
 # A lost page of PostgreSQL makes doubtful periods exact
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** testing/cases/operator/lost-page-of-doubts-makes-a-bill-exact, testing/cases/operator/lost-page-of-adoptions-bills-from-the-wrong-log
 
@@ -18,6 +18,23 @@ One page read as zeros, which PostgreSQL accepts even with data checksums.
 No checksum covers the doubts or the adoptions, and a missing row means that all is well. `MeterUpdater` writes the doubts only when it learns of new ones.
 Nothing audits closed periods, and by reading, their index still points at places that later rows reuse.
 
+## Fix
+
+`Evidence` guards the five tables in which a missing row means that all is well: doubts, resets, jumps, adoptions and former logs.
+Their rows are copied to `ledgerview_evidence`, and the meter's row has their checksum. Nothing is believed unless two of the three agree.
+`bill` and `verify --archive` refuse damaged tables. A mirror, `repair` and `adopt` put them back, and rebuild PostgreSQL's index, which still points into the lost page. If no two agree, all refuse and ask for a backup.
+
+A checksum alone was rejected: nothing else remembers an adoption, so one lost page would have stopped billing.
+
+## Cost
+
+Each commit of the meter makes seven more queries, which read these tables whole. That was not measured. Version 5 gains a table and a column, and the migration trusts the rows that it finds.
+
+## Test
+
+`EveryTableTest` lists the database's tables, and fails for one that nothing guards. It empties each of the five, and changes each of their columns.
+Five older tests in `WrongClocksTest` and `PeriodRepairTest` edit these tables to stand for an earlier mirror. They now seal their edits, with the same assertions.
+
 ## What remains
 
-No fix has been tried. The meter's checksum could cover both tables, with `bill` and `AdoptionTable` refusing if it does not fit. A row in `ledgerview_former_logs` with no adoption is evidence too.
+SQL readers check nothing, so they see damaged tables until a mirror's next commit. For a period's own rows, see [the open bug](sql-readers-see-damaged-periods.md).

@@ -51,13 +51,13 @@ enum Engine {
     return url.startsWith("jdbc:sqlite:") ? url + "-objects" : url;
   }
 
-/** For a story in which a mirror, and no damage, left the tables of {@link Evidence} so. */
-static void executeAsMirror(String url, String... statements) throws SQLException {
-execute(url, statements);
-try (Connection connection = DriverManager.getConnection(url)) {
-new Evidence(new Sql(connection, Dialects.of(url))).seal();
-}
-}
+  /** For a story in which a mirror, and no damage, left the tables of {@link Evidence} so. */
+  static void executeAsMirror(String url, String... statements) throws SQLException {
+    execute(url, statements);
+    try (Connection connection = DriverManager.getConnection(url)) {
+      new Evidence(new Sql(connection, Dialects.of(url))).seal();
+    }
+  }
 
   /** Runs the statements in one transaction. */
   static void execute(String url, String... statements) throws SQLException {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.sql.Database;
@@ -19,7 +20,6 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.view.BucketUsage;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages each table that the database has, unless another test is named for it. */
 class EveryTableTest extends OnEachEngine {
@@ -128,7 +128,8 @@ class EveryTableTest extends OnEachEngine {
       run(mirror);
     }
 
-    assertThat(rig.query("SELECT complete FROM billing_periods WHERE period = 1")).containsExactly("0");
+    assertThat(rig.query("SELECT complete FROM billing_periods WHERE period = 1"))
+        .containsExactly("0");
   }
 
   private List<String> tables() throws SQLException {

@@ -298,7 +298,8 @@ class WrongClocksTest extends OnEachEngine {
     at(86_400);
     at(later);
     mirror();
-    Engine.executeAsMirror(rig.url, "DELETE FROM ledgerview_time_jumps WHERE to_ms = " + millis(later));
+    Engine.executeAsMirror(
+        rig.url, "DELETE FROM ledgerview_time_jumps WHERE to_ms = " + millis(later));
     step(later, later - 270);
     confirm(later - 270);
     mirror();

@@ -53,7 +53,7 @@ public final class PeriodRepair {
    * @throws IOException the first failure to read the archive, once every period has been tried
    */
   public void run(Archive archive, Consumer<Result> results) throws IOException {
-database.mendEvidence();
+    database.mendEvidence();
     IOException failure = null;
     try (PeriodVerifier verifier = new PeriodVerifier(archive)) {
       for (Candidate candidate : candidates(verifier)) {

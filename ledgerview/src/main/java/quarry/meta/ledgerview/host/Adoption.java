@@ -57,7 +57,7 @@ public final class Adoption {
           "the database mirrors cluster %s, not %s".formatted(mirrored, from));
     }
     long clusterMs = timeOf(cluster);
-database.mendEvidence();
+    database.mendEvidence();
     long reachedMs = database.reachedMs();
     if (clocks != OldClocks.AHEAD && clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
       throw new IllegalStateException(

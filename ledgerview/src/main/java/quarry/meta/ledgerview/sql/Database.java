@@ -121,7 +121,7 @@ public final class Database implements AutoCloseable {
             return;
           }
           schema.migrate();
-new Evidence(sql).lockAndMend();
+          new Evidence(sql).lockAndMend();
           SqlPeriodStore.replaceLostRow(sql);
           MeterRow meter = MeterRow.read(sql);
           String formerCluster = schema.clusterId();
@@ -135,7 +135,7 @@ new Evidence(sql).lockAndMend();
             new AdoptionTable(sql)
                 .add(new AdoptionTable.Log(formerCluster, meter.history().id()), servedSinceMs);
           }
-new Evidence(sql).seal();
+          new Evidence(sql).seal();
         };
     // The main file comes last, since it is the one that tells whether the work is done.
     Dialect apart = dialect.inventory();
@@ -168,25 +168,25 @@ new Evidence(sql).seal();
     main.update(sql -> new Schema(sql).migrate());
     return main.transact(
         sql -> {
-new Evidence(sql).lockAndMend();
-return new AdoptionTable(sql)
-                    .isWhollyOf(
-                        new AdoptionTable.Log(clusterId, proved.period().historyId()),
-                        before,
-                        servedSinceMs)
-                && SqlPeriodStore.complete(sql, before, proved, clusterId);
-});
-}
+          new Evidence(sql).lockAndMend();
+          return new AdoptionTable(sql)
+                  .isWhollyOf(
+                      new AdoptionTable.Log(clusterId, proved.period().historyId()),
+                      before,
+                      servedSinceMs)
+              && SqlPeriodStore.complete(sql, before, proved, clusterId);
+        });
+  }
 
-/** Puts back any rows that the tables of {@link Evidence} have lost. Any thread may call it. */
-public void mendEvidence() {
-try (DatabaseSnapshot snapshot = read()) {
-if (snapshot.hasWholeEvidence()) {
-return;
-}
-}
-update(main, sql -> new Evidence(sql).lockAndMend());
-}
+  /** Puts back any rows that the tables of {@link Evidence} have lost. Any thread may call it. */
+  public void mendEvidence() {
+    try (DatabaseSnapshot snapshot = read()) {
+      if (snapshot.hasWholeEvidence()) {
+        return;
+      }
+    }
+    update(main, sql -> new Evidence(sql).lockAndMend());
+  }
 
   /**
    * Verifies each closed period that an earlier format left, and gives it today's checksum. Returns

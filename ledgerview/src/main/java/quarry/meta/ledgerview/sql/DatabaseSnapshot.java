@@ -44,8 +44,8 @@ public final class DatabaseSnapshot implements AutoCloseable {
   private @Nullable ViewState meterProgress;
   private @Nullable MeterState meter;
 
-/** Null once it has been found whole, and in a format that keeps no copy of it. */
-private @Nullable Evidence unchecked;
+  /** Null once it has been found whole, and in a format that keeps no copy of it. */
+  private @Nullable Evidence unchecked;
 
   /** Why an inventory that is kept apart cannot be read. Only who needs it is told. */
   private @Nullable RuntimeException inventoryFailure;
@@ -103,7 +103,7 @@ private @Nullable Evidence unchecked;
   private void addBilling(Sql sql) throws SQLException {
     Schema schema = new Schema(sql);
     periods = new PeriodTables(sql, schema.hasTimeTables(), schema.hasDoubts());
-unchecked = schema.hasEvidence() ? new Evidence(sql) : null;
+    unchecked = schema.hasEvidence() ? new Evidence(sql) : null;
     MeterRow row = MeterRow.read(sql);
     if (row != null) {
       meterProgress = row.view(sql.nowMs());
@@ -157,30 +157,33 @@ unchecked = schema.hasEvidence() ? new Evidence(sql) : null;
     return meter;
   }
 
-  /** The closed periods. They can be read until the snapshot is closed. Throws if the {@link Evidence} by which they are judged is damaged. */
+  /**
+   * The closed periods. They can be read until the snapshot is closed. Throws if the {@link
+   * Evidence} by which they are judged is damaged.
+   */
   public PeriodTables periods() {
     if (periods == null) {
       throw new IllegalStateException(
           database + " has no billing periods yet; `ledgerview run` starts to measure them");
     }
-if (unchecked != null) {
-try {
-unchecked.requireWhole();
-} catch (SQLException e) {
-throw new DatabaseException(database, e);
-}
-unchecked = null;
-}
+    if (unchecked != null) {
+      try {
+        unchecked.requireWhole();
+      } catch (SQLException e) {
+        throw new DatabaseException(database, e);
+      }
+      unchecked = null;
+    }
     return periods;
   }
 
-boolean hasWholeEvidence() {
-try {
-return unchecked == null || unchecked.isWhole();
-} catch (SQLException e) {
-throw new DatabaseException(database, e);
-}
-}
+  boolean hasWholeEvidence() {
+    try {
+      return unchecked == null || unchecked.isWhole();
+    } catch (SQLException e) {
+      throw new DatabaseException(database, e);
+    }
+  }
 
   /** When the newest incomplete billing period ended, or 0. */
   public long lastIncompletePeriodEndMs() {

@@ -49,7 +49,7 @@ final class Schema {
               "gaps",
               "former_logs",
               "adoptions",
-"evidence")
+              "evidence")
           .map(name -> "ledgerview_" + name)
           .toList();
 
@@ -128,10 +128,10 @@ final class Schema {
       return;
     }
     List<String> before = sql.tables();
-if (hasEvidence() && hasBilling()) {
-// A table has been dropped. Its rows must not be sealed as absent.
-new Evidence(sql).requireWhole();
-}
+    if (hasEvidence() && hasBilling()) {
+      // A table has been dropped. Its rows must not be sealed as absent.
+      new Evidence(sql).requireWhole();
+    }
     if (!hasAdditions()) {
       create(ADDITIONS);
       create(sql.dialect().functions());
@@ -167,11 +167,11 @@ new Evidence(sql).requireWhole();
     if (hadOldMeter) {
       sql.update("UPDATE ledgerview_meter SET checked_periods = ?", BillingSchema.MAY_HAVE_SKIPPED);
     }
-if (!sql.columns(BillingSchema.METER).contains("evidence_checksum")) {
-create(List.of(Evidence.ADD_CHECKSUM));
-}
-create(List.of(Evidence.CREATE_COPY));
-new Evidence(sql).seal();
+    if (!sql.columns(BillingSchema.METER).contains("evidence_checksum")) {
+      create(List.of(Evidence.ADD_CHECKSUM));
+    }
+    create(List.of(Evidence.CREATE_COPY));
+    new Evidence(sql).seal();
     shareNewTables(before);
     sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);
   }
@@ -242,9 +242,9 @@ new Evidence(sql).seal();
         && sql.query(older, _ -> true, FOURTH_FORMAT).isEmpty();
   }
 
-boolean hasEvidence() throws SQLException {
-return isInFormat(FORMAT);
-}
+  boolean hasEvidence() throws SQLException {
+    return isInFormat(FORMAT);
+  }
 
   void requireNewest() throws SQLException {
     if (!isInFormat(FORMAT)) {

@@ -216,8 +216,8 @@ final class SqlGapStore implements GapStore {
         sql -> {
           MeterRow.lock(sql);
           new Evidence(sql).mend();
-new TimeTables(sql).shortenJump(endMs, passedMs);
-new Evidence(sql).seal();
+          new TimeTables(sql).shortenJump(endMs, passedMs);
+          new Evidence(sql).seal();
         });
   }
 
@@ -246,7 +246,7 @@ new Evidence(sql).seal();
   /** Returns whether the gap is still to be filled, and from where this mirror has got to. */
   private boolean lock(Sql sql, Gap gap) throws SQLException {
     MeterRow.lock(sql);
-new Evidence(sql).mend();
+    new Evidence(sql).mend();
     TimeTables times = new TimeTables(sql);
     if (times.resetTimes().size() != gap.resets() && times.hasResetIn(gap.firstNumber())) {
       forget(sql, gap.lastIndex());

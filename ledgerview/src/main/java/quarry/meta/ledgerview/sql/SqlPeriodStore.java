@@ -111,7 +111,7 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public Stored load() {
     mustDiscard = true;
-own.update(sql -> new Evidence(sql).mend());
+    own.update(sql -> new Evidence(sql).mend());
     Stored whole = readIfWhole();
     Stored stored = whole != null ? whole : own.transact(sql -> load(sql, pages));
     servedSinceMs = readEvidence(sql -> new AdoptionTable(sql).servedSinceMs());
@@ -268,7 +268,7 @@ own.update(sql -> new Evidence(sql).mend());
           if (!claim(sql, expected)) {
             return false;
           }
-new Evidence(sql).mend();
+          new Evidence(sql).mend();
           pages.write(sql, commit.pages());
           MeterRow.write(
               sql, progress.index(), progress.history(), commit.state(), pages.checksum());
@@ -297,9 +297,12 @@ new Evidence(sql).mend();
           if (commit.unwatched() != null) {
             new DoubtTable(sql).openFromFirstJumpIn(commit.unwatched());
           }
-if (commit.doubts() != null || commit.unexplainedJumpMs() != null || !commit.timeSteps().isEmpty() || commit.unwatched() != null) {
-new Evidence(sql).seal();
-}
+          if (commit.doubts() != null
+              || commit.unexplainedJumpMs() != null
+              || !commit.timeSteps().isEmpty()
+              || commit.unwatched() != null) {
+            new Evidence(sql).seal();
+          }
           return true;
         });
   }
@@ -339,26 +342,27 @@ new Evidence(sql).seal();
   @Override
   public boolean mayLackOldResets() {
     return readEvidence(sql -> !new HiddenResets(sql).areJudged());
-}
+  }
 
-private <T> T readEvidence(WriterConnection.Work<T> read) {
-return own.transact(sql -> {
-new Evidence(sql).mend();
-return read.run(sql);
-});
-}
+  private <T> T readEvidence(WriterConnection.Work<T> read) {
+    return own.transact(
+        sql -> {
+          new Evidence(sql).mend();
+          return read.run(sql);
+        });
+  }
 
   @Override
   public void judgeOldResets(@Nullable TimeReset last, boolean isInGap, boolean isFinal) {
     own.update(
         sql -> {
           MeterRow.lock(sql);
-new Evidence(sql).mend();
+          new Evidence(sql).mend();
           HiddenResets resets = new HiddenResets(sql);
           resets.mark(last, isInGap);
           if (isFinal) {
             resets.setJudged();
-new Evidence(sql).seal();
+            new Evidence(sql).seal();
           }
         });
   }
@@ -381,7 +385,7 @@ new Evidence(sql).seal();
 
   private static void distrustPeriods(Sql sql) throws SQLException {
     MeterRow.lock(sql);
-new Evidence(sql).mend();
+    new Evidence(sql).mend();
     new PeriodTables(sql).makeUncheckedIncomplete();
     // Each holds a copy of the meter.
     sql.update("DELETE FROM ledgerview_gaps");
