@@ -123,6 +123,7 @@ class EveryTableTest extends OnEachEngine {
       value = "journal/bugs/sql-readers-see-damaged-periods.md",
       withExceptions = AssertionError.class)
   void sqlReadersSeeThatAPeriodHasLostItsRows() throws Exception {
+    Engine.executeAsMirror(rig.url, "DELETE FROM ledgerview_time_doubts");
     Engine.execute(rig.url, "DELETE FROM ledgerview_period_rows WHERE period = 1");
     try (MirrorProcess mirror = start()) {
       run(mirror);
@@ -152,7 +153,11 @@ class EveryTableTest extends OnEachEngine {
   }
 
   private List<String> rows(String table) throws SQLException {
-    return rig.query("SELECT * FROM " + table).stream().sorted().toList();
+    try (Connection connection = DriverManager.getConnection(rig.url)) {
+      List<String> cells = new ArrayList<>(new Sql(connection, rig.dialect()).columns(table));
+      cells.replaceAll(column -> "coalesce(CAST(" + column + " AS text), 'NULL')");
+      return rig.query("SELECT " + String.join(", ", cells) + " FROM " + table);
+    }
   }
 
   /** As {@code bill}, {@code verify} and {@code repair} read them. */
