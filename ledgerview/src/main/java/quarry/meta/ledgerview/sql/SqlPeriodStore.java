@@ -179,8 +179,10 @@ final class SqlPeriodStore implements PeriodStore {
       // After a gap, entries before the one that closed a period may be of a later time.
       boolean mayBeExact = sameLog && last.complete();
       open = new OpenPeriod(last.endMs(), last.lastIndex() + 1, last.endMs(), 0, mayBeExact);
+      new Evidence(sql).mend();
       // The meter will meet them again, or else a gap that holds them.
       new TimeTables(sql).forgetJumpsAfter(periods.closedCount());
+      new Evidence(sql).seal();
     }
     MeterState lost = new MeterState(row.state().length(), MeterState.Phase.LOST, open);
     MeterRow.write(sql, index, new History(row.history().id(), 0), lost, 0);
@@ -194,7 +196,9 @@ final class SqlPeriodStore implements PeriodStore {
           "the cluster's time is %s, but the old one's reached %s, so they cannot both be right"
               .formatted(Instant.ofEpochMilli(nowMs), Instant.ofEpochMilli(open.timeMs())));
     }
+    new Evidence(sql).lockAndMend();
     new DoubtTable(sql).liftOpen();
+    new Evidence(sql).seal();
   }
 
   /** Turns the meter to another log. It keeps what it has measured of the open period. */
