@@ -17,3 +17,7 @@ Since `e7e6b95c`, `S3Call.write` sends a refused write again, so that the old le
 ## A fix to try
 
 Confirm with a write that cannot succeed, as `OldLeaderWrite.refuse` does, and give the first refusal.
+
+A batch of two puts of the key, whose conditions cannot both hold, was tried. A batch may name a key only once, so the caller got 400 in place of 412,
+as `testing/cases/records/refused-put-takes-effect-in-an-upgrade` showed. This bug's own case does not notice that.
+One put with an impossible version will not do either: for a free lock the leader would remember 404, and give that to a retry.

@@ -1,7 +1,7 @@
 # The connector cannot list a path while it turns into a directory
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** narrowed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/tools/connector-cannot-list-a-path-that-always-existed
 
@@ -15,6 +15,10 @@ and in 1,969 of 28,807. Plain S3A did so in none of 7,491.
 `FileTree.list` joins an empty listing from before the rename with a stat from after it. [The fix for `exists`](connector-misses-a-changing-path.md) did not reach it.
 By reading, `listFiles` and `listLocatedStatus` share the fault, and `FileTree.summary` misses the opposite change.
 
-## A fix to try
+## Fix
 
-If neither read finds anything, and their indexes differ, list again.
+If neither read finds anything, the connector lists again. `summary` is unchanged: like `exists`, it asks about the file first, and can miss the opposite change.
+
+## Test and cost
+
+`ConnectorFaultTest` puts the rename between each two reads. Its test of `summary` is expected to fail. Listing a missing path takes one more read.

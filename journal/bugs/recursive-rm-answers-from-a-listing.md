@@ -1,7 +1,7 @@
 # `rm -r` answers from a listing
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/disks/recursive-rm-misses-an-earlier-put
 
@@ -14,6 +14,10 @@ The disks recovered, and the put took effect. It showed in 2 of 2 runs. `rm` of 
 
 `FolderBatches.run` writes only for the keys that it lists, and a listing misses a put that has yet to commit. [`rm` of one key](rm-answers-from-a-stat.md) had the same fault. By reading, `mv -r` has it too.
 
-## A fix to try
+## Fix
 
-Commit one write before the first listing, so that every earlier write is settled.
+`rm -r`, `mv -r` and `cp -r` first send a delete with an impossible version. It changes nothing, and its refusal commits after every earlier write.
+
+## Test and cost
+
+`WritingTest.aCommandOnAnEmptyFolderIsStillOrderedAfterEarlierWrites`. Each command takes one more write, and needs a leader and the right to write even for an empty folder.

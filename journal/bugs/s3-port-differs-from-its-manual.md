@@ -1,7 +1,7 @@
 # Three S3 requests get another status than the manual gives
 
 - **Kind:** other
-- **State:** open
+- **State:** narrowed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/retries/s3-port-differs-from-its-manual
 
@@ -13,8 +13,14 @@
 
 ## Cause
 
-A copy uses the native condition on its target, which does not tell a missing key from another etag. The other two were not traced.
+A copy uses the native condition on its target, which does not tell a missing key from another etag.
 
-## A fix to try
+## Fix
 
-Have the leader say that the target is missing, and compare the announced algorithm with the checksum that came.
+The leader tells an S3 copy that its target is missing. Under an older leader, a stat does.
+The copy of an empty object was refused so that it would not share a blob. It now gets no location, though a leader of 0.4.0 or earlier cannot do that, and the copy then still gets 403.
+Any checksum used to satisfy any announced algorithm. The two are now compared.
+
+## Tests and cost
+
+`SharedSdkIdsTest` and `S3SignatureTest`. Under an old leader, a copy whose `If-Match` fails takes one more read.

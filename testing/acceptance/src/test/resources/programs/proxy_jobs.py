@@ -179,6 +179,7 @@ def routes(style):
     call("list_objects_v2", "hidden from that key", limited)
     token = s3.list_objects_v2(Bucket=BUCKET, MaxKeys=1)["NextContinuationToken"]
     call("list_objects_v2", "that key with a listener's token", limited, ContinuationToken=token)
+    call("list_objects_v2", "that token and a payer", ContinuationToken=token, RequestPayer="requester")
     call("get_object", Key=key)
     call("get_object", "at the top", Key="top")
     presigned("get_object", "GET")

@@ -45,6 +45,7 @@ final class FolderBatches {
 
   /** Emptying a whole bucket ends its migration, so that no earlier inventory fills it again. */
   void remove() {
+    awaitEarlierWrites(folder);
     if (folder.key().isEmpty() && isMigrating()) {
       session.migrations().finish(folder.bucket());
       output.err().println("Finished the migration of " + folder.bucket());
@@ -52,8 +53,9 @@ final class FolderBatches {
     run(DeleteOp::of);
   }
 
-  /** Leaves out the folder's own marker if it would get an empty key in that other folder. */
+  /** Prepares to fill another folder. Leaves out this one's marker if it would get an empty key. */
   FolderBatches into(ObjectPath target) {
+    awaitEarlierWrites(target);
     if (target.key().isEmpty() && !folder.key().isEmpty()) {
       lastKey = folder.key();
       if (session.stat(folder.bucket(), folder.key()).object().isPresent()) {
@@ -91,6 +93,21 @@ final class FolderBatches {
                 ? "There is nothing under " + folder
                 : done() + ", atomic by batch, by index " + session.index(),
         () -> Output.object().put("objects", objects).put("index", session.index()));
+  }
+
+  /**
+   * A listing misses a write of unknown outcome that has yet to commit. A write is ordered after
+   * it, even this one, which cannot succeed.
+   */
+  private void awaitEarlierWrites(ObjectPath writable) {
+    String key = writable.key().isEmpty() ? "/" : writable.key();
+    try {
+      session.delete(writable.bucket(), DeleteOp.of(key).ifVersion(Long.MAX_VALUE));
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.NO_SUCH_KEY && e.code() != ErrorCode.PRECONDITION_FAILED) {
+        throw e;
+      }
+    }
   }
 
   /** The listing would miss the keys that have yet to be imported. */

@@ -60,6 +60,7 @@ final class MoveCommand extends ClientCommand {
     if (to.key().startsWith(from.key())) {
       throw new IllegalArgumentException(to + " lies within " + from);
     }
+    FolderBatches batches = new FolderBatches(client, output, from, "Moved").into(to);
     if (from.key().startsWith(to.key())) {
       // Moving a/b/ to a/ would take a/b/b/x to a/b/x, where it would be moved again.
       String inner = from.key() + from.key().substring(to.key().length());
@@ -69,9 +70,7 @@ final class MoveCommand extends ClientCommand {
                 .formatted(new ObjectPath(from.bucket(), inner), from));
       }
     }
-    new FolderBatches(client, output, from, "Moved")
-        .into(to)
-        .run(key -> rename(key, to.key() + key.substring(from.key().length())));
+    batches.run(key -> rename(key, to.key() + key.substring(from.key().length())));
   }
 
   private RenameOp rename(String key, String to) {

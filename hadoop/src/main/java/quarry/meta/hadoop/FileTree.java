@@ -78,7 +78,12 @@ final class FileTree {
     }
     Optional<S3AFileStatus> file = file(path);
     if (file.isEmpty() && !listing.directoryExists()) {
-      throw notFound(path);
+      // A file may have become a directory between the two reads. S3A also lists again.
+      Listing again = new Listing(path, scan(path, recursive), wanted);
+      if (!again.directoryExists()) {
+        throw notFound(path);
+      }
+      return again;
     }
     return RemoteIterators.remoteIteratorFromIterable(file.filter(wanted).stream().toList());
   }

@@ -305,6 +305,28 @@ class SharedSdkIdsTest {
     assertThat(held()).isEqualTo("later");
   }
 
+  @Test
+  void aCopyThatNamesItsTargetsEtagIsToldThatTheTargetIsMissing() {
+    Write.Builder copy = copy();
+    copy.getCopyBuilder().setIfTargetMatch("another");
+    assertThat(node.write(copy).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+
+    node.write(delete("k"));
+    assertThat(node.write(copy).getError()).isEqualTo(ErrorCode.NO_SUCH_KEY);
+  }
+
+  @Test
+  void aCopyOfAnEmptyObjectDoesNotShareItsBlob() {
+    Write.Builder empty = put("source", "empty");
+    empty.getPutBuilder().getRecordBuilder().setSize(0).clearBody().setLocation(utf8("blob"));
+    node.write(empty);
+
+    node.write(copy().setTest(RecordTest.newBuilder().setHoldsData(true)));
+
+    assertThat(held()).isEqualTo("empty");
+    assertThat(node.stat("k").getLocation()).isEmpty();
+  }
+
   private static Write.Builder copy() {
     return Requests.write()
         .setCopy(Copy.newBuilder().setKey(utf8("source")).setTo(utf8("k")))

@@ -69,6 +69,8 @@ class S3SignatureTest extends S3Fixture {
   @CsvSource({
     "PUT, /k, hello, x-amz-trailer: x-amz-checksum-crc32, InvalidRequest",
     "PUT, /k, hello, x-amz-sdk-checksum-algorithm: CRC32, InvalidRequest",
+    "PUT, /k?x-amz-checksum-crc32=AAAAAA%3D%3D, '', x-amz-sdk-checksum-algorithm: SHA256,"
+        + " InvalidRequest",
     "PUT, /k, hello, x-amz-decoded-content-length: 6, IncompleteBody",
     "PUT, /k, hello, Trailer: x-amz-checksum-crc32, NotImplemented",
     "PUT, /k, hello, Content-Range: bytes 0-4/9, NotImplemented",

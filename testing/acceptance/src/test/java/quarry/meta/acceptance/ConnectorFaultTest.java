@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import static org.apache.hadoop.util.functional.RemoteIterators.toList;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIOException;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.s3a.S3AFileSystem;
+import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -35,6 +38,7 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Session;
 import quarry.meta.client.UnavailableException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of the connector's listings is of one moment, while keys move and nodes die. */
 @Tag("slow")
@@ -98,6 +102,43 @@ class ConnectorFaultTest {
       mover.join();
     }
     assertThat(moves).hasValueGreaterThan(15);
+  }
+
+  @Test
+  void aFileThatTurnsIntoADirectoryCanAlwaysBeListed() {
+    renameAtEachStep("", "/part-0", path -> assertThat(files.listStatus(path)).hasSize(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/connector-cannot-list-a-changing-path.md",
+      withExceptions = AssertionError.class)
+  void aDirectoryThatTurnsIntoAFileAlwaysHasASummary() {
+    renameAtEachStep(
+        "/part-0", "", path -> assertThat(files.getContentSummary(path).getFileCount()).isOne());
+  }
+
+  /** The connector looks at its path before each read, which lets a rename fall between any two. */
+  private void renameAtEachStep(String fromSuffix, String toSuffix, ConsumerRaisingIOE<Path> call) {
+    AtomicInteger stepsLeft = new AtomicInteger();
+    for (int step = 1; stepsLeft.get() <= 0; step++) {
+      String key = "changing/" + step;
+      writer.put(BUCKET, PutOp.of(key + fromSuffix, 1, "etag"));
+      stepsLeft.set(step);
+      Path path =
+          new Path(files.getUri() + "/" + key) {
+            private static final long serialVersionUID = 1;
+
+            @Override
+            public URI toUri() {
+              if (stepsLeft.decrementAndGet() == 0) {
+                writer.rename(BUCKET, key + fromSuffix, key + toSuffix);
+              }
+              return super.toUri();
+            }
+          };
+      assertThatCode(() -> call.accept(path)).doesNotThrowAnyException();
+    }
   }
 
   @Test

@@ -100,6 +100,7 @@ class ProxyTest {
             head_object, hidden from that key: store 403
             list_objects_v2, hidden from that key: store 403
             list_objects_v2, that key with a listener's token: listener 403
+            list_objects_v2, that token and a payer: store 400
             get_object: store 200
             get_object, at the top: store 200
             get_object, presigned: store 200

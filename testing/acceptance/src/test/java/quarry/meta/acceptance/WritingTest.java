@@ -202,6 +202,23 @@ class WritingTest {
   }
 
   @Test
+  void aCommandOnAnEmptyFolderIsStillOrderedAfterEarlierWrites() {
+    String none = bucket + "/none/";
+    String to = bucket + "/to/";
+    for (Object[] command :
+        new Object[][] {
+          {"rm", "-r", none, "--json"},
+          {"mv", "-r", none, to, "--json"},
+          {"cp", "-r", none, to, "--json"}
+        }) {
+      long before = client.put(bucket, located("other", "blob")).index();
+
+      assertThat(cli.ok(command).json().path("index").asLong()).isGreaterThan(before);
+    }
+    assertThat(keys()).containsExactly("other");
+  }
+
+  @Test
   void rmSaysWhenNothingWasRemoved() {
     client.put(bucket, located("dir/a", "blob"));
 

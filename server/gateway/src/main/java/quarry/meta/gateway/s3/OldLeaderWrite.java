@@ -4,6 +4,7 @@ import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.protocol.RecordTests;
+import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.RecordTest;
@@ -93,26 +94,43 @@ final class OldLeaderWrite {
     call.ask(
         Request.newBuilder().setStat(stat),
         body -> judge(ObjectRecord.parseFrom(body)),
-        refusal -> {
-          if (!isDenialByData(refusal)) {
-            return false;
-          }
-          refuse(ReplyErrors.toRefusal(refusal));
-          return true;
-        });
+        this::refuseIfMissing);
   }
 
   private void judge(ObjectRecord found) {
     RecordTest test = asked.getWrite().getTest();
     // If a copy's source is as it was, the last round failed for its condition on the target.
-    if ((asked.getWrite().hasCopy() && found.getVersion() == triedVersion)
-        || !RecordTests.meetsConditions(test, found)) {
+    if (asked.getWrite().hasCopy() && found.getVersion() == triedVersion) {
+      refuseForTarget();
+    } else if (!RecordTests.meetsConditions(test, found)) {
       refuse(Refusal.preconditionFailed());
     } else if (RecordTests.lacksRequiredData(test, found)) {
       refuse(ReplyErrors.dataIsElsewhere());
     } else {
       writeIfStill(found);
     }
+  }
+
+  /** This leader does not tell a missing target from one with another etag. */
+  private void refuseForTarget() {
+    Write write = asked.getWrite();
+    if (!write.getCopy().hasIfTargetMatch()) {
+      refuse(Refusal.preconditionFailed());
+      return;
+    }
+    call.ask(
+        Request.newBuilder()
+            .setStat(Stat.newBuilder().setBucket(write.getBucket()).setKey(call.request().key())),
+        _ -> refuse(Refusal.preconditionFailed()),
+        this::refuseIfMissing);
+  }
+
+  private boolean refuseIfMissing(Reply refusal) {
+    if (!isDenialByData(refusal)) {
+      return false;
+    }
+    refuse(ReplyErrors.toRefusal(refusal));
+    return true;
   }
 
   private void writeIfStill(ObjectRecord found) {

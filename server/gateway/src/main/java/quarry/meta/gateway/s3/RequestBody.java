@@ -71,9 +71,13 @@ record RequestBody(byte[] body, Map<String, String> checksums) {
     SortedMap<String, String> all = request.all(RequestField.CHECKSUMS);
     for (RequestField algorithm : ALGORITHMS) {
       String name = request.get(algorithm);
-      if (name != null && all.isEmpty() && checksums.isEmpty()) {
+      if (name == null) {
+        continue;
+      }
+      String header = BodyChecksum.HEADER_PREFIX + name.toLowerCase(Locale.ROOT);
+      if (!all.containsKey(header) && !checksums.containsKey(header)) {
         throw new Refusal(
-            400, "InvalidRequest", algorithm + " promises a checksum, but none was sent");
+            400, "InvalidRequest", algorithm + " promises a checksum that was not sent");
       }
     }
     all.entrySet().removeIf(checksum -> isPlaceholder(request, checksum));

@@ -25,8 +25,15 @@ final class CopyChange implements ObjectChange {
   private final RowKey target;
   private final BlobSharing from;
   private final BlobSharing to;
+  private final boolean sharesBlob;
 
   CopyChange(ByteString bucket, Copy copy) {
+    this(bucket, copy, true);
+  }
+
+  /** Without {@code sharesBlob}, the source's record must hold all of its data. */
+  CopyChange(ByteString bucket, Copy copy, boolean sharesBlob) {
+    this.sharesBlob = sharesBlob;
     ByteString fromBucket = copy.hasFromBucket() ? copy.getFromBucketBytes() : bucket;
     this.copy = copy;
     this.conditions = Writes.asRename(copy);
@@ -58,6 +65,9 @@ final class CopyChange implements ObjectChange {
     }
     ObjectRecord record =
         Writes.copied(copy, Records.decode(stored).toBuilder().clearPlacedMs().build());
+    if (!sharesBlob && !source.equals(target)) {
+      record = record.toBuilder().clearLocation().build();
+    }
     if (!Attributes.fit(record)) {
       throw new WriteRefusal(ErrorCode.INVALID_ARGUMENT, Attributes.NO_ROOM);
     }

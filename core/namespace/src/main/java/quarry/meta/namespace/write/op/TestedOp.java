@@ -25,6 +25,7 @@ final class TestedOp implements WriteOp {
   private final RecordTest test;
   private final RowKey tested;
   private final RowKey target;
+  private final boolean needsTarget;
 
   TestedOp(Write write, WriteOp op) {
     this.op = op;
@@ -33,6 +34,7 @@ final class TestedOp implements WriteOp {
         new RowKey(
             Keys.object(write.getBucket(), Writes.target(Writes.operations(write).getFirst())));
     Copy copy = write.getCopy();
+    this.needsTarget = copy.hasIfTargetMatch();
     String fromBucket = copy.hasFromBucket() ? copy.getFromBucket() : write.getBucket();
     this.tested = write.hasCopy() ? new RowKey(Keys.object(fromBucket, copy.getKey())) : target;
   }
@@ -49,12 +51,19 @@ final class TestedOp implements WriteOp {
       ObjectRecord record = Records.decode(stored);
       if (!RecordTests.meetsConditions(test, record)) {
         return Outcome.refused(ErrorCode.PRECONDITION_FAILED);
-      } else if (RecordTests.lacksRequiredData(test, record)) {
+      } else if (RecordTests.lacksRequiredData(test, record.toBuilder().clearLocation().build())) {
+        // A location alone is no obstacle, since the copy leaves it out.
         throw new WriteRefusal(
             ErrorCode.INVALID_ARGUMENT, Cause.DATA_ELSEWHERE, RecordTests.DATA_ELSEWHERE);
       }
     }
-    return op.decide(txn);
+    Outcome outcome = op.decide(txn);
+    // Unlike a native copy, S3 tells a missing target from one with another etag.
+    return needsTarget
+            && outcome.error() == ErrorCode.PRECONDITION_FAILED
+            && txn.get(target) == null
+        ? Outcome.refused(ErrorCode.NO_SUCH_KEY)
+        : outcome;
   }
 
   @Override

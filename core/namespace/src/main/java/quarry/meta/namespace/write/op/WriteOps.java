@@ -28,7 +28,9 @@ public final class WriteOps {
       case DELETE -> new SingleOp(bucket, new DeleteChange(bucket, write.getDelete()));
       case RENAME -> new SingleOp(bucket, new RenameChange(bucket, write.getRename()));
       case PATCH -> new SingleOp(bucket, new PatchChange(bucket, write.getPatch()));
-      case COPY -> new SingleOp(bucket, new CopyChange(bucket, write.getCopy()));
+      case COPY ->
+          new SingleOp(
+              bucket, new CopyChange(bucket, write.getCopy(), !write.getTest().getHoldsData()));
       case BEGIN_UPLOAD ->
           new SingleOp(bucket, new BeginUploadChange(bucket, write.getBeginUpload()));
       case PUT_PART -> new SingleOp(bucket, new PutPartChange(bucket, write.getPutPart()));
