@@ -33,12 +33,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Session;
 import quarry.meta.client.UnavailableException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of the connector's listings is of one moment, while keys move and nodes die. */
 @Tag("slow")

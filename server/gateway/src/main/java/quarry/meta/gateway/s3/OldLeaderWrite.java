@@ -4,7 +4,6 @@ import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.protocol.RecordTests;
-import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.RecordTest;
