@@ -61,12 +61,12 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kW10, kJ21 | After old disks, a reader with a bare index goes on in the other log | assumption | [Its entry](bugs/bare-index-goes-on-in-another-log.md) |
 | kW11, kJ22 | A frozen machine gives a bounded-stale answer past its bound | assumption | [Its entry](bugs/frozen-machine-answers-past-its-bound.md) |
 | kJ24 | A JSON session goes back after an error | fixed | [Its entry](bugs/json-error-drops-the-session.md) |
-| history | `rm`, an S3 copy or a list of etags answers from a stat, and an earlier write then commits | fixed | [`rm`](bugs/rm-answers-from-a-stat.md), [S3](bugs/s3-port-judges-writes-by-a-stat.md). `rm -r` has [its own entry](bugs/recursive-rm-answers-from-a-listing.md) |
+| history | `rm`, an S3 copy or a list of etags answers from a stat, and an earlier write then commits | fixed | [`rm`](bugs/rm-answers-from-a-stat.md), [S3](bugs/s3-port-judges-writes-by-a-stat.md), [`rm -r`](bugs/recursive-rm-answers-from-a-listing.md) |
 | history | A retry is made twice when remembered answers change generation amid elections | not tried | No recorded history [reached their expiry](../testing/cases/records/FINDS.md#leads) |
 | history | `Uploads.allParts` mixes two objects | refuted | By reading, an object's parts never change under one upload id |
 | client | A Java write is made twice when its session expires | refuted | [Each of 18,000 puts happened once](../testing/cases/clients/FINDS.md#what-held) |
 | http | A plus in `x-amz-copy-source` copies the wrong key | fixed | [Its entry](bugs/copy-source-reads-a-plus-as-a-plus.md) |
-| http | Three uncommon S3 requests get another status than the manual gives | open | [Its entry](bugs/s3-port-differs-from-its-manual.md) |
+| http | Three uncommon S3 requests get another status than the manual gives | narrowed | [Its entry](bugs/s3-port-differs-from-its-manual.md) |
 | http | An S3 copy keeps its source's attributes, which may hold an ACL, despite `x-amz-acl: private` | open † | [Seen again on 0.5.0](leads.md#clients-and-connectors). No promise is clearly broken |
 | review | A client's serial numbers wrap, or versions pass 2⁵³ | refuted | By calculation, it takes a reply that is 32 days late, 139 years, or 512 restores |
 | review | Three copies of the rule for which changes touch an object disagree | refuted | By a reading of 0.4.0, they agree for every kind of change |
@@ -99,7 +99,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | archive | `export --deleted` of 0.3.0 leaves out attributes and owners | narrowed | By reading, it [refuses archives that 0.5.0 gives such data](bugs/old-programs-drop-what-they-cannot-see.md), and still reads those of 0.4.0 |
 | | **Backups, archives and the change stream** | | |
 | kL23 | A rescue names a time after the lost writes | fixed | [Its entry](bugs/rescue-names-a-time-after-the-lost-writes.md) |
-| kT9 | A half-written backup is resumed in another history | refuted | It started again, on 0.4.0. Another branch of one history [is now checked too](bugs/import-trusts-indexes-of-a-lost-branch.md) |
+| kT9 | A half-written backup is resumed in another log | fixed | Release 0.4.0 noticed another history, but not [another branch of one](bugs/import-trusts-indexes-of-a-lost-branch.md). `OldDisksTest.aBackupResumesOnlyIfItsLogIsStillThere` |
 | archive | An empty reply to an S3 listing loses archived data | refuted | Against a mock, every command refused and deleted nothing. Such a reply [is now retried](bugs/unfinished-s3-upload-passes-for-a-backup.md) |
 | archive | An archiver whose bases are refused only warns | fixed | [Its entry](bugs/tools-hide-lasting-failures.md) |
 | kL24 | The archive loses moments, and says so, if its first base begins again or a node has only the end of a gap | open † | No fix: [the first base](bugs/archive-cannot-give-its-moments.md#what-remains), [the gap](bugs/archiver-records-gap-that-a-node-could-fill.md#what-remains) |
@@ -131,7 +131,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kW6 | A view that was edited, or restored to exactly its index, goes on as `following` | narrowed † | [Its entry](bugs/ledgerview-misjudges-damage.md). Totals are audited about every 10 s, but a table of objects only daily |
 | kW7 | SQL readers of a replaced file see wrong rows until a mirror starts, and totals from 0.1.0 pass their checksum | open † | No fix: [its entry](bugs/wrong-rows-were-moved-on.md) |
 | disks | A flipped bit in a field that the meter's checksum omits gives a wrong bill | refuted | [Each stalled or ended the mirror](leads.md#the-operators-tools), and no amount was wrong |
-| kT6, disks | Disk faults under the database give wrong bills | narrowed | Failed syncs under SQLite and [failed writes under PostgreSQL](../testing/cases/operator/FINDS.md#what-held) held. [A zeroed page](bugs/lost-page-makes-periods-exact.md) did not. Lost writes were not run |
+| kT6, disks | Disk faults under the database give wrong bills | narrowed | Failed syncs under SQLite and [failed writes under PostgreSQL](../testing/cases/operator/FINDS.md#what-held) held. [A zeroed page](bugs/lost-page-makes-periods-exact.md) no longer gives a wrong `bill`, but [still misleads SQL readers](bugs/sql-readers-see-damaged-periods.md). Lost writes were not run |
 | kW17 | PostgreSQL with `fsync = off` loses a billed period | fixed | `DatabaseFaultsTest.noPeriodIsClosedInADatabaseThatDoesNotSync` |
 | kL18 | Another writer corrupts the SQLite file on a failing disk | assumption | [Its entry](bugs/sqlite-log-trusted-after-failed-sync.md) |
 | kW16 | The database does not keep transactions atomic | assumption | [The guarantees](../docs/concepts/guarantees.md#other-software) |
