@@ -44,3 +44,11 @@ An independent model-run review read these changes, and did not run them. No lim
 | `OnCallTest` | The same assertions, and one more. Its stat now uses an open connection, so it does not show that a stopping node accepts a new native one |
 | `FreshnessTest` | As strict. The upload and the put that follow the pin would each fail the new comparison. It now relies on the pin's listing, whose index another row checks |
 | `ClientTrustTest` | As strict. Its set-up confirms the first revocation, as `replace-authority` now requires. That writes to no client's folder, and the events, seeds and assertion are the same |
+
+A second model-run review read the change to `SeededPeriodsTest`. Each seed is checked more strictly, since gaps must now explain every unbilled owner. Four seeds must still bill every owner, but up to six may be played to find them.
+
+## Not done
+
+- Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, the report under `--writers-stopped`, and the fault rig's undo without moved locations.
+- May still fail by chance: `UpgradeTest`'s look for an old listener, `SmallDiskTest`'s fixed sleeps, `ProxyTest`'s health checks on shared cores, `SmallestListenerTest`'s class path and `SmallNodeTest`'s flood.
+  `ProxyTest` failed once on a machine with a load of over 100. The others have not failed during the work on 0.5.0.

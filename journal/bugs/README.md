@@ -7,10 +7,16 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [`import` trusts indexes from before the voters went back to old disks](import-trusts-indexes-of-a-lost-branch.md) |
+| fixed | [A repeated `import` turns `countBlobs` back on](import-turns-count-blobs-back-on.md) |
+| fixed | [An S3 put is made twice when the lead passes from 0.4.0](put-is-made-twice-across-an-upgrade.md) |
+| narrowed | [A put could name a blob that was already free](put-names-a-freed-blob.md) |
+| open | [An export of a lost branch is trusted where no log can check it](unchecked-export-of-a-lost-branch.md) |
+| fixed | [Undoing a mass delete beside a node of 0.4.0 brings back deleted keys](undo-beside-an-old-node-revives-keys.md) |
 | fixed | [An early `--as-of` hides a manifest's renames and undeletes](earlier-as-of-hides-a-manifests-undelete.md) |
 | fixed | [`import` left the upload of a very large row behind](import-leaves-its-upload-behind.md) |
 | fixed | [Old images ignore a running voter that was added since](old-images-ignore-a-voter-added-since.md) |
-| open | [A listing without times loses to a delete from while it ran](undated-row-loses-to-an-earlier-delete.md) |
+| fixed | [A listing without times loses to a delete from while it ran](undated-row-loses-to-an-earlier-delete.md) |
 | fixed | [An ended command's put overwrote a later write](abandoned-native-write-overwrites-a-later-one.md) |
 | fixed | [An advised Delta setting lets VACUUM delete the log](advised-delta-setting-deletes-the-log.md) |
 | fixed | [A backup reports success although one of its writes failed](backup-reports-success-after-a-failed-write.md) |
@@ -21,7 +27,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A flipped bit in `identity` or `state/live` defeats a rescue](flipped-bit-in-a-small-file-defeats-the-rescue.md) |
 | fixed | [Forked workers' S3 writes were acknowledged and dropped](forked-workers-writes-are-dropped.md) |
 | fixed | [An `Idempotency-Key` was ignored below format level 3](idempotency-key-is-ignored-before-the-upgrade.md) |
-| fixed | [`import` frees the blob of a renamed object](import-frees-a-renamed-objects-blob.md) |
+| narrowed | [`import` frees the blob of a renamed object](import-frees-a-renamed-objects-blob.md) |
 | fixed | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
 | fixed | [`import` confuses two lives of a bucket](import-knows-buckets-by-name.md) |
 | open | [`import` misorders rows and files that have no times](import-misorders-files-without-times.md) |
@@ -31,12 +37,12 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One failed read deletes a segment of the cold log](one-failed-read-deletes-a-cold-segment.md) |
 | fixed | [A rename through the proxy erases metadata and encryption](rename-erases-unknown-headers.md) |
 | fixed | [The S3 port judged copies and lists of etags by a stat](s3-port-judges-writes-by-a-stat.md) |
-| open | [Some S3 retries are made twice, or never settled](s3-retry-is-made-twice.md) |
-| fixed | [A power cut or one failed sync destroys a voter's store](torn-manifest-destroys-a-store.md) |
+| narrowed | [Some S3 retries are made twice, or never settled](s3-retry-is-made-twice.md) |
+| narrowed | [A power cut or one failed sync destroys a voter's store](torn-manifest-destroys-a-store.md) |
 | fixed | [Undoing a mass delete forgets buckets' properties, later deletes and other holders](undo-forgets-buckets-and-later-deletes.md) |
 | fixed | [An unfinished upload to S3 passes for a backup](unfinished-s3-upload-passes-for-a-backup.md) |
 | fixed | [Delta's `VACUUM` deletes the log of a table at a bucket's root](vacuum-at-a-buckets-root-deletes-the-log.md) |
-| fixed | [Voters serve an old log despite evidence of later writes](voters-ignore-evidence-of-later-writes.md) |
+| narrowed | [Voters serve an old log despite evidence of later writes](voters-ignore-evidence-of-later-writes.md) |
 | narrowed | [A write that was meant for one cluster takes effect in another](write-reaches-another-cluster.md) |
 | fixed | [Undoing a mass delete lost parts and the bucket's properties](undone-delete-loses-blobs.md) |
 | fixed | [Undoing a mass delete took a later bucket's rules for blobs](undone-delete-takes-later-blob-rules.md) |
@@ -53,7 +59,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | assumed | [Clients took a revoked voter for the leader](clients-believe-revoked-node.md) |
 | assumed | [Damage at a log's end passed for a torn write](damaged-log-end-passes-for-a-tear.md) |
 | assumed | [SQLite's files were trusted after a sync had failed](sqlite-log-trusted-after-failed-sync.md) |
-| fixed | [The example store took an empty mount point for its folder](example-store-uses-its-mount-point.md) |
+| narrowed | [The example store took an empty mount point for its folder](example-store-uses-its-mount-point.md) |
 | fixed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
 | assumed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
 | fixed | [A bucket was made without its `countBlobs`](bucket-made-without-its-properties.md) |
@@ -106,15 +112,24 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A copy takes the wrong source for a key with a space](copy-source-reads-a-plus-as-a-plus.md) |
 | fixed | [An S3 put that was refused takes effect during an upgrade](refused-put-takes-effect-in-an-upgrade.md) |
 | fixed | [A bucket that is made again loses its mark of shared blobs](removed-bucket-loses-its-mark.md) |
-| open | [A tenant can have another tenant's live location announced as free](tenant-announces-a-foreign-location.md) |
+| narrowed | [A tenant can have another tenant's live location announced as free](tenant-announces-a-foreign-location.md) |
 
 ## Wrong answer
 
 | State | Bug |
 |---|---|
+| open | [Clocks that nobody watched left wrong bills exact](clocks-that-nobody-watched.md) |
+| fixed | [`compare` lets any later write explain another body](compare-excuses-another-body.md) |
+| narrowed | [The connector cannot list a path while it turns into a directory](connector-cannot-list-a-changing-path.md) |
+| fixed | [`import` takes a bucket that a restore lost for new](import-takes-a-lost-bucket-for-new.md) |
+| fixed | [A later page goes to Quarry because of its headers](later-page-goes-to-quarry-for-its-headers.md) |
+| fixed | [A lost cluster could not confirm a power cut](lost-cluster-cannot-confirm-an-outage.md) |
+| fixed | [A lost page of PostgreSQL makes doubtful periods exact](lost-page-makes-periods-exact.md) |
+| fixed | [`rm -r` answers from a listing](recursive-rm-answers-from-a-listing.md) |
+| open | [SQL readers see a damaged period as complete](sql-readers-see-damaged-periods.md) |
 | fixed | [`compare` passes a stale imported key, and another body](compare-passes-stale-keys-and-other-bodies.md) |
 | fixed | [`import` stores `NA` as an etag, and refuses objects named like subtotals](csv-words-for-nothing-are-stored.md) |
-| open | [A gap hides the wrong bills of an old mirror](gap-hides-an-old-mirrors-wrong-bills.md) |
+| fixed | [A gap hides the wrong bills of an old mirror](gap-hides-an-old-mirrors-wrong-bills.md) |
 | fixed | [Two brief failures end a shared snapshot that is still alive](two-brief-failures-end-a-shared-snapshot.md) |
 | fixed | [An adopted log billed, or spoiled, time that it had not served](adopted-log-bills-time-it-did-not-serve.md) |
 | fixed | [The Java client misjudges a snapshot's or a stream's position](client-reports-false-positions.md) |
@@ -127,8 +142,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An invented etag makes files unreadable](invented-etag.md) |
 | fixed | [A JSON session went backwards after an error](json-error-drops-the-session.md) |
 | fixed | [A jump of the log's time at an election left a wrong bill exact](jump-at-an-election-leaves-a-bill-exact.md) |
-| fixed | [Ledgerview misjudges damage to its database](ledgerview-misjudges-damage.md) |
-| open | [Some answers through the proxy are not the store's](proxy-differs-from-the-store.md) |
+| narrowed | [Ledgerview misjudges damage to its database](ledgerview-misjudges-damage.md) |
+| narrowed | [Some answers through the proxy are not the store's](proxy-differs-from-the-store.md) |
 | fixed | [The proxy fails reads that Quarry would answer](proxy-passes-on-a-listeners-refusal.md) |
 | fixed | [A refused copy stopped readers of the change stream](refused-copy-marks-its-bucket.md) |
 | fixed | [A rescue names a time after the lost writes](rescue-names-a-time-after-the-lost-writes.md) |
@@ -138,7 +153,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | open | [Some sound periods can never be billed](sound-periods-cannot-be-billed.md) |
 | fixed | [`verify --archive` proved a month that the archive doubted](verify-proves-a-doubted-month.md) |
 | fixed | [A listing of version 1 changes sides and skips keys](version-1-listing-changes-sides.md) |
-| fixed | [Wrong clocks are misjudged during an upgrade, or at an adoption](wrong-clocks-in-an-upgrade-or-adoption.md) |
+| narrowed | [Wrong clocks are misjudged during an upgrade, or at an adoption](wrong-clocks-in-an-upgrade-or-adoption.md) |
 | fixed | [A filtered watch's cursor passes the rest of its entry](filtered-watch-passes-rest-of-entry.md) |
 | fixed | [A watch's cursor means another place under another credential](watch-cursor-depends-on-credential.md) |
 | fixed | [`watch` skips changes when it resumes inside an entry with another filter](watch-counts-changes-of-another-entry.md) |
@@ -147,8 +162,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A repeated answer took a JSON session's token back](json-session-token-goes-back.md) |
 | fixed | [A reader with a bare index goes on in another log](bare-index-goes-on-in-another-log.md) |
 | narrowed | [An operator's request that the network delayed undoes a later one](delayed-admin-request-undoes-a-later-one.md) |
-| fixed; an assumption remains | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
-| fixed; an assumption remains | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
+| narrowed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
+| narrowed | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
 | fixed | [Periods that a reset under 0.2.0 left unmarked stayed exact](periods-left-unmarked-by-0.2.0.md) |
 | assumed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |
 | fixed; an assumption remains | [Through the proxy, a HEAD lacks headers that the store's GET has](head-lacks-the-stores-headers.md) |
@@ -176,7 +191,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
 | fixed | [In a container, a command that ran out of heap exited with "no such key"](first-process-cannot-kill-itself.md) |
 | fixed | [The `backup` of 0.1.0 makes a short backup with a tenant's credential](old-backup-with-tenant-credential.md) |
-| fixed; a rare refusal remains | [The proxy gives a listing's token to the other side](proxy-gives-token-to-other-side.md) |
+| narrowed | [The proxy gives a listing's token to the other side](proxy-gives-token-to-other-side.md) |
 | fixed | [Totals with an unreadable page say `following`](unreadable-totals-say-following.md) |
 | fixed | [Two mirrors rebuild a corrupt view without end](two-mirrors-rebuild-a-corrupt-view-without-end.md) |
 | fixed | [Views with wrong rows went on, and said `following`](wrong-rows-were-moved-on.md) |
@@ -189,8 +204,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A standby mirror moved on rows that a restore had replaced](standby-misses-a-restore.md) |
 | fixed | [Repair billed an old cluster's last periods as zero](repair-bills-the-old-clusters-time-as-zero.md) |
 | fixed | [The connector misses a path that turns into a directory](connector-misses-a-changing-path.md) |
-| open | [A displaced record without its body passes for whole](displaced-record-passes-for-whole.md) |
-| fixed | [An old mirror left a wrong meter, whose bills passed for exact](old-mirror-leaves-a-wrong-meter.md) |
+| fixed | [A displaced record without its body passes for whole](displaced-record-passes-for-whole.md) |
+| narrowed | [An old mirror left a wrong meter, whose bills passed for exact](old-mirror-leaves-a-wrong-meter.md) |
 | fixed | [A browser's reads through the proxy lacked the CORS headers](proxy-drops-cors-headers.md) |
 | fixed | [An S3 copy that was sent again names a later index](resent-copy-names-a-later-index.md) |
 | fixed | [A session goes back after it has read a resumed snapshot](session-goes-back-after-a-resumed-snapshot.md) |
@@ -202,7 +217,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An archive's manifest shows keys to every user](archive-manifest-shows-keys-to-every-user.md) |
 | fixed | [A flood of `/healthz` fails `/readyz`](flood-of-probes-fails-readiness.md) |
 | fixed | [HTTP/2 lets a caller with no key fill a node](http2-memory-outside-the-budget.md) |
-| narrowed | [What a failed command leaves behind blocks later ones](interrupted-commands-block-later-ones.md) |
+| fixed | [What a failed command leaves behind blocks later ones](interrupted-commands-block-later-ones.md) |
 | fixed | [A node keeps the field names of refused JSON requests](json-names-outlive-their-requests.md) |
 | fixed | [One token takes every connection, and keeps them when it is revoked](one-token-takes-every-connection.md) |
 | fixed | [One unsigned S3 request crashes a node](repeated-signed-header-crashes-a-node.md) |
@@ -231,6 +246,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [`replace-authority` hands out a revocation that was never confirmed](unconfirmed-revocation-stops-the-cluster.md) |
 | fixed | [A discarded proof stops a later roll call](discarded-proof-stops-a-later-roll-call.md) |
 | fixed | [An interrupted `credentials renew` is refused when repeated](interrupted-renewal-is-refused.md) |
 | fixed | [A host that is added later shuts HTTPS clients out of a node](later-host-breaks-name-constraints.md) |
@@ -238,12 +254,12 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | open | [Budgets of memory miss what requests and data grow into](budgets-miss-what-requests-become.md) |
 | fixed | [A client kept the term of a lost branch](client-keeps-a-term-of-a-lost-branch.md) |
 | narrowed | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
-| open | [The connector stalls jobs that S3A could serve](connector-stalls-jobs.md) |
+| fixed | [The connector stalls jobs that S3A could serve](connector-stalls-jobs.md) |
 | fixed | [A failed reload breaks the proxy's reads](failed-reload-breaks-the-proxys-reads.md) |
 | fixed | [Filling a listener exhausted the voters' heaps](filling-a-listener-exhausts-voters.md) |
 | fixed | [A flipped bit in a MANIFEST record's type hangs a voter](flipped-bit-hangs-a-voter.md) |
 | fixed | [`import` runs out of heap over records with much metadata](import-holds-too-many-stored-records.md) |
-| open | [A leader that accepts no new connection stops writes](leader-that-accepts-no-connection.md) |
+| fixed | [A leader that accepts no new connection stops writes](leader-that-accepts-no-connection.md) |
 | narrowed | [A sound listener waits behind hung or unreachable nodes](listener-waits-behind-failed-nodes.md) |
 | fixed | [Clients and listeners stayed with one address of a seed's name](one-address-of-a-seed-name.md) |
 | fixed | [One slow disk made elections endless](one-slow-disk-makes-elections-endless.md) |
@@ -273,7 +289,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [Small or cold listeners recover slowly from a surge](small-listeners-do-not-recover-from-a-surge.md) |
 | fixed | [Two voters that have grown from one stop if the first is emptied and the second restarts](two-voters-stop-if-the-founder-is-emptied.md) |
 | narrowed | [A corrupt index stops billing](corrupt-index-stops-billing.md) |
-| narrowed | [A killed listener forgot the voters, and stayed unready while its seeds were down or replaced](killed-listener-forgets-voters.md) |
+| fixed | [A killed listener forgot the voters, and stayed unready while its seeds were down or replaced](killed-listener-forgets-voters.md) |
 | fixed | [A busy writer kept failing after a long outage](back-off-probes-with-expiring-writes.md) |
 | narrowed | [A node that missed changes of voters waits until its `node.json` is corrected](node-that-missed-changes-waits.md) |
 | narrowed | [After a power cut, sound voters waited for a newcomer that had never voted](newcomer-blocks-power-cut-recovery.md) |
@@ -344,6 +360,13 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [The launcher's archive of classes made commands crash or fail](archive-of-classes-fails-commands.md) |
+| open | [Confirming a refusal can take a lock that nobody then holds](confirmed-refusal-takes-a-lock.md) |
+| fixed | [The example store failed a stale read of a replaced object](example-store-fails-a-stale-read.md) |
+| fixed | [A listener did not report voters that went back past a promotion](listener-hides-voters-that-went-back.md) |
+| fixed | [A collector that followed a prefix missed a tenant's withheld blobs](prefix-collector-misses-withheld-blobs.md) |
+| narrowed | [Three S3 requests get another status than the manual gives](s3-port-differs-from-its-manual.md) |
+| open | [Undoing deletes that 0.4.0 archived needs the cluster's log](undo-from-an-old-archive-needs-the-log.md) |
 | fixed | [A mirror of 0.4.0 spoiled a renewed checksum](old-mirror-spoils-a-renewed-checksum.md) |
 | fixed | [A bad sector in an old segment stops a rescue](bad-sector-in-an-unneeded-segment-stops-the-rescue.md) |
 | fixed | [The Java client ignores its zone, and takes a distant node for silent](client-misjudges-distance.md) |
@@ -358,7 +381,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The archiver and `renew` hide lasting failures](tools-hide-lasting-failures.md) |
 | fixed | [An upgrade moves JSON programs to HTTP/2, where they fail](upgrade-moves-programs-to-http2.md) |
 | fixed | [Some valid work is refused](valid-work-is-refused.md) |
-| open | [Moved and removed voters leave stale state](voters-addresses-go-stale.md) |
+| fixed | [Moved and removed voters leave stale state](voters-addresses-go-stale.md) |
 | fixed | [A stopping voter dropped HTTP requests](stopping-voter-drops-requests.md) |
 | fixed | [`upgrade` called a listener old that had just moved](upgrade-calls-moved-listener-old.md) |
 | fixed | [A copy in the old format can be far larger than its estimate](old-format-copy-exceeds-estimate.md) |
@@ -397,6 +420,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [`import` takes an export of an earlier history for the cluster's own](export-of-earlier-history-taken-for-own.md) |
 | fixed | [Copies by AWS CLI 2.36 are refused](aws-cli-copies-are-refused.md) |
 | fixed | [A batch that drops one part is refused as dropping over 10,000](batch-that-drops-one-part-is-refused.md) |
-| open | [The example store keeps dead blobs after a restore](example-store-leaks-after-a-restore.md) |
+| fixed | [The example store keeps dead blobs after a restore](example-store-leaks-after-a-restore.md) |
 | fixed | [A stopping leader handed over to the slowest voter](handover-to-the-slowest-voter.md) |
 | fixed | [Two kinds of valid batch are always refused](two-kinds-of-batch-are-always-refused.md) |

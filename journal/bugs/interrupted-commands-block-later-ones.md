@@ -1,7 +1,7 @@
 # What a failed command leaves behind blocks later ones
 
 - **Kind:** security
-- **State:** narrowed; the launcher remains
+- **State:** fixed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** testing/cases/operator/failed-add-blocks-every-revocation, testing/cases/operator/interrupted-backup-blocks-backups-after-a-restore, testing/cases/operator/failed-restore-cannot-be-run-again
 
@@ -24,6 +24,7 @@
 - A record's folder without a certificate is passed over. Nothing is handed out before that certificate is written.
 - A scan that is ahead of its pin counts as one of another log, and the backup scans again.
 - A load keeps `quarry-meta.unfinished` in every folder until all are whole, and a repeat replaces a folder that has it. A node's start deletes it.
+- The launcher's fix has [its own entry](archive-of-classes-fails-commands.md).
 
 ## Tests
 

@@ -26,6 +26,9 @@ Their rows are copied to `ledgerview_evidence`, and the meter's row has their ch
 
 A checksum alone was rejected: nothing else remembers an adoption, so one lost page would have stopped billing.
 
+The first version missed two writers: `adopt --old-clocks-were-right`, and a damaged meter that forgets its jumps. Neither sealed its change, so the change passed for damage and was undone.
+`WrongClocksTest` and `DamagedMeterTest` showed both. Every writer must still remember to seal, which is the design's weak point. The fix has been read by a second model, but no tester has tried to break it.
+
 ## Cost
 
 Each commit of the meter makes seven more queries, which read these tables whole. That was not measured. Version 5 gains a table and a column, and the migration trusts the rows that it finds.
@@ -33,7 +36,7 @@ Each commit of the meter makes seven more queries, which read these tables whole
 ## Test
 
 `EveryTableTest` lists the database's tables, and fails for one that nothing guards. It empties each of the five, and changes each of their columns.
-Five older tests in `WrongClocksTest` and `PeriodRepairTest` edit these tables to stand for an earlier mirror. They now seal their edits, with the same assertions.
+Five older tests in `WrongClocksTest` and `PeriodRepairTest` edit these tables to stand for an earlier mirror. They now seal their edits, with the same assertions, and a model-run review found them as strict.
 
 ## What remains
 
