@@ -28,7 +28,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Forked workers' S3 writes were acknowledged and dropped](forked-workers-writes-are-dropped.md) |
 | fixed | [An `Idempotency-Key` was ignored below format level 3](idempotency-key-is-ignored-before-the-upgrade.md) |
 | narrowed | [`import` frees the blob of a renamed object](import-frees-a-renamed-objects-blob.md) |
-| fixed | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
+| narrowed | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
 | fixed | [`import` confuses two lives of a bucket](import-knows-buckets-by-name.md) |
 | open | [`import` misorders rows and files that have no times](import-misorders-files-without-times.md) |
 | fixed | [`import` takes an object's time for the order of writes](import-takes-times-for-order.md) |
@@ -60,7 +60,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | assumed | [Damage at a log's end passed for a torn write](damaged-log-end-passes-for-a-tear.md) |
 | assumed | [SQLite's files were trusted after a sync had failed](sqlite-log-trusted-after-failed-sync.md) |
 | narrowed | [The example store took an empty mount point for its folder](example-store-uses-its-mount-point.md) |
-| fixed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
+| narrowed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
 | assumed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
 | fixed | [A bucket was made without its `countBlobs`](bucket-made-without-its-properties.md) |
 | fixed | [An emptied bucket kept a line of zero on its bills](emptied-account-stays-on-bills.md) |
@@ -87,15 +87,15 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [After a gap, billing skips half of the log](gap-skips-half-of-the-log.md) |
 | fixed | [An SQLite file that was moved while writes failed was made anew](moved-sqlite-file-made-anew.md) |
 | fixed | [An adopted log's first entries are asked for only once](adopt-stores-no-gap.md) |
-| fixed | [An archive, or its copy, cannot give moments that it should hold](archive-cannot-give-its-moments.md) |
+| narrowed | [An archive, or its copy, cannot give moments that it should hold](archive-cannot-give-its-moments.md) |
 | fixed | [An earlier export beats a later one](earlier-export-beats-later-one.md) |
-| fixed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
+| narrowed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
 | fixed | [Copies from before the first election passed a roll call](early-images-pass-a-roll-call.md) |
 | fixed | [Copies from the first moments of a restore lost every later write](early-images-of-a-restore.md) |
 | fixed | [Folders that voters had left, or that were refused once, passed a roll call](former-folders-pass-a-roll-call.md) |
 | fixed | [Of two rows of one object, `import` stores the older location](older-location-takes-free-key.md) |
 | fixed | [One `voter add` takes effect twice](voter-add-takes-effect-twice.md) |
-| fixed | [Readers gave up history that a node still had](history-given-up-before-every-node-is-asked.md) |
+| narrowed | [Readers gave up history that a node still had](history-given-up-before-every-node-is-asked.md) |
 | fixed | [The archiver deletes an archive that it took for empty](archiver-deletes-archive-it-took-for-empty.md) |
 | fixed | [The archiver records a gap though a node has the entries](archiver-records-gap-that-a-node-could-fill.md) |
 | fixed | [The filling of a billing gap stops early](filling-a-gap-stops-early.md) |
@@ -107,8 +107,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The example's collector freed a blob that a batch had moved](example-collector-frees-a-moved-blob.md) |
 | fixed | [One voter that was restored from another backup overwrote the others](one-backup-overrides-the-others.md) |
 | fixed | [A URL was taken for the name of a local folder](url-taken-for-a-folder.md) |
-| fixed | [An SDK's hidden retry was a new write](sdk-retry-is-a-new-write.md) |
-| fixed | [Versions repeat after all voters went back to old disks](versions-repeat-after-old-disks.md) |
+| narrowed | [An SDK's hidden retry was a new write](sdk-retry-is-a-new-write.md) |
+| narrowed | [Versions repeat after all voters went back to old disks](versions-repeat-after-old-disks.md) |
 | fixed | [A copy takes the wrong source for a key with a space](copy-source-reads-a-plus-as-a-plus.md) |
 | fixed | [An S3 put that was refused takes effect during an upgrade](refused-put-takes-effect-in-an-upgrade.md) |
 | fixed | [A bucket that is made again loses its mark of shared blobs](removed-bucket-loses-its-mark.md) |
@@ -170,7 +170,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A client reports another history where there is none](false-wrong-cluster.md) |
 | fixed | [A leader answers an operator from what it knew before the request](admin-answer-from-old-knowledge.md) |
 | fixed | [A listing of over 10,000 buckets mixes moments](listing-of-many-buckets-mixes-moments.md) |
-| fixed | [A meter that is damaged soon after `adopt` drops whole periods](damage-after-adopt-drops-periods.md) |
+| narrowed | [A meter that is damaged soon after `adopt` drops whole periods](damage-after-adopt-drops-periods.md) |
 | fixed | [SQLite's log was repaired under its readers](sqlite-log-repaired-under-readers.md) |
 | fixed | [A mirror wrote into a PostgreSQL database that was still being restored](mirror-wrote-into-a-restore.md) |
 | fixed | [A node installs a copy whose sync failed, or a conversion with rows missing](copy-trusted-unchecked.md) |
@@ -188,13 +188,13 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An archive gives an older namespace for a moment that the clocks jumped over](archive-answers-for-a-moment-that-a-clock-jumped-over.md) |
 | fixed | [An earlier export gave a bucket its time](earlier-export-dates-a-bucket.md) |
 | fixed | [An exit code or a reply says what did not happen](exit-code-says-what-did-not-happen.md) |
-| fixed | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
+| narrowed | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
 | fixed | [In a container, a command that ran out of heap exited with "no such key"](first-process-cannot-kill-itself.md) |
 | fixed | [The `backup` of 0.1.0 makes a short backup with a tenant's credential](old-backup-with-tenant-credential.md) |
 | narrowed | [The proxy gives a listing's token to the other side](proxy-gives-token-to-other-side.md) |
 | fixed | [Totals with an unreadable page say `following`](unreadable-totals-say-following.md) |
 | fixed | [Two mirrors rebuild a corrupt view without end](two-mirrors-rebuild-a-corrupt-view-without-end.md) |
-| fixed | [Views with wrong rows went on, and said `following`](wrong-rows-were-moved-on.md) |
+| narrowed | [Views with wrong rows went on, and said `following`](wrong-rows-were-moved-on.md) |
 | fixed | [A rebuilt view lacked the changes of a commit that had failed](failed-commit-of-deferred-changes.md) |
 | fixed | [`export --deleted` ignores all after a later gap](deleted-export-ignores-later-gap.md) |
 | fixed | [`status` asked for no action when no restored voter had a store](status-misleads-when-no-voter-has-a-store.md) |

@@ -1,7 +1,7 @@
 # Gauges and alerts miss four failures
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the manual's steps
 - **Cases:** user/archive-lag-reads-low-while-far-behind, user/crash-looping-mirror-raises-no-alert, user/incomplete-period-raises-no-alert, user/dead-second-archiver-raises-no-alert
 

@@ -1,7 +1,7 @@
 # An archive, or its copy, cannot give moments that it should hold
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the archive
 - **Cases:** operator/archive-called-whole-cannot-give-its-first-moments, operator/damaged-changes-cost-moments-after-next-base, operator/incremental-copy-of-archive-is-damaged, leads/archive-copy-breaks-when-files-expire, operator/verify-does-not-name-damaged-base
 

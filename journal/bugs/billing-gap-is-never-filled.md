@@ -1,7 +1,7 @@
 # Time stays unbilled though its entries can be had
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of billing and of leads
 - **Cases:** ledger/adopt-leaves-new-cluster-unbilled, leads/verify-cannot-sum-old-clusters-last-period, ledger/standby-without-archive-starves-billing
 

@@ -1,7 +1,7 @@
 # A meter that is damaged soon after `adopt` drops whole periods
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of billing
 - **Cases:** bills15/adopt-and-damage-drop-whole-periods, bills15/damage-after-same-history-adopt
 

@@ -1,7 +1,7 @@
 # Readers gave up history that a node still had
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of billing and of clients
 - **Cases:** ledger/billing-gap-while-log-has-entries, clients/stream-says-compacted-though-other-listener-has-it
 

@@ -1,7 +1,7 @@
 # `import` guesses a file's time, end, padding and encoding
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of imports
 - **Cases:** transfer/as-of-is-ignored-beside-a-manifest, leads/import-takes-a-zeroed-gzip-tail-for-padding, transfer/padded-columns-become-part-of-the-keys, transfer/encoding-option-garbles-an-exports-keys
 

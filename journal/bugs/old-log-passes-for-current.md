@@ -1,7 +1,7 @@
 # An old log with higher file numbers passed for current
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the safety promises
 - **Cases:** safety/old-log-put-back-passes-for-current, safety/old-copy-of-peers-log-passes-for-current
 

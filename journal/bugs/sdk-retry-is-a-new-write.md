@@ -1,7 +1,7 @@
 # An SDK's hidden retry was a new write
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** a model-run reading of the journal and the manual's caveats
 - **Cases:** none
 

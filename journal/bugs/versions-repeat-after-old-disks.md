@@ -1,7 +1,7 @@
 # Versions repeat after all voters went back to old disks
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing
 - **Cases:** none
 

@@ -1,7 +1,7 @@
 # Views with wrong rows went on, and said `following`
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the inventory, of known limits and of leads
 - **Cases:** inventory/inventory-wrong-after-sqlite-restore, known/old-database-sealed-as-right, leads/damaged-inventory-stops-audit-of-totals, leads/bill-fails-on-damaged-inventory, leads/usage-shows-totals-beyond-the-log
 
