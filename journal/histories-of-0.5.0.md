@@ -7,7 +7,7 @@ Reading the code found one bug, which is fixed: [a put was made twice when the l
 
 Runs 1 to 6 had five voters and three listeners with TLS, a mirror on SQLite, two on PostgreSQL, and the archiver, all on four cores.
 The mixed load uses Java, JSON, S3, HTTP/2, HAProxy, streams, `watch` and `backup`, with the requests behind the known bugs (`--known-bugs`).
-Run 6 is of `2df91815`, and the others are of `2df9d137`. The rig is on the branch `keep/hose-rig`.
+Run 6 is of `2df91815`, and the others are of `2df9d137`.
 
 | Run | Load | Calls | Faults | Result |
 |---|---|---|---|---|
