@@ -59,6 +59,25 @@ The same command compared 0.4.0 with `2df9d137`, which also reserves more memory
 The host was crowded during the last three runs, so only the first pair is clean. There the read p99 rose by 17%, and the write p99 by 10%.
 No answer was wrong, and nothing failed in the first two steps. A sole voter's two extra syncs were not timed.
 
+## With the fixes to blobs, retries and clocks
+
+| Step | | 0.4.0 | `7c0e988a` | Ratio of medians |
+|---|---|---|---|---|
+| Native | Read p50, ms | 2.03, 1.30, 1.24 | 1.27, 1.33, 1.37 | 1.02 |
+| | Read p99, ms | 10.4, 4.54, 4.19 | 4.61, 4.35, 5.60 | 1.01 |
+| | Write p99, ms | 22.1, 13.2, 12.2 | 12.4, 12.7, 16.5 | 0.96 |
+| | Ledgerview's lag, p99, ms | 83, 62, 62 | 52, 73, 103 | 1.17 |
+| S3 | Read p50, ms | 2.45, 2.32, 2.32 | 2.29, 2.50, 2.35 | 1.01 |
+| | Read p99, ms | 20.6, 5.3, 29.7 | 8.1, 249, 35.6 | 1.73 |
+| Overload | Thousands of writes/s done | 190, 169, 184 | 171, 177, 178 | 0.96 |
+| | Read p99, ms | 24.2, 22.5, 23.6 | 29.6, 28.3, 27.5 | 1.20 |
+| The whole run | Processor time, s | 1,203, 1,057, 1,015 | 1,081, 1,123, 1,079 | 1.02 |
+| | Waits for the host's processors, s | 139, 0.7, 0.6 | 19, 0.8, 0.6 | |
+
+The host was crowded in the first pair, which flatters the new build's medians. In the two clean pairs it used 6% more processor time.
+The S3 tail of 249 ms came on a quiet host, and is unexplained. Reads under an overload of writes were slower in every pair.
+No answer was wrong, and nothing failed in the first two steps. This load has no counted blobs, tenants or S3 writes, where these fixes do most of their extra work.
+
 ## Not timed
 
 JSON calls, among them writes with an idempotency key, which now do more work. TLS, the proxy, batches, the Hadoop connector, and data larger than memory.
