@@ -360,6 +360,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A short outage among nodes of 0.3.0 made the archive refuse later moments](short-outage-stops-the-archives-times.md) |
 | fixed | [The launcher's archive of classes made commands crash or fail](archive-of-classes-fails-commands.md) |
 | open | [Confirming a refusal can take a lock that nobody then holds](confirmed-refusal-takes-a-lock.md) |
 | fixed | [The example store failed a stale read of a replaced object](example-store-fails-a-stale-read.md) |

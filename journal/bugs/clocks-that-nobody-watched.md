@@ -21,7 +21,7 @@ A jump of over 3 minutes counts as an outage only if a monotonic clock or an ope
 - Each voter keeps its `ClockReference` on tmpfs, with the boot id. So restarts of the processes are measured, and need no confirmation however long they take.
 - A leader with no reference opens a doubt at a long jump, which `reset-time` confirms.
 - Below format level 3, such a leader also logs `time-unwatched`, the span in which 0.3.0 may have led. Pins carry it. The mirror and the archive doubt the time from their first long jump in it, until `reset-time` empties it.
-- Below level 3, the archiver notes each jump in the commit that archives it. Later moments are refused until a node of 0.4.0 or later has told the cluster's doubts.
+- Below level 3, the archiver notes each jump [of over 3 minutes](short-outage-stops-the-archives-times.md) in the commit that archives it. Later moments are refused until a node of 0.4.0 or later has told the cluster's doubts.
 
 | Option that was not built | Why |
 |---|---|

@@ -178,7 +178,7 @@ final class ArchiveWriter implements Closeable {
     for (ChangeEntry entry : page.getEntriesList()) {
       if (lastMs != 0
           && entry.getIndex() > manifest.getDoubtsIndex()
-          && new TimeStep(0, lastMs, entry.getTimeMs()).isJump()) {
+          && entry.getTimeMs() - lastMs > TimeStep.RESTART_MS) {
         boolean isFirst = !manifest.hasUnexplainedJumps();
         var jumps = manifest.getUnexplainedJumpsBuilder();
         jumps

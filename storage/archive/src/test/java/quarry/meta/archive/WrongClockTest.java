@@ -340,6 +340,19 @@ class WrongClockTest extends ArchiveFixture {
   }
 
   @Test
+  void aShortOutageAmongOldNodesLeavesLaterMomentsDated() throws IOException {
+    cluster.pinsOmitOldReset = true;
+    try (Archiver archiver = archiver()) {
+      churn(archiver, 1);
+      cluster.logTimeMs += 10_000;
+      churn(archiver, 1);
+      long afterMs = cluster.logTimeMs;
+
+      assertThat(churn(archiver, 1).indexAtMoment(afterMs)).isPositive();
+    }
+  }
+
+  @Test
   void aJumpIsInDoubtUntilANewerNodeTellsWhatItWas() throws IOException {
     cluster.pinsOmitOldReset = true;
     try (Archiver archiver = archiver()) {
