@@ -51,7 +51,7 @@ Independent model-run testing ran pools of four forked pyarrow workers, with 40 
 | Writes `running` and then `done` to one shared key | 12 | 6 in another run; nothing changed for it |
 | The same, and calls again after an error | Not run | 0 left unfinished |
 
-The marker held the right bytes, but under another call's version. Any version of an equal record now counts as the effect in place, and the reply then has the current index (`anEqualWriteByAnotherCallLeavesTheEffectInPlace`).
+The marker held the right bytes, but under another call's version. Any version of an equal record now counts as the effect in place (`anEqualWriteByAnotherCallLeavesTheEffectInPlace`). Giving that reply the current index [was a mistake](s3-retry-names-a-later-index.md).
 
 The third job's call is exactly like a resend, so its 504 stands. So does the block of 30 minutes, which is on one id and one write. Lifting it after a retry that was only refused would still apply no call twice.
 But that retry's late original could then follow its 504, and only the caller's clock would rule that out.

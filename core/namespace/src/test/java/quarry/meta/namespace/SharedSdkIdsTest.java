@@ -31,6 +31,7 @@ import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.RecordTest;
+import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.SdkAttempt;
@@ -111,17 +112,26 @@ class SharedSdkIdsTest {
   void anEqualWriteByAnotherCallLeavesTheEffectInPlace() {
     for (Write.Builder write : List.of(put("k", "marker"), copy())) {
       Request twin = attempt(write, FIRST_ATTEMPT);
-      node.write(twin);
+      Reply first = node.write(twin);
       node.write(put("k", "between"));
-      long rewrittenAt = node.write(write).getIndex();
+      node.write(write);
       long version = node.stat("k").getVersion();
 
       for (Reply again : List.of(node.write(twin), send(write, LATER_ATTEMPT))) {
         assertThat(again.getError()).isEqualTo(ErrorCode.OK);
-        assertThat(again.getIndex()).isGreaterThanOrEqualTo(rewrittenAt);
+        assertThat(again).isEqualTo(first);
       }
       assertThat(node.stat("k").getVersion()).isEqualTo(version);
     }
+  }
+
+  @Test
+  void aRetryGetsTheFirstIndexAfterItsObjectWasRenamedAwayAndBack() {
+    Reply first = send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT);
+    node.write(Requests.write().setRename(Rename.newBuilder().setKey(utf8("k")).setTo(utf8("j"))));
+    node.write(Requests.write().setRename(Rename.newBuilder().setKey(utf8("j")).setTo(utf8("k"))));
+
+    assertThat(send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT)).isEqualTo(first);
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Effect;
@@ -105,8 +104,8 @@ final class BufferedTransaction implements Transaction {
     }
   }
 
-  /** Whether it would only give new versions and times to records that have such versions. */
-  boolean onlyRepeats(LongPredicate versions) {
+  /** Whether it would only give new versions and times to records. */
+  boolean onlyRepeats() {
     for (Effect change : changes) {
       byte[] before = change.before();
       byte[] after = change.after();
@@ -117,7 +116,6 @@ final class BufferedTransaction implements Transaction {
       if (before == null
           || after == null
           || change.key().bytes()[0] != Keys.OBJECT
-          || !versions.test(Records.version(before))
           || !Arrays.equals(
               before,
               Records.restamp(after, Records.version(before), Records.modifiedMs(before)))) {

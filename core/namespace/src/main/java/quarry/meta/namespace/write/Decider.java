@@ -114,15 +114,12 @@ final class Decider {
     Outcome then = earlier.outcome();
     boolean isStillTrue =
         then.error() == ErrorCode.OK
-            ? now.succeeds() && now.txn().onlyRepeats(_ -> true)
+            ? now.succeeds() && now.txn().onlyRepeats()
             : then.equals(now.outcome());
     if (!isStillTrue) {
       return WriteReplies.of(AMBIGUOUS_RETRY);
     }
-    // If another call has written the same since, other data may lie just after the earlier index.
-    boolean isRewritten =
-        now.succeeds() && !now.txn().onlyRepeats(version -> version == then.number());
-    Draft.Result again = now.reply(attempt, isRewritten ? new LoggedOutcome(0, then, 0) : earlier);
+    Draft.Result again = now.reply(attempt, earlier);
     return attempt.request.getIdempotency().getTentative()
         ? index -> again.at(index).setCause(Cause.REPEATED)
         : again;
