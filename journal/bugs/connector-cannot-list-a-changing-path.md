@@ -1,7 +1,7 @@
 # The connector cannot list a path while it turns into a directory
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/tools/connector-cannot-list-a-path-that-always-existed
 
@@ -17,8 +17,13 @@ By reading, `listFiles` and `listLocatedStatus` share the fault, and `FileTree.s
 
 ## Fix
 
-If neither read finds anything, the connector lists again. `summary` is unchanged: like `exists`, it asks about the file first, and can miss the opposite change.
+A path is missing only if one log index shows neither its file nor its directory. `View.status` decides that for every call. If its two reads find nothing at different indexes,
+it reads one page of the names that begin with the key, which shows both. If over 32 names sort between the two, as `a-1` does between `a` and `a/`, it uses a snapshot.
+Listings and summaries start again if the path changes its kind under them.
+
+The first fix only listed again, as S3A does. That left `getContentSummary` and `exists` missing the opposite change. A snapshot for every missing path was not built, since a node has few of them.
 
 ## Test and cost
 
-`ConnectorFaultTest` puts the rename between each two reads. Its test of `summary` is expected to fail. Listing a missing path takes one more read.
+`ConnectorFaultTest` puts the rename between each two reads, and also renames back and forth beside all four calls. `ViewTest` lost its test of the first fix's helper, which is gone.
+Under writes, a missing path often takes a third read. Listing a missing path takes three or four, and a directory's summary one more than it did.

@@ -16,7 +16,7 @@ While files were each renamed into a directory of their own name, `exists` now a
 ## Fix
 
 If both find nothing, and the listing reflects the earlier index, the connector lists again. That gives S3A's own order, so the opposite change can still be missed, as on S3.
-We did not insist on one index for both, since under steady writes they would seldom agree.
+We did not insist on one index for both, since under steady writes they would seldom agree. [A later fix](connector-cannot-list-a-changing-path.md#fix) found a way, and replaced this one.
 
 ## Test and cost
 

@@ -14,6 +14,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.s3a.S3AFileStatus;
+import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
@@ -39,12 +40,27 @@ final class FileTree {
     this.newest = new View.Newest(session.async(), statuses);
   }
 
-  static FileNotFoundException notFound(Path path) {
-    return new FileNotFoundException("No such file or directory: " + path);
+  Optional<S3AFileStatus> status(Path path) throws IOException {
+    return retries.run(() -> ofOnePath(view -> await(view.status(statuses.keyOf(path)))));
   }
 
-  Optional<S3AFileStatus> status(Path path) throws IOException {
-    return retries.run(() -> await(newest.status(statuses.keyOf(path))));
+  private <T> T ofOnePath(FunctionRaisingIOE<View, T> read) throws IOException {
+    try {
+      return read.apply(newest);
+    } catch (View.NeedsSnapshot e) {
+      return inSnapshot(read);
+    }
+  }
+
+  private <T> T inSnapshot(FunctionRaisingIOE<View, T> read) throws IOException {
+    try (PinnedView pinned = snapshots.open(session, statuses, "", 1)) {
+      return read.apply(pinned);
+    }
+  }
+
+  S3AFileStatus existing(Path path) throws IOException {
+    return status(path)
+        .orElseThrow(() -> new FileNotFoundException("No such file or directory: " + path));
   }
 
   Optional<S3AFileStatus> file(Path path) throws IOException {
@@ -69,23 +85,20 @@ final class FileTree {
     return list(path, recursive, S3AFileStatus::isFile);
   }
 
-  /** Listing a file gives that file. */
+  /** Listing a file gives that file. It starts again if a directory appears between its reads. */
   private RemoteIterator<S3AFileStatus> list(
       Path path, boolean recursive, Predicate<S3AFileStatus> wanted) throws IOException {
-    Listing listing = new Listing(path, scan(path, recursive), wanted);
-    if (listing.hasNext()) {
-      return listing;
-    }
-    Optional<S3AFileStatus> file = file(path);
-    if (file.isEmpty() && !listing.directoryExists()) {
-      // A file may have become a directory between the two reads. S3A also lists again.
-      Listing again = new Listing(path, scan(path, recursive), wanted);
-      if (!again.directoryExists()) {
-        throw notFound(path);
+    while (true) {
+      Listing listing = new Listing(path, scan(path, recursive), wanted);
+      if (listing.hasNext()) {
+        return listing;
       }
-      return again;
+      Optional<S3AFileStatus> found =
+          listing.directoryExists() ? file(path) : Optional.of(existing(path));
+      if (found.filter(S3AFileStatus::isDirectory).isEmpty()) {
+        return RemoteIterators.remoteIteratorFromIterable(found.filter(wanted).stream().toList());
+      }
     }
-    return RemoteIterators.remoteIteratorFromIterable(file.filter(wanted).stream().toList());
   }
 
   /** The result is absent if the pattern is a plain path that matches nothing. */
@@ -93,15 +106,7 @@ final class FileTree {
     PathGlob glob = new PathGlob(pattern, statuses);
     FileStatus[] matches =
         retries
-            .run(
-                () -> {
-                  if (glob.isPlainPath()) {
-                    return glob.matches(newest);
-                  }
-                  try (PinnedView pinned = snapshots.open(session, statuses, "", 1)) {
-                    return glob.matches(pinned);
-                  }
-                })
+            .run(() -> glob.isPlainPath() ? ofOnePath(glob::matches) : inSnapshot(glob::matches))
             .stream()
             .filter(status -> filter.accept(status.getPath()))
             .sorted()
@@ -109,31 +114,44 @@ final class FileTree {
     return glob.isPlainPath() && matches.length == 0 ? Optional.empty() : Optional.of(matches);
   }
 
+  /** Starts again if the path changes its kind between the reads. */
   ContentSummary summary(Path path) throws IOException {
-    Optional<S3AFileStatus> file = file(path);
-    if (file.isPresent()) {
-      return summaryOf(file.get().getLen(), 1, 0);
+    while (true) {
+      S3AFileStatus status = existing(path);
+      if (status.isFile()) {
+        return summaryOf(status.getLen(), 1, 0);
+      }
+      Optional<ContentSummary> summary = summaryOfDirectory(path);
+      if (summary.isPresent()) {
+        return summary.get();
+      }
     }
+  }
+
+  private Optional<ContentSummary> summaryOfDirectory(Path path) throws IOException {
     String prefix = Statuses.prefixOf(statuses.keyOf(path));
     Summary totals = retries.run(() -> session.summarize(statuses.bucket(), prefix));
     if (totals.objects() == 0 && !path.isRoot()) {
-      throw notFound(path);
+      return Optional.empty();
     } else if (totals.hasIrregularKeys()) {
       return summaryByListing(path);
     }
-    return summaryOf(
-        totals.bytes().subtract(totals.markerBytes()).longValueExact(),
-        totals.objects() - totals.markers(),
-        totals.folders() + 1);
+    return Optional.of(
+        summaryOf(
+            totals.bytes().subtract(totals.markerBytes()).longValueExact(),
+            totals.objects() - totals.markers(),
+            totals.folders() + 1));
   }
 
   /** Counts paths, for a directory in which Hadoop hides some keys or gives them other names. */
-  private ContentSummary summaryByListing(Path path) throws IOException {
+  private Optional<ContentSummary> summaryByListing(Path path) throws IOException {
+    boolean exists = path.isRoot();
     long bytes = 0;
     long files = 0;
     Set<Path> directories = new HashSet<>(Set.of(path));
     try (Scan scan = scan(path, true)) {
       for (Entry entry = scan.next(); entry != null; entry = scan.next()) {
+        exists = true;
         if (entry.isHidden()) {
           continue;
         }
@@ -148,7 +166,7 @@ final class FileTree {
         }
       }
     }
-    return summaryOf(bytes, files, directories.size());
+    return exists ? Optional.of(summaryOf(bytes, files, directories.size())) : Optional.empty();
   }
 
   private Scan scan(Path path, boolean recursive) throws IOException {

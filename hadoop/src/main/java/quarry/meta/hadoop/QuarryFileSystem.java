@@ -56,10 +56,7 @@ public class QuarryFileSystem extends S3AFileSystem {
       // S3A may answer from its memory of an upload that is still to be committed.
       return super.getFileStatus(path);
     }
-    return route(
-        path,
-        tree -> tree.status(qualified).orElseThrow(() -> FileTree.notFound(qualified)),
-        () -> super.getFileStatus(path));
+    return route(path, tree -> tree.existing(qualified), () -> super.getFileStatus(path));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package quarry.meta.hadoop;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,15 +9,15 @@ import quarry.meta.client.ListPage;
 
 class ViewTest {
   @ParameterizedTest
-  @CsvSource({"4, 9", "5, 5", "6, 6"})
-  void aDirectoryIsAbsentOnlyAtOrAfterTheIndexAtWhichTheFileWas(long listed, long believed) {
-    var page =
-        View.emptyOnlySince(5, completedFuture(empty(listed)), () -> completedFuture(empty(9)));
-
-    assertThat(page.join().index()).isEqualTo(believed);
-  }
-
-  private static ListPage empty(long index) {
-    return new ListPage(index, List.of(), List.of(), "");
+  @CsvSource({
+    "a-1/, more, false",
+    "a.1/, more, false",
+    "a0/, more, true",
+    "aé/, more, true",
+    "a-1/, '', true"
+  })
+  void aPageRulesOutADirectoryOnlyIfItEndsAfterIt(String last, String token, boolean passes) {
+    assertThat(View.passesDirectory("a", new ListPage(1, List.of(), List.of(last), token)))
+        .isEqualTo(passes);
   }
 }

@@ -33,7 +33,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -110,9 +111,42 @@ class ConnectorFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/connector-cannot-list-a-changing-path.md",
-      withExceptions = AssertionError.class)
+  void aDirectoryThatTurnsIntoAFileCanAlwaysBeListed() {
+    renameAtEachStep("/part-0", "", path -> assertThat(files.listStatus(path)).hasSize(1));
+  }
+
+  /** With many siblings that sort before its directory, no one page shows both forms of a path. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void aPathThatKeepsChangingItsKindIsNeverMissing(int siblings) throws IOException {
+    for (int i = 0; i < siblings; i++) {
+      writer.put(BUCKET, PutOp.of("kind-" + i, 1, "etag"));
+      writer.put(BUCKET, PutOp.of("absent-" + i, 1, "etag"));
+    }
+    writer.put(BUCKET, PutOp.of("kind", 1, "etag"));
+    var mover =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int i = 0; i < 500; i++) {
+                writer.rename(BUCKET, "kind", "kind/part-0");
+                writer.rename(BUCKET, "kind/part-0", "kind");
+              }
+            });
+    try {
+      Path path = new Path("/kind");
+      do {
+        assertThat(files.exists(path)).isTrue();
+        assertThat(files.globStatus(path)).hasSize(1);
+        assertThat(files.listStatus(path)).hasSize(1);
+        assertThat(files.getContentSummary(path).getFileCount()).isOne();
+        assertThat(files.exists(new Path("/absent"))).isFalse();
+      } while (!mover.isDone());
+    } finally {
+      mover.join();
+    }
+  }
+
+  @Test
   void aDirectoryThatTurnsIntoAFileAlwaysHasASummary() {
     renameAtEachStep(
         "/part-0", "", path -> assertThat(files.getContentSummary(path).getFileCount()).isOne());
