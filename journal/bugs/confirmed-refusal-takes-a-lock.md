@@ -1,7 +1,7 @@
 # Confirming a refusal can take a lock that nobody then holds
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/retries/contended-lock-is-orphaned-in-an-upgrade
 
@@ -12,12 +12,24 @@ Within 40 calls, one got 504 on all three attempts, though its put had happened.
 
 ## Cause
 
-Since `e7e6b95c`, `S3Call.write` sends a refused write again, so that the old leader remembers the refusal. If the lock was freed in between, that write succeeds, and `confirmRefusal` answers 504.
+Since `e7e6b95c`, `S3Call.write` sends a refused write again, so that the old leader remembers the refusal. If the lock was freed in between, that write succeeds, and the port answered 504, since the success might have been a forked worker's.
 
-## A fix to try
+## Fix
 
-Confirm with a write that cannot succeed, as `OldLeaderWrite.refuse` does, and give the first refusal.
+The node finds out whose success it is. A leader of 0.4.0 puts an answer into the write session only if it decided that very write, and looks there first.
+So after a confirming attempt succeeds, the client library sends it once more under the same write id, as tentative. Its own success comes back plain, and the caller gets 200. Another's is marked as repeated, and gives 504.
 
-A batch of two puts of the key, whose conditions cannot both hold, was tried. A batch may name a key only once, so the caller got 400 in place of 412,
-as `testing/cases/records/refused-put-takes-effect-in-an-upgrade` showed. This bug's own case does not notice that.
-One put with an impossible version will not do either: for a free lock the leader would remember 404, and give that to a retry.
+| Rejected | Why |
+|---|---|
+| Confirming with a batch of two puts whose conditions cannot both hold | Tried. A batch may name a key only once, so the caller got 400 in place of 412 |
+| One put with an impossible version | For a free lock the leader would remember 404, and give that to a retry |
+| One put with an impossible `if_deletes`, which always gives 412 | A node of 0.4.0 would repeat that refusal with an index at which the lock was free |
+
+## Cost
+
+One more round trip, only under a leader of 0.4.0, when a condition fails and then holds.
+
+## Tests
+
+Two tests of confirming attempts in `WriteRoutingTest`. `S3ConditionsTest.aRefusalThatAnOldLeaderForgetsIsDecidedAgain` had required the 504, and now requires it only for another call's success.
+The case made 7,907 calls and left no such lock. `testing/cases/records/refused-put-takes-effect-in-an-upgrade` still passes.

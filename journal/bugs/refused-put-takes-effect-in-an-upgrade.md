@@ -15,10 +15,10 @@ For a leader of 0.4.0, `NewFields.forFourthRelease` marks every SDK's id as tent
 
 ## Fix
 
-A client marks such a refusal as forgotten. The S3 port then sends the write once more without the mark, so that the leader logs its refusal. If that attempt succeeds, the old leader does not say whose success it is, and the caller gets 504.
+A client marks such a refusal as forgotten. The S3 port then sends the write once more without the mark, so that the leader logs its refusal. If that attempt succeeds, the node [asks whose success it is](confirmed-refusal-takes-a-lock.md).
 
 Leaving out the mark altogether would have let a leader of 0.4.0 drop forked workers' writes again. We first meant to leave this bug for later, until a fault run that upgraded from 0.4.0 failed on it.
 
 ## Tests and cost
 
-`S3ConditionsTest.aRefusalThatAnOldLeaderForgetsIsConfirmedOrUnknown`, `SharedSdkIdsTest`, and CI's fault run from 0.4.0. Under a leader of 0.4.0, a failed condition takes one more round trip.
+`S3ConditionsTest.aRefusalThatAnOldLeaderForgetsIsDecidedAgain`, `SharedSdkIdsTest`, and CI's fault run from 0.4.0. Under a leader of 0.4.0, a failed condition takes one more round trip.

@@ -302,6 +302,24 @@ class SharedSdkIdsTest {
     assertThat(node.write(lock).getError()).as("the lock is still free").isEqualTo(ErrorCode.OK);
   }
 
+  /** The old leader's reply is lost, and its successor is asked under the same write id. */
+  @Test
+  void aRefusalThatOnlyTheSessionRemembersIsCalledForgotten() {
+    long session = node.openSession();
+    Write.Builder lock = putIfAbsent("k", "mine");
+    Request.Builder sent = Requests.request(lock, session, 1, 0).toBuilder();
+    Request forgotten = sent.setIdempotency(attempt(lock, FIRST_ATTEMPT).getIdempotency()).build();
+    node.write(NewFields.forFourthRelease(forgotten));
+    node.flushAndRestart();
+
+    assertThat(node.write(forgotten).getCause()).isEqualTo(Cause.FORGOTTEN);
+
+    sent.getWriteIdBuilder().setSequence(2);
+    Reply remembered = node.write(sent.build());
+    assertThat(node.write(sent.build())).isEqualTo(remembered);
+    assertThat(node.write(forgotten).getCause()).isEqualTo(Cause.FORGOTTEN);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/s3-retry-is-made-twice.md",

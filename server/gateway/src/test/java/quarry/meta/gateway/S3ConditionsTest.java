@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -81,7 +82,7 @@ class S3ConditionsTest extends S3Fixture {
   }
 
   @Test
-  void aRefusalThatAnOldLeaderForgetsIsConfirmedOrUnknown() {
+  void aRefusalThatAnOldLeaderForgetsIsDecidedAgain() {
     Reply forgotten = NewFields.fromFourthRelease(Replies.error(ErrorCode.PRECONDITION_FAILED, ""));
     answerWrites(_ -> forgotten);
     assertError(this::copy, 412, "PreconditionFailed");
@@ -90,7 +91,24 @@ class S3ConditionsTest extends S3Fixture {
     Iterator<Reply> replies =
         List.of(forgotten, Replies.ok(1, WriteResult.newBuilder().setEtag("e").build())).iterator();
     answerWrites(_ -> replies.next());
+    assertThat(copy()).isEqualTo("\"e\"");
+
+    Iterator<Reply> ofTwin = List.of(forgotten, Replies.AMBIGUOUS_RETRY).iterator();
+    answerWrites(_ -> ofTwin.next());
     assertError(this::copy, 504, "OutcomeUnknown");
+  }
+
+  /** The stat finds the etag "e". By the time of the write, the key is gone or has passed. */
+  @Test
+  void aListOfEtagsGetsTheAnswerThatAnOldLeaderRemembers() {
+    Runnable delete = () -> s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch("\"a\", \"b\""));
+    answerWrites(write -> asOldLeader(write, Replies.error(ErrorCode.NO_SUCH_KEY, "")));
+    assertError(delete::run, 404, "NoSuchKey");
+
+    answerWrites(write -> asOldLeader(write, Replies.ok(2)));
+    delete.run();
+    assertThat(node.requests.getLast().getWrite().getDelete())
+        .isEqualTo(ScriptedNode.proto(Delete.class, "key: 'k' if_match: 'a'"));
   }
 
   @Test

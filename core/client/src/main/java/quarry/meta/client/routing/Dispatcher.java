@@ -241,7 +241,7 @@ public final class Dispatcher {
     } else {
       call.pass.replace(reply.getLeaderTime(), now);
     }
-    ReplyOutcome verdict = ReplyOutcome.of(call, reply);
+    ReplyOutcome verdict = ReplyOutcome.of(attempt, reply);
     if (attempt.superseded && !ReplyOutcome.isDecided(reply)) {
       call.inDoubt |= verdict == ReplyOutcome.DOUBTFUL || verdict == ReplyOutcome.UNKNOWABLE;
       retryAfter(attempt, describe(remote, reply));
@@ -284,6 +284,10 @@ public final class Dispatcher {
       case DOUBTFUL -> {
         call.inDoubt = true;
         onRefused(call, remote, reply);
+      }
+      case UNOWNED_SUCCESS -> {
+        call.onUnownedSuccess();
+        retryAfter(attempt, remote.address + ": the success may be another call's");
       }
       case TOO_LATE -> {
         if (call.kind == Call.Kind.ADMIN || router.leaderClock.leavesTimeFor(call)) {

@@ -79,7 +79,10 @@ final class Decider {
     // A retry is answered even if it is late: the first attempt was not.
     LoggedOutcome earlier = request.hasWriteId() ? screen(request) : null;
     if (earlier != null) {
-      return repeat(attempt, earlier);
+      Draft.Result again = repeat(attempt, earlier);
+      return isForgotten(attempt, earlier)
+          ? index -> again.at(index).setCause(Cause.FORGOTTEN)
+          : again;
     }
     AnswerRead read = attempt.answerRead;
     Idempotency key = request.getIdempotency();
@@ -101,6 +104,20 @@ final class Decider {
           ErrorCode.UNAVAILABLE, Cause.TOO_LATE, "the write reached the leader too late");
     }
     return decideNew(attempt, remembered);
+  }
+
+  /** A leader of 0.4.0 keeps a tentative write's refusal in its session, and not under its id. */
+  private boolean isForgotten(PendingWrite attempt, LoggedOutcome ofSession) throws WriteRefusal {
+    AnswerRead read = attempt.answerRead;
+    Idempotency key = attempt.request.getIdempotency();
+    if (read == null
+        || key.getTentative()
+        || !IdempotencyKeys.isOfSdk(attempt.request)
+        || ofSession.outcome().error() != ErrorCode.PRECONDITION_FAILED) {
+      return false;
+    }
+    LoggedOutcome remembered = answers.find(read, key);
+    return remembered == null || remembered.index() != ofSession.index();
   }
 
   /**

@@ -102,7 +102,11 @@ final class OldLeaderWrite {
     if (asked.getWrite().hasCopy() && found.getVersion() == triedVersion) {
       refuseForTarget();
     } else if (!RecordTests.meetsConditions(test, found)) {
-      refuse(Refusal.preconditionFailed());
+      if (needsLeadersVerdict()) {
+        call.write(requiring(firstListedEtag()), asked.getIdempotency(), then);
+      } else {
+        refuse(Refusal.preconditionFailed());
+      }
     } else if (RecordTests.lacksRequiredData(test, found)) {
       refuse(ReplyErrors.dataIsElsewhere());
     } else {
@@ -128,26 +132,55 @@ final class OldLeaderWrite {
     if (!isDenialByData(refusal)) {
       return false;
     }
-    refuse(ReplyErrors.toRefusal(refusal));
+    if (needsLeadersVerdict()) {
+      tryWrite(requiring(firstListedEtag()), then);
+    } else {
+      refuse(ReplyErrors.toRefusal(refusal));
+    }
     return true;
   }
 
+  /**
+   * Other attempts get the answer that the leader remembers, so this one must get it too, whatever
+   * the stat has found. The leader can test one of the caller's etags.
+   */
+  private boolean needsLeadersVerdict() {
+    return asked.hasIdempotency()
+        && !asked.getWrite().hasCopy()
+        && asked.getWrite().getTest().getEtagIn().getEtagsCount() > 0;
+  }
+
+  private String firstListedEtag() {
+    return asked.getWrite().getTest().getEtagIn().getEtags(0);
+  }
+
+  /** For a put or a delete. */
+  private Write.Builder requiring(String etag) {
+    Write.Builder write = asked.getWrite().toBuilder().clearTest();
+    if (write.hasPut()) {
+      write.getPutBuilder().clearIfExists().setIfMatch(etag);
+    } else {
+      write.getDeleteBuilder().clearIfExists().setIfMatch(etag);
+    }
+    return write;
+  }
+
   private void writeIfStill(ObjectRecord found) {
+    if (!asked.getWrite().hasCopy()) {
+      tryWrite(requiring(found.getEtag()), then);
+      return;
+    }
     triedVersion = found.getVersion();
     Write.Builder write = asked.getWrite().toBuilder().clearTest();
-    switch (write.getKindCase()) {
-      case PUT -> write.getPutBuilder().clearIfExists().setIfMatch(found.getEtag());
-      case DELETE -> write.getDeleteBuilder().clearIfExists().setIfMatch(found.getEtag());
-      default -> write.getCopyBuilder().setIfVersion(found.getVersion());
-    }
+    write.getCopyBuilder().setIfVersion(found.getVersion());
+    WriteResult etag = WriteResult.newBuilder().setEtag(found.getEtag()).build();
+    tryWrite(write, body -> then.accept(body.concat(etag.toByteString())));
+  }
+
+  private void tryWrite(Write.Builder write, Exchange.Continuation onSuccess) {
     call.ask(
         asked.toBuilder().setWrite(write),
-        body ->
-            then.accept(
-                write.hasCopy()
-                    ? body.concat(
-                        WriteResult.newBuilder().setEtag(found.getEtag()).build().toByteString())
-                    : body),
+        onSuccess,
         refusal -> {
           if (refusal.getError() != ErrorCode.PRECONDITION_FAILED) {
             return false;
@@ -171,8 +204,11 @@ final class OldLeaderWrite {
       case DELETE -> write.getDeleteBuilder().clearIfExists().setIfVersion(IMPOSSIBLE_VERSION);
       default -> write.getCopyBuilder().setIfVersion(IMPOSSIBLE_VERSION);
     }
-    call.confirmRefusal(
+    call.confirm(
         asked.toBuilder().setWrite(write),
+        _ -> {
+          throw ReplyErrors.outcomeUnknown();
+        },
         refusal -> {
           if (isDenialByData(refusal)) {
             throw verdict;

@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Exchange;
-import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Idempotency;
@@ -63,34 +62,33 @@ final class S3Call {
    */
   void write(Write.Builder write, @Nullable Idempotency key, Exchange.Continuation then) {
     Request.Builder asked = Request.newBuilder().setWrite(write);
-    ask(
-        key == null ? asked : asked.setIdempotency(key),
-        then,
+    Predicate<Reply> standIn =
         refusal -> {
-          if (key != null && refusal.getCause() == Cause.FORGOTTEN) {
-            confirmRefusal(asked, _ -> false);
-            return true;
-          }
           if (!OldLeaderWrite.canAnswer(asked.getWrite(), refusal)) {
             return false;
           }
           new OldLeaderWrite(this, asked.build(), then).start();
           return true;
+        };
+    ask(
+        key == null ? asked : asked.setIdempotency(key),
+        then,
+        refusal -> {
+          if (key == null || refusal.getCause() != Cause.FORGOTTEN) {
+            return standIn.test(refusal);
+          }
+          confirm(asked.clone(), then, standIn);
+          return true;
         });
   }
 
   /**
-   * Sends a write that should fail so that the leader remembers its refusal, and no other attempt
-   * can take effect. A leader of 0.4.0 then does not say whose a success is.
+   * Sends a write that is likely to fail, so that a leader of 0.4.0 remembers even a refusal, and
+   * no other attempt can take effect.
    */
-  void confirmRefusal(Request.Builder write, Predicate<Reply> onError) {
+  void confirm(Request.Builder write, Exchange.Continuation then, Predicate<Reply> onError) {
     write.getIdempotencyBuilder().setAttempt(SdkAttempt.CONFIRMING_ATTEMPT);
-    ask(
-        write,
-        _ -> {
-          throw ReplyErrors.outcomeUnknown();
-        },
-        onError);
+    ask(write, then, onError);
   }
 
   /** Returns a step that makes the answer name the index of the last reply so far, again. */
