@@ -1,0 +1,18 @@
+# `cp -r --if-absent` cannot be run again for objects without etags
+
+- **Kind:** other
+- **State:** open
+- **Found by:** independent model-run testing of clients and connectors
+- **Cases:** testing/cases/callers/copy-without-etags-cannot-be-run-again
+
+## How it showed
+
+A copy of 1,500 objects with locations and no etags stopped at a quota after 1,000, and said to run it again. With the quota raised, it exited with 4 and copied nothing.
+
+## Cause
+
+`CopyCommand.hasSameData` [recognises the command's own copies](valid-work-is-refused.md) only by an etag that is not empty.
+
+## What remains
+
+No fix has been tried. An equal location, upload id or body would also show that a target is a copy. Without `--if-absent` the command finishes, but replaces any target.
