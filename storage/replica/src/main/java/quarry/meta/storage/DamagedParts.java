@@ -14,6 +14,9 @@ public final class DamagedParts {
   /** Within a data folder. */
   public static final String FOLDER = "damaged";
 
+  /** Within {@link #FOLDER}. */
+  public static final String CONVERSION = "conversion";
+
   private static final Logger LOG = LoggerFactory.getLogger(DamagedParts.class);
 
   private DamagedParts() {}

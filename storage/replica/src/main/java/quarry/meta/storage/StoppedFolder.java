@@ -5,11 +5,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.files.Presence;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.OrderedStore;
@@ -25,20 +30,37 @@ import quarry.meta.storage.runs.ListenerStore;
  * meanwhile. It may be on a read-only file system.
  */
 public final class StoppedFolder implements AutoCloseable {
+  /** As a voter's, its entries do not count as committed without proof. */
+  private static final Identity UNKNOWN =
+      Identity.newBuilder().setClusterId("unknown").setNodeId("unknown").setVoter(true).build();
+
+  private final List<String> problems = new ArrayList<>();
   private final Path root;
   private final Identity identity;
   private final @Nullable FileChannel lock;
 
   public StoppedFolder(Path root) throws IOException {
     this.root = root;
-    try {
-      this.identity = DataFolder.FORMAT.readForRescue(root.resolve(DataFolder.IDENTITY));
-    } catch (DamagedDataException e) {
-      throw new IOException(
-          root + " is not a node's data folder: it has no readable 'identity'", e);
-    }
+    this.identity = readIdentity();
     Path lockFile = root.resolve(DataFolder.LOCK);
     this.lock = Presence.exists(lockFile) ? share(lockFile) : null;
+  }
+
+  private Identity readIdentity() throws IOException {
+    Path file = root.resolve(DataFolder.IDENTITY);
+    try {
+      return DataFolder.FORMAT.readForRescue(file);
+    } catch (DamagedDataException e) {
+      if (!Presence.exists(file)
+          || StateFolder.storesIn(root.resolve(DataFolder.STATE)).isEmpty()) {
+        throw new IOException(
+            root + " is not a node's data folder: it has no readable 'identity'", e);
+      }
+      problems.add(
+          e.getMessage()
+              + ", so 'restore' cannot tell this cluster's id from a new one. Run 'init' for it");
+      return UNKNOWN;
+    }
   }
 
   private FileChannel share(Path lockFile) throws IOException {
@@ -48,6 +70,11 @@ public final class StoppedFolder implements AutoCloseable {
       throw new IOException(root + " is in use by a running node; stop it first");
     }
     return channel;
+  }
+
+  /** What has had to be guessed so far, for lack of a small file. */
+  public List<String> problems() {
+    return List.copyOf(problems);
   }
 
   public String clusterId() {
@@ -96,7 +123,41 @@ public final class StoppedFolder implements AutoCloseable {
   }
 
   private DiskStore openRows(Path state, Path scratch) throws IOException {
-    Path store = StateFolder.liveIn(state);
+    Path store;
+    try {
+      store = StateFolder.liveIn(state);
+    } catch (DamagedDataException damage) {
+      store = furthestStore(state, scratch, damage);
+    }
+    return openStore(store, scratch);
+  }
+
+  /** A crash in an install leaves two stores. Each holds only committed entries. */
+  private Path furthestStore(Path state, Path scratch, DamagedDataException noPointer)
+      throws IOException {
+    List<Path> stores = StateFolder.storesIn(state);
+    NavigableMap<Long, Path> byIndex = new TreeMap<>();
+    for (Path store : stores) {
+      try (DiskStore rows = openStore(store, scratch)) {
+        byIndex.put(
+            StateMetadata.parseFrom(Namespace.stateMetadataOf(rows)).getPosition().getIndex(),
+            store);
+      } catch (DamagedDataException e) {
+        noPointer.addSuppressed(e);
+      }
+    }
+    if (byIndex.isEmpty()) {
+      throw noPointer;
+    }
+    Path furthest = byIndex.lastEntry().getValue();
+    if (stores.size() + StateFolder.conversionsIn(state).size() > 1) {
+      problems.add(
+          "%s, so %s may not be the newest store".formatted(noPointer.getMessage(), furthest));
+    }
+    return furthest;
+  }
+
+  private DiskStore openStore(Path store, Path scratch) throws IOException {
     if (!ListenerStore.isIn(store)) {
       try {
         ClosedStore.in(store);

@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -54,7 +55,10 @@ public final class StoredFile<M extends MessageLite> {
     return decode(ByteBuffer.wrap(Files.readAllBytes(file)), file.toString());
   }
 
-  /** As {@link #read}, but mends one flipped bit of a tiny file, which its checksum identifies. */
+  /**
+   * As {@link #read}, but mends one flipped bit of a tiny file, which its checksum identifies. A
+   * file that opens and cannot be read counts as damaged, so discard nothing on this verdict.
+   */
   public M readForRescue(Path file) throws IOException {
     try {
       return read(file);
@@ -73,6 +77,10 @@ public final class StoredFile<M extends MessageLite> {
         }
       }
       throw damage;
+    } catch (FileSystemException | UnusableFolderException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new DamagedDataException(file + " cannot be read: " + e.getMessage(), e);
     }
   }
 

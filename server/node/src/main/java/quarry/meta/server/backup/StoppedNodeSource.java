@@ -143,6 +143,7 @@ public final class StoppedNodeSource implements BackupSource, AutoCloseable {
                 commit(entry.getIndex());
               }
             });
+    problems.addAll(folder.problems());
     problems.addAll(log.problems());
     Position reached = log.reached();
     if (reached.getIndex() == 0) {

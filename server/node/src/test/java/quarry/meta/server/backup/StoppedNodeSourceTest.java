@@ -62,6 +62,7 @@ import quarry.meta.storage.Disk;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.LogOptions;
+import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.rocks.StoreOptions;
 
 /** Backs up folders whose stores and logs are written here, entry by entry. */
@@ -223,6 +224,36 @@ class StoppedNodeSourceTest {
     }
 
     try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
+      assertBackedUp(survivor, 40);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"identity,false", "identity,true", "state/live,false", "state/live,true"})
+  void aSmallFileThatIsWhollyLostHidesNoData(String name, boolean restarted) throws IOException {
+    write(true, 40, storage -> storage.log().compact(STORED_INDEX, 0));
+    Files.write(data().resolve(name), new byte[20]);
+    if (restarted) {
+      write(true, 0, _ -> {});
+    }
+    Map<Path, ByteString> before = files();
+
+    try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
+      assertThat(survivor.reach().committedIndex()).isEqualTo(STORED_INDEX);
+      assertBackedUp(survivor, 40);
+    }
+    assertThat(files()).isEqualTo(before);
+  }
+
+  @Test
+  void withoutItsPointerTheFurthestStoreIsReadAndTheChoiceIsReported() throws IOException {
+    write(true, 40, storage -> storage.log().compact(STORED_INDEX, 0));
+    Files.write(data().resolve("state/live"), new byte[20]);
+    Files.createDirectory(data().resolve("state/rocksdb-0"));
+    RocksStore.create(data().resolve("state/rocksdb-2"), StoreOptions.SMALL).close();
+
+    try (StoppedNodeSource survivor = new StoppedNodeSource(data(), temp)) {
+      assertThat(survivor.reach().problems()).singleElement().asString().contains("rocksdb-1");
       assertBackedUp(survivor, 40);
     }
   }

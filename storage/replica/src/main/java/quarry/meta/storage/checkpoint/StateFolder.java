@@ -3,6 +3,7 @@ package quarry.meta.storage.checkpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -53,18 +54,45 @@ public final class StateFolder {
       throw new IOException(
           root + " is half converted. Start the listener, which needs no cluster to finish that");
     }
+    return storeOf(root, generation);
+  }
+
+  /** As {@link #liveIn}, even if a conversion is to replace it. */
+  public static Path namedIn(Path root) throws IOException {
+    return storeOf(root, POINTER.readForRescue(pointerIn(root)).getGeneration());
+  }
+
+  private static Path storeOf(Path root, long generation) throws IOException {
     Path runs = store(root, Engine.RUNS, generation);
     return Presence.isDirectory(runs) ? runs : store(root, Engine.ROCKSDB, generation);
   }
 
+  /** The stores that a lost pointer may have named. Only reads. */
+  public static List<Path> storesIn(Path root) throws IOException {
+    return named(root, "(rocksdb|runs)-\\d+");
+  }
+
+  /** The folders of unfinished conversions. Only reads. */
+  public static List<Path> conversionsIn(Path root) throws IOException {
+    return named(root, "converting-\\d+");
+  }
+
+  public static Path pointerIn(Path root) {
+    return root.resolve(POINTER_NAME);
+  }
+
+  private static List<Path> named(Path root, String pattern) throws IOException {
+    return !Presence.isDirectory(root)
+        ? List.of()
+        : Disk.list(root).stream()
+            .filter(child -> child.getFileName().toString().matches(pattern))
+            .toList();
+  }
+
   /** Deletes what has been received of checkpoints, before the folder is opened. */
   public static void deleteDownloads(Disk disk, Path root) throws IOException {
-    if (Presence.isDirectory(root)) {
-      for (Path child : Disk.list(root)) {
-        if (child.getFileName().toString().matches("staging-\\d+")) {
-          Disk.deleteTree(disk.held(child));
-        }
-      }
+    for (Path download : named(root, "staging-\\d+")) {
+      Disk.deleteTree(disk.held(download));
     }
   }
 
@@ -144,7 +172,7 @@ public final class StateFolder {
   }
 
   Path damagedConversion() {
-    return root.resolveSibling(DamagedParts.FOLDER).resolve("conversion");
+    return root.resolveSibling(DamagedParts.FOLDER).resolve(DamagedParts.CONVERSION);
   }
 
   Path checkpoint(long id) {

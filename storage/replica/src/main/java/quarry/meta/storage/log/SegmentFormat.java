@@ -9,6 +9,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.StoredFile;
@@ -26,8 +27,10 @@ import quarry.meta.storage.format.SegmentHeader;
  *
  * <p>The first record is a {@code SegmentStart}, and the others are entries. A clean stop adds an
  * empty record, only to vouch for the last sync.
+ *
+ * @param frameMask 0, unless it stands in for a lost salt
  */
-record SegmentFormat(long salt) {
+record SegmentFormat(long salt, int frameMask) {
   static final int HEADER_BYTES = 30;
   static final int FRAME_BYTES = 16;
   private static final int LARGE_BYTES = 1 << 20;
@@ -53,6 +56,10 @@ record SegmentFormat(long salt) {
     }
   }
 
+  SegmentFormat(long salt) {
+    this(salt, 0);
+  }
+
   static int recordBytes(MessageLite body) {
     return FRAME_BYTES + body.getSerializedSize();
   }
@@ -69,6 +76,40 @@ record SegmentFormat(long salt) {
       throw new DamagedDataException(file + " holds segment " + header.getSequence());
     }
     return new SegmentFormat(header.getSalt());
+  }
+
+  /** As {@link #fromHeader}, but does without a header that fails its checksum. */
+  static SegmentFormat forRescue(ByteBuffer segment, long sequence, Path file) throws IOException {
+    try {
+      HEADER.decode(
+          segment.slice(0, Math.min(segment.limit(), HEADER_BYTES)), "the header of " + file);
+    } catch (DamagedDataException damage) {
+      return fromRecords(segment).orElseThrow(() -> damage);
+    }
+    return fromHeader(segment, sequence, file);
+  }
+
+  /**
+   * A CRC is linear, so a salt changes the same bits of every frame's checksum. The last whole
+   * record shows which: an earlier one could be a caller's bytes within a damaged record.
+   */
+  private static Optional<SegmentFormat> fromRecords(ByteBuffer in) {
+    int last = -1;
+    for (int at = HEADER_BYTES; at < in.limit() - FRAME_BYTES; at++) {
+      int length = in.getInt(at);
+      if (length > 0
+          && length <= in.limit() - at - FRAME_BYTES
+          && hasPossibleDurableOffset(in, at, at)
+          && bodyChecksum(in, at) == StoredFile.checksum(in.slice(at + FRAME_BYTES, length))) {
+        last = at;
+        at += FRAME_BYTES + length - 1;
+      }
+    }
+    return last < 0
+        ? Optional.empty()
+        : Optional.of(
+            new SegmentFormat(
+                0, in.getInt(last + 12) ^ new SegmentFormat(0).frameChecksum(in, last, last)));
   }
 
   /** Adds a record to a buffer that has room for it. */
@@ -102,10 +143,8 @@ record SegmentFormat(long salt) {
     if (in.limit() - at < FRAME_BYTES) {
       return -1;
     }
-    int durableOffset = in.getInt(at + 4);
     boolean valid =
-        durableOffset >= HEADER_BYTES
-            && durableOffset <= fileOffset
+        hasPossibleDurableOffset(in, at, fileOffset)
             && in.getInt(at + 12) == frameChecksum(in, at, fileOffset);
     return valid ? in.getInt(at) : -1;
   }
@@ -115,6 +154,11 @@ record SegmentFormat(long salt) {
     return in.getInt(at + 8);
   }
 
+  private static boolean hasPossibleDurableOffset(ByteBuffer in, int at, int fileOffset) {
+    int durableOffset = in.getInt(at + 4);
+    return durableOffset >= HEADER_BYTES && durableOffset <= fileOffset;
+  }
+
   private int frameChecksum(ByteBuffer bytes, int at, int fileOffset) {
     ByteBuffer covered = ByteBuffer.allocate(24);
     covered
@@ -122,6 +166,6 @@ record SegmentFormat(long salt) {
         .putInt(fileOffset)
         .putLong(bytes.getLong(at))
         .putInt(bytes.getInt(at + 8));
-    return StoredFile.checksum(covered.flip());
+    return StoredFile.checksum(covered.flip()) ^ frameMask;
   }
 }

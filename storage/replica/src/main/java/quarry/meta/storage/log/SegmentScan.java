@@ -28,9 +28,19 @@ final class SegmentScan {
   private Position last = Position.getDefaultInstance();
 
   SegmentScan(SegmentFile file, ByteBuffer bytes) throws IOException {
+    this(file, bytes, SegmentFormat.fromHeader(bytes, file.sequence(), file.path()));
+  }
+
+  private SegmentScan(SegmentFile file, ByteBuffer bytes, SegmentFormat format) {
     this.file = file;
     this.bytes = bytes;
-    this.format = SegmentFormat.fromHeader(bytes, file.sequence(), file.path());
+    this.format = format;
+  }
+
+  /** Also reads a segment whose header is damaged. */
+  static SegmentScan forRescue(SegmentFile file, ByteBuffer bytes) throws IOException {
+    return new SegmentScan(
+        file, bytes, SegmentFormat.forRescue(bytes, file.sequence(), file.path()));
   }
 
   long salt() {
@@ -75,6 +85,18 @@ final class SegmentScan {
       last = HashChain.positionOf(entry);
       end += frame.bytes();
     }
+  }
+
+  /** After damage was thrown, moves to the next whole entry. Returns its index, or 0 if none. */
+  long skipDamage() throws IOException {
+    for (int at = end + 1; at < bytes.limit(); at++) {
+      Frame frame = format.get(bytes, at, at);
+      if (frame != null && frame.body().hasRemaining()) {
+        end = at;
+        return frame.parse(Entry.parser(), file.path()).getIndex();
+      }
+    }
+    return 0;
   }
 
   /** Whether an unfinished write follows the records read, once they have all been read. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
@@ -22,7 +23,7 @@ import quarry.meta.storage.format.SegmentStart;
 public final class StoppedLog {
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
-  /** A segment whose start could be read, and the index after which its entries follow. */
+  /** A segment, and the index after which its entries follow, or those that can be read do. */
   private record Part(SegmentFile file, long baseIndex) {}
 
   private final List<Part> parts = new ArrayList<>();
@@ -78,14 +79,27 @@ public final class StoppedLog {
     }
     for (SegmentFile file : files) {
       try {
-        SegmentStart start = new SegmentScan(file, read(file).bytes()).start();
-        if (start != null) {
-          parts.add(new Part(file, start.getIndex()));
-          holdsStart |= isReached(start.getIndex(), start.getHash());
-        }
+        addPart(file);
       } catch (DamagedDataException e) {
         problems.add(String.valueOf(e.getMessage()));
       }
+    }
+  }
+
+  private void addPart(SegmentFile file) throws IOException {
+    SegmentScan scan = SegmentScan.forRescue(file, read(file).bytes());
+    try {
+      SegmentStart start = scan.start();
+      if (start != null) {
+        parts.add(new Part(file, start.getIndex()));
+        holdsStart |= isReached(start.getIndex(), start.getHash());
+      }
+    } catch (DamagedDataException damage) {
+      long first = scan.skipDamage();
+      if (first <= 0) {
+        throw damage;
+      }
+      parts.add(new Part(file, first - 1));
     }
   }
 
@@ -100,21 +114,49 @@ public final class StoppedLog {
     }
     try {
       PatientRead read = read(part.file());
-      if (!read.unreadable().isEmpty()) {
-        problems.add(
-            part.file().path() + " cannot be read at byte " + read.unreadable().getFirst());
+      try {
+        replayPastDamage(
+            SegmentScan.forRescue(part.file(), read.bytes()),
+            part.baseIndex() + 1,
+            (entry, _) -> {
+              if (entry.getIndex() <= lastLive) {
+                offer(entry, each);
+              }
+            });
+      } catch (DamagedDataException damage) {
+        if (lastLive > reached.getIndex()) {
+          read.unreadable().stream()
+              .findFirst()
+              .ifPresent(at -> problems.add(part.file().path() + " cannot be read at byte " + at));
+          throw damage;
+        }
       }
-      SegmentScan scan = new SegmentScan(part.file(), read.bytes());
-      scan.start();
-      scan.entries(
-          part.baseIndex() + 1,
-          (entry, bytes) -> {
-            if (entry.getIndex() <= lastLive) {
-              offer(entry, each);
-            }
-          });
     } catch (DamagedDataException e) {
       problems.add(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Passes on every whole entry, and then throws the first damage that may hide a needed one. */
+  private void replayPastDamage(SegmentScan scan, long firstIndex, ObjIntConsumer<Entry> each)
+      throws IOException {
+    DamagedDataException hiding = null;
+    boolean atStart = true;
+    for (long next = firstIndex; next > 0; atStart = false) {
+      try {
+        if (atStart) {
+          scan.start();
+        }
+        scan.entries(next, each);
+        break;
+      } catch (DamagedDataException damage) {
+        next = scan.skipDamage();
+        if (hiding == null && (next <= 0 || next > reached.getIndex() + 1)) {
+          hiding = damage;
+        }
+      }
+    }
+    if (hiding != null) {
+      throw hiding;
     }
   }
 
