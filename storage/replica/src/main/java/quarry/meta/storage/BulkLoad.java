@@ -23,7 +23,8 @@ import quarry.meta.storage.runs.RunOptions;
 
 /**
  * Creates the data folders of a new cluster's voters and listeners, already filled. Each kind of
- * store is built once, and passed on to the other folders. No folder opens before all are filled.
+ * store is built once, and passed on to the other folders. No folder opens before all are filled
+ * and read back.
  */
 public final class BulkLoad {
   /** How further nodes get a store's files. */
@@ -113,6 +114,15 @@ public final class BulkLoad {
         Parallel.run(files.size(), file -> passOn(files.get(file), store, folder.disk()));
       }
       folder.disk().syncFolder(store);
+    }
+    for (Map.Entry<Engine, Path> original : originals.entrySet()) {
+      ReadBack readBack = new ReadBack(original.getValue(), built.position());
+      for (int i = 0; i < folders.size(); i++) {
+        if (folders.get(i).options.engine() == original.getKey()
+            && (sharing == Sharing.COPIES || stores.get(i).equals(original.getValue()))) {
+          readBack.require(stores.get(i));
+        }
+      }
     }
     return built;
   }

@@ -141,6 +141,48 @@ class BulkLoadTest {
     assertThat(between).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "v1, .sst",
+    "v2, .sst",
+    "l1, .run",
+    "l2, .run",
+    "v1, MANIFEST",
+    "v2, MANIFEST",
+    "v2, CURRENT"
+  })
+  void aByteThatTheDiskGotWrongFailsTheLoad(String node, String name) {
+    List<StorageOptions> nodes = List.of(voter("v1"), listener("l1"), voter("v2"), listener("l2"));
+    Disk disk =
+        new Disk() {
+          @Override
+          public boolean isInMemory(Path folder) {
+            return true;
+          }
+
+          @Override
+          public void syncFolder(Path folder) throws IOException {
+            for (Path file : list(folder)) {
+              if (file.startsWith(temp.resolve(node))
+                  && file.getFileName().toString().contains(name)) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length / 20] ^= 1;
+                Files.write(file, bytes);
+              }
+            }
+          }
+        };
+
+    assertThatThrownBy(
+            () -> BulkLoad.run(nodes, source(entries(500), 2), BulkLoad.Sharing.COPIES, disk))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("does not read back")
+        .hasMessageContaining(temp.resolve(node).toString());
+    for (StorageOptions each : nodes) {
+      assertThatThrownBy(() -> open(each).close()).hasMessageContaining("did not finish");
+    }
+  }
+
   @Test
   void noBucketIsLoadedAsComplete() {
     SortedMap<String, UpdateBucket> configs =

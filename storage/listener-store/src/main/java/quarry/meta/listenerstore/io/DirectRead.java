@@ -1,11 +1,14 @@
 package quarry.meta.listenerstore.io;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import quarry.meta.listenerstore.run.FileChecksum;
 
 /** Asks the device what a file holds, where the page cache may say otherwise. */
 public final class DirectRead {
@@ -25,6 +28,36 @@ public final class DirectRead {
         return false;
       }
     }
+  }
+
+  /** The {@link FileChecksum} of a whole file. Without direct I/O, the page cache may answer. */
+  public static long checksum(Path path) throws IOException {
+    return checksumOf(path, true);
+  }
+
+  /** The same, of what other readers see. */
+  public static long cachedChecksum(Path path) throws IOException {
+    return checksumOf(path, false);
+  }
+
+  private static long checksumOf(Path path, boolean tryDirect) throws IOException {
+    FileChecksum checksum = new FileChecksum();
+    long size = Files.size(path);
+    byte[] bytes = new byte[PIECE_BYTES];
+    try (DiskFile file = DiskFile.open(path, Libc.O_RDONLY, tryDirect);
+        Arena arena = Arena.ofConfined()) {
+      MemorySegment piece = arena.allocate(PIECE_BYTES, DiskFile.ALIGNMENT);
+      for (long at = 0; at < size; ) {
+        int count = (int) Libc.pread(file.fd, piece, at);
+        if (count == 0) {
+          throw new EOFException(path + " ends before byte " + size);
+        }
+        MemorySegment.copy(piece, ValueLayout.JAVA_BYTE, 0, bytes, 0, count);
+        checksum.update(bytes, count);
+        at += count;
+      }
+    }
+    return checksum.value();
   }
 
   /** Whether the file begins with these bytes. False if its file system has no direct I/O. */
