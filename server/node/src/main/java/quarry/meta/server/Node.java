@@ -268,19 +268,22 @@ public final class Node {
           openParts.keep(new AddressWatch(config.listen(), frontEnds.boundAddress()));
       CompletableFuture.anyOf(stopAsked, host.failure(), bootstrap.accepted(), address.changed())
           .join();
+      if (!host.failure().isDone()) {
+        if (address.changed().isDone()) {
+          LOG.info("Reopening, to listen on {}", address.changed().join());
+        }
+        isFounding = bootstrap.accepted().isDone();
+        handOver(host);
+        if (!isFounding) {
+          frontEnds.drain();
+          // A voter may have been elected meanwhile.
+          handOver(host);
+        }
+      }
+      // It may also have failed during the drain.
       if (host.failure().isDone()) {
         report(host);
         return Optional.of(host.failure().join());
-      }
-      if (address.changed().isDone()) {
-        LOG.info("Reopening, to listen on {}", address.changed().join());
-      }
-      isFounding = bootstrap.accepted().isDone();
-      handOver(host);
-      if (!isFounding) {
-        frontEnds.drain();
-        // A voter may have been elected meanwhile.
-        handOver(host);
       }
       return Optional.empty();
     }

@@ -61,6 +61,7 @@ final class ReplicaHost {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Access access;
   private final OldRecordWaits oldRecordWaits;
+  private boolean isCondemned;
   private Runnable onReadsAdvanced = () -> {};
 
   ReplicaHost(
@@ -81,6 +82,8 @@ final class ReplicaHost {
                     : sizing.storage().withWatermarkIn(watermarkFolder),
                 new ReplicaStorage.Host(core, this::install, this::fail),
                 latencies.timedDisk()));
+    // Runs once all that use the store have closed, so damage that is met during a stop counts too.
+    openParts.keep(this::condemnAfterLateFailure);
     try {
       state = openParts.keep(new CurrentNamespace(storage.store(), sizing.namespace(), this::fail));
     } catch (StoreException e) {
@@ -169,7 +172,8 @@ final class ReplicaHost {
       TrialDials.start(new NodeProbe(config.clusterId(), access, bulkLoop), core, voter);
       PacketLoss.watch(peers, core, voter::setLoss);
       Leadership pretence = leadership(voter).pretence(state::appliedIndex, host.clock());
-      openParts.keep(new JitWarmUp(state, storage.log(), core, writes, pretence, host.clock()));
+      openParts.keep(
+          new JitWarmUp(state, storage.log(), core, writes, pretence, host.clock(), this::fail));
     }
   }
 
@@ -226,12 +230,19 @@ final class ReplicaHost {
       if (cause instanceof StoreException store && store.damaged()) {
         try {
           storage.condemnStore(String.valueOf(store.getMessage()));
+          isCondemned = true;
           return;
         } catch (IOException e) {
           // Reopening would serve from the damaged store until it was found out again.
           throw new IllegalStateException("the store is damaged; empty the data folder", e);
         }
       }
+    }
+  }
+
+  private void condemnAfterLateFailure() {
+    if (failure.isDone() && !isCondemned) {
+      condemnIfDamaged(failure.join());
     }
   }
 

@@ -9,11 +9,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Clock;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.wire.OpenSession;
 import quarry.meta.protocol.wire.Reply;
@@ -55,6 +57,7 @@ public final class JitWarmUp implements AutoCloseable {
   private final CurrentNamespace state;
   private final Log log;
   private final WritePath real;
+  private final Consumer<Throwable> onStoreFailure;
   private final AtomicLong answered = new AtomicLong();
   private long sequence;
 
@@ -64,7 +67,9 @@ public final class JitWarmUp implements AutoCloseable {
       Executor core,
       WritePath real,
       Leadership pretence,
-      Clock clock) {
+      Clock clock,
+      Consumer<Throwable> onStoreFailure) {
+    this.onStoreFailure = onStoreFailure;
     this.state = state;
     this.log = log;
     this.real = real;
@@ -92,8 +97,14 @@ public final class JitWarmUp implements AutoCloseable {
     }
   }
 
-  /** Only speed depends on this, and every follower would meet the same fault at once. */
-  private void giveUp(Throwable cause) {
+  /**
+   * Only speed depends on this, and every follower would meet the same fault at once. But a store
+   * that fails is this node's own, and serves its reads too.
+   */
+  void giveUp(Throwable cause) {
+    if (cause instanceof StoreException) {
+      onStoreFailure.accept(cause);
+    }
     LOG.warn("Stopped warming up the JIT compiler", cause);
     close();
   }

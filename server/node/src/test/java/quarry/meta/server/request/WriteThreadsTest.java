@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.DefaultEventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,6 +20,7 @@ import quarry.meta.consensus.time.VoterClocks;
 import quarry.meta.namespace.LoggedPayload;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.store.StoreException;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -58,6 +60,26 @@ class WriteThreadsTest {
     threads.close();
     core.eventLoop().shutdownGracefully(0, 0, TimeUnit.SECONDS);
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void theWarmUpKeepsItsOwnFailuresButNotTheStores() {
+    List<Throwable> passedOn = new ArrayList<>();
+    StoreException damage = new StoreException("a block fails its checksum", true, null);
+    try (JitWarmUp warmUp =
+        new JitWarmUp(
+            state,
+            UnusedLog.INSTANCE,
+            core,
+            threads.path(),
+            new Voter((_, _) -> {}),
+            new SystemClock(),
+            passedOn::add)) {
+      warmUp.giveUp(new IllegalStateException("a made-up write was wrong"));
+      warmUp.giveUp(damage);
+    }
+
+    assertThat(passedOn).containsExactly(damage);
   }
 
   @Test

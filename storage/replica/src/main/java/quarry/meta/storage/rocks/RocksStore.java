@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -67,8 +68,9 @@ public final class RocksStore implements DiskStore {
   private final DeletedRanges deleted;
   private long bytesSinceSweep;
 
-  /** The last flush or discard that was asked for. */
-  private volatile CompletableFuture<?> flushing = CompletableFuture.completedFuture(true);
+  /** Every flush and discard that was asked for, so that none hides the failure of another. */
+  private final AtomicReference<CompletableFuture<?>> requested =
+      new AtomicReference<>(CompletableFuture.completedFuture(true));
 
   /**
    * Set under this, which keeps a close from overlapping a checkpoint, and under {@link
@@ -189,6 +191,7 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public void flush() {
+    WriteBehind.await(requested.get());
     WriteBehind.await(recent.sendAll());
     flushAndWait();
   }
@@ -211,15 +214,15 @@ public final class RocksStore implements DiskStore {
   @Override
   public void write(List<Row> rows) {
     deleted.write(rows);
-    if (flushing.isCompletedExceptionally()) {
-      WriteBehind.await(flushing);
+    CompletableFuture<?> earlier = requested.get();
+    if (earlier.isCompletedExceptionally()) {
+      WriteBehind.await(earlier);
     }
   }
 
   @Override
   public void discard(byte[] from, byte[] to) {
-    flushing =
-        CompletableFuture.allOf(flushing, recent.afterAll(() -> writer.deleteRange(from, to)));
+    request(() -> writer.deleteRange(from, to));
   }
 
   @Override
@@ -243,7 +246,11 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public void requestFlush() {
-    flushing = recent.afterAll(this::startFlush);
+    request(this::startFlush);
+  }
+
+  private void request(Runnable task) {
+    var _ = requested.accumulateAndGet(recent.afterAll(task), CompletableFuture::allOf);
   }
 
   /** Cuts at the ends of files, so a store of a few files gives few ranges. */

@@ -83,6 +83,17 @@ class RocksStoreTest {
     }
   }
 
+  @Test
+  void aFailedDiscardIsNotHiddenByALaterFlush() throws IOException {
+    try (RocksStore store = RocksStore.create(folder, StoreOptions.SMALL)) {
+      // RocksDB refuses a range that ends before it starts.
+      store.discard(RowKind.ANSWER.key(2), RowKind.ANSWER.key(1));
+      store.requestFlush();
+
+      assertThatThrownBy(store::flush).hasMessageContaining("could not delete a range");
+    }
+  }
+
   /** Flushes that are asked for faster than they end stop RocksDB's writes for a moment. */
   @Test
   void aFlushThatIsAskedForDuringAStallDoesNotFailTheStore() throws IOException {
