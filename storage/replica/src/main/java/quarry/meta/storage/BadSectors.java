@@ -25,13 +25,17 @@ public final class BadSectors {
   private static final int TRIES = 4;
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
-  /** With more, a whole region of the device is away, and may return. */
+  /** With wide faults in more, a whole region of the device is away, and may return. */
   private static final int MAX_FILES = 3;
 
   /** RocksDB's notes for people, which it never reads. */
   private static final Pattern TEXT_LOG = Pattern.compile("LOG(\\.old\\.\\d+)?");
 
-  private record Place(String part, Path file, long offset) {}
+  /** What is set aside as one, and its name among the {@link DamagedParts}. */
+  private record Part(Path path, String name) {}
+
+  /** A piece that cannot be read. It is wide unless those before and after it can. */
+  private record Place(Part part, Path file, long offset, boolean isWide) {}
 
   private final Disk machine;
   private final DataFolder folder;
@@ -52,12 +56,10 @@ public final class BadSectors {
   static void setAside(StorageOptions options, BooleanSupplier stopping, Disk disk, Duration pause)
       throws IOException {
     try (DataFolder folder = new DataFolder(disk, options)) {
-      folder.claim();
       BadSectors search = new BadSectors(disk, folder, stopping);
       if (search.find() && search.confirm(pause)) {
         for (Place place : search.found) {
-          String what = place.file() + " cannot be read at byte " + place.offset();
-          folder.setAside(place.part(), new DamagedDataException(what));
+          search.moveAside(place);
         }
       }
     }
@@ -67,21 +69,67 @@ public final class BadSectors {
     if (!deviceWorks()) {
       return false;
     }
-    scan(DataFolder.LOG, folder.path(DataFolder.LOG));
-    scan(DataFolder.STATE, StateFolder.liveIn(folder.path(DataFolder.STATE)));
-    return !found.isEmpty() && found.size() <= MAX_FILES;
+    scan(part(DataFolder.IDENTITY));
+    if (!found.isEmpty()) {
+      // Nothing shows whose the other parts are, so the next opening sets them aside.
+      return true;
+    }
+    folder.claim();
+    Part state = part(DataFolder.STATE);
+    scanFile(state, StateFolder.pointerIn(state.path()));
+    if (found.isEmpty() && Presence.exists(state.path())) {
+      scan(state, StateFolder.namedIn(state.path()));
+    }
+    for (Path conversion : StateFolder.conversionsIn(state.path())) {
+      for (Path child : Disk.list(conversion)) {
+        scan(new Part(conversion, DamagedParts.CONVERSION), child);
+      }
+    }
+    scan(part(DataFolder.VOTER));
+    scan(part(DataFolder.LOG));
+    return !found.isEmpty() && !isRegionAway();
   }
 
-  private void scan(String part, Path files) throws IOException {
-    for (Path file : Disk.list(files)) {
-      if (found.size() <= MAX_FILES
-          && !TEXT_LOG.matcher(String.valueOf(file.getFileName())).matches()
-          && Presence.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
-        long offset = firstUnreadable(file);
-        if (offset >= 0) {
-          found.add(new Place(part, file, offset));
-        }
+  private Part part(String name) {
+    return new Part(folder.path(name), name);
+  }
+
+  private boolean isRegionAway() {
+    return found.stream().filter(Place::isWide).count() > MAX_FILES;
+  }
+
+  private void scan(Part part) throws IOException {
+    scan(part, part.path());
+  }
+
+  /** Reads a file, or the files of one folder. */
+  private void scan(Part part, Path path) throws IOException {
+    for (Path file : Presence.isDirectory(path) ? Disk.list(path) : List.of(path)) {
+      scanFile(part, file);
+    }
+  }
+
+  private void scanFile(Part part, Path file) throws IOException {
+    if (!isRegionAway()
+        && !TEXT_LOG.matcher(String.valueOf(file.getFileName())).matches()
+        && Presence.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      long offset = firstUnreadable(file);
+      if (offset >= 0) {
+        long next = offset + DirectRead.PIECE_BYTES;
+        boolean isWide =
+            offset == 0 || next >= Files.size(file) || !machine.canReadPiece(file, next);
+        found.add(new Place(part, file, offset, isWide));
       }
+    }
+  }
+
+  private void moveAside(Place place) throws IOException {
+    if (Presence.exists(place.part().path())) {
+      DamagedParts.setAside(
+          folder.disk(),
+          place.part().path(),
+          folder.path(DamagedParts.FOLDER).resolve(place.part().name()),
+          new DamagedDataException(place.file() + " cannot be read at byte " + place.offset()));
     }
   }
 

@@ -10,12 +10,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Properties;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.listenerstore.io.DirectRead;
 import quarry.meta.storage.log.Logs;
 import quarry.meta.storage.rocks.StoreOptions;
 
@@ -53,6 +57,48 @@ class BadSectorsTest {
     try (ReplicaStorage storage = open()) {
       assertThat(storage.log().last().getIndex()).isEqualTo(200);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"voter, voter, true", "identity, identity, true", "state/live, state, false"})
+  void aSmallFileWithABadSectorIsSetAsideAsIfItsBytesWereWrong(
+      String name, String part, boolean lost) throws IOException {
+    byte[] bytes = Files.readAllBytes(options.folder().resolve(name));
+
+    search(new Spoiled(file -> file.endsWith(name)));
+
+    assertThat(damaged().toFile().list()).containsExactly(part);
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk() == VoterStore.Disk.LOST).isEqualTo(lost);
+    }
+    assertThat(damaged().resolve(name)).hasBinaryContent(bytes);
+  }
+
+  @Test
+  void aConversionWithABadSectorIsSetAsideWithoutTheLiveStore() throws IOException {
+    Path source = Files.createDirectories(options.folder().resolve("state/converting-2/rocksdb"));
+    Files.write(source.resolve("bad.sst"), new byte[100]);
+
+    search(new Spoiled(file -> file.endsWith("bad.sst")));
+
+    assertThat(damaged().toFile().list()).containsExactly("conversion");
+    assertThat(damaged().resolve("conversion/rocksdb/bad.sst")).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void manyFilesAreDamagedOnlyIfTheirBadPlacesLieBetweenSoundOnes(int badPieces, boolean damage)
+      throws IOException {
+    for (int i = 0; i < 6; i++) {
+      Path file = options.folder().resolve("state/rocksdb-1/" + i + ".big");
+      Files.write(file, new byte[4 * DirectRead.PIECE_BYTES]);
+    }
+    Spoiled disk = new Spoiled(file -> file.toString().endsWith(".big"));
+    disk.isBadPiece = piece -> piece >= 1 && piece <= badPieces;
+
+    search(disk);
+
+    assertThat(Files.exists(damaged().resolve("state"))).isEqualTo(damage);
   }
 
   @Test
@@ -139,6 +185,7 @@ class BadSectorsTest {
 
   private static final class Spoiled extends Disk {
     private final Predicate<Path> isBad;
+    LongPredicate isBadPiece = _ -> true;
     int errorsLeft = Integer.MAX_VALUE;
     int goodProbes = Integer.MAX_VALUE;
 
@@ -148,7 +195,7 @@ class BadSectorsTest {
 
     @Override
     public boolean canReadPiece(Path file, long at) throws IOException {
-      if (isBad.test(file) && errorsLeft > 0) {
+      if (isBad.test(file) && isBadPiece.test(at / DirectRead.PIECE_BYTES) && errorsLeft > 0) {
         errorsLeft--;
         return false;
       }
