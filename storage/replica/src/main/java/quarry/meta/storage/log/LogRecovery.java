@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.raft.Recovery;
@@ -28,6 +30,9 @@ final class LogRecovery {
 
   /** A full segment and one entry are far below this; a longer file is not ours. */
   static final int MAX_FILE_BYTES = 2 * Limits.FRAME_BYTES;
+
+  /** Java does not pass on the error's number. */
+  private static final Pattern NO_ROOM = Pattern.compile("No space left|[Qq]uota exceeded");
 
   private final LogIndex index = new LogIndex();
   private final FoundLog found = new FoundLog();
@@ -120,15 +125,21 @@ final class LogRecovery {
     Path newest = SegmentFile.in(folder, index.newest().sequence()).path();
     Files.deleteIfExists(disk.held(Disk.temporaryOf(newest)));
     ByteBuffer records = Disk.read(newest, 0, index.newest().end());
-    if (disk.freeBytes(folder) < 2L * records.limit() && keepInPlace(disk, newest, records)) {
-      // An earlier copy may have taken the name without that being durable.
-      disk.syncFolder(folder);
-      return;
+    if (disk.freeBytes(folder) >= 2L * records.limit() || !keepInPlace(disk, newest, records)) {
+      copy(disk, newest, records);
     }
+  }
+
+  /** Free space does not show a quota, so only the attempt tells whether the copy fits. */
+  private static void copy(Disk disk, Path segment, ByteBuffer records) throws IOException {
     try {
-      disk.replace(newest, records);
-    } finally {
-      Files.deleteIfExists(disk.held(Disk.temporaryOf(newest)));
+      disk.replace(segment, records.duplicate());
+    } catch (IOException e) {
+      Files.deleteIfExists(disk.held(Disk.temporaryOf(segment)));
+      if (!NO_ROOM.matcher(String.valueOf(e.getMessage())).find()
+          || !keepInPlace(disk, segment, records)) {
+        throw e;
+      }
     }
   }
 
@@ -138,6 +149,8 @@ final class LogRecovery {
       channel.truncate(records.limit());
       disk.sync(segment, channel);
     }
+    // An earlier copy may have taken the name without that being durable.
+    disk.syncFolder(Objects.requireNonNull(segment.getParent()));
     return disk.isStored(segment, records);
   }
 }

@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -194,6 +197,43 @@ class FileLogTest {
   }
 
   @Test
+  void aStrayBitInSpaceThatWasNeverWrittenCostsNoEntry() throws IOException {
+    List<Entry> entries;
+    try (FileLog log = Logs.create(folder)) {
+      entries = Logs.fill(log, 40);
+    }
+    Map<Path, byte[]> sound = new TreeMap<>();
+    for (SegmentFile file : SegmentFile.list(folder)) {
+      sound.put(file.path(), Files.readAllBytes(file.path()));
+    }
+    for (SegmentFile file : SegmentFile.list(folder)) {
+      byte[] bytes = Objects.requireNonNull(sound.get(file.path()));
+      SegmentFormat format =
+          SegmentFormat.fromHeader(ByteBuffer.wrap(bytes), file.sequence(), file.path());
+      int end = SegmentFormat.HEADER_BYTES;
+      for (SegmentFormat.Frame frame;
+          (frame = format.get(ByteBuffer.wrap(bytes), end, end)) != null; ) {
+        end += frame.bytes();
+      }
+      for (int past : new int[] {0, 3, 7, 15, 16, 100, 511, 600}) {
+        for (SegmentFile left : SegmentFile.list(folder)) {
+          Files.delete(left.path());
+        }
+        for (Map.Entry<Path, byte[]> each : sound.entrySet()) {
+          Files.write(each.getKey(), each.getValue());
+        }
+        byte[] spoiled = Arrays.copyOf(bytes, end + 1024);
+        spoiled[end + past] = 8;
+        Files.write(file.path(), spoiled);
+
+        try (FileLog log = Logs.open(folder)) {
+          assertThat(Logs.readAll(log)).isEqualTo(entries);
+        }
+      }
+    }
+  }
+
+  @Test
   void aLogOpensOnADiskWithNoRoomToCopyItsNewestSegment() throws IOException {
     List<Entry> entries;
     try (FileLog log = Logs.create(folder)) {
@@ -219,6 +259,23 @@ class FileLogTest {
   }
 
   @Test
+  void underAHiddenQuotaALogOpensOnlyIfTheDeviceHasItsEntries() throws IOException {
+    List<Entry> entries;
+    try (FileLog log = Logs.create(folder)) {
+      entries = Logs.fill(log, 20);
+    }
+
+    Disk lacking = new FullDisk(false).showingRoom();
+    assertThatThrownBy(() -> Logs.open(folder, Logs.TINY, lacking, failure::complete))
+        .hasMessageContaining("No space left");
+    Disk holding = new FullDisk(true).showingRoom();
+    try (FileLog log = Logs.open(folder, Logs.TINY, holding, failure::complete)) {
+      assertThat(Logs.readAll(log)).isEqualTo(entries);
+    }
+    assertThat(folder).isDirectoryNotContaining(FullDisk::isCopy);
+  }
+
+  @Test
   void theDeviceIsAskedForEveryByte() throws IOException {
     byte[] bytes = new byte[600_001];
     random.nextBytes(bytes);
@@ -234,9 +291,15 @@ class FileLogTest {
   /** Has room for new segments, and none for a copy of one. */
   private static final class FullDisk extends Disk {
     private final boolean stored;
+    private long freeBytes = 1000;
 
     FullDisk(boolean stored) {
       this.stored = stored;
+    }
+
+    FullDisk showingRoom() {
+      freeBytes = 1L << 40;
+      return this;
     }
 
     static boolean isCopy(Path file) {
@@ -245,7 +308,7 @@ class FileLogTest {
 
     @Override
     public long freeBytes(Path folder) {
-      return 1000;
+      return freeBytes;
     }
 
     @Override
