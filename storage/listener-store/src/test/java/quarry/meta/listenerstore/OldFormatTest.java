@@ -125,6 +125,15 @@ class OldFormatTest {
       value = "journal/bugs/upgrade-stops-a-cluster-or-listener.md",
       withExceptions = AssertionError.class)
   void aStoreOfHexadecimalPathsDoesNotGrowByItsConversion() {
+    assertThat(growthOfHexadecimalPaths()).isLessThan(1.05);
+  }
+
+  @Test
+  void digitsThatDoNotLineUpArePackedToo() {
+    assertThat(growthOfHexadecimalPaths()).isLessThan(1.2);
+  }
+
+  private double growthOfHexadecimalPaths() {
     MemoryFolder folder = new MemoryFolder();
     MemoryFolder paths = new MemoryFolder();
     RunStore.create(folder);
@@ -143,7 +152,7 @@ class OldFormatTest {
 
     RunStore.open(paths, new PagePool(1 << 16), StoreLimits.DEFAULT, random::nextLong).close();
 
-    assertThat(bytesOf(paths)).isLessThan(before + before / 20);
+    return (double) bytesOf(paths) / before;
   }
 
   private byte[] hexadecimalPath() {

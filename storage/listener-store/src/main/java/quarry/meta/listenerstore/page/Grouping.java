@@ -7,7 +7,7 @@ package quarry.meta.listenerstore.page;
  */
 final class Grouping {
   /** About what a group takes beside its prefix. */
-  private static final int GROUP_BYTES = 64;
+  static final int GROUP_BYTES = 64;
 
   private static final int LOOKAHEAD_ROWS = 16;
 

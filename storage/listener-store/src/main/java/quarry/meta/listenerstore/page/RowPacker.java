@@ -254,20 +254,25 @@ public final class RowPacker {
     byte[] bytes = waiting.room(Words.SLACK);
     for (int first = 0, end; first < count; first = end) {
       end = grouping.endOf(first, count);
-      packGroup(bytes, first, end);
+      packGroup(bytes, first, end, grouping.prefixOf(first, end));
     }
     count = 0;
     waiting.truncate(Long.BYTES);
   }
 
-  private void packGroup(byte[] bytes, int first, int end) throws IOException {
-    int prefix = grouping.prefixOf(first, end);
+  private void packGroup(byte[] bytes, int first, int end, int prefix) throws IOException {
     boolean isOneFolder = true;
     for (int row = first; row < end && isOneFolder; row++) {
       int from = keys.starts[row] + prefix;
       isOneFolder = Words.indexOf(bytes, from, keys.ends[row], PageFormat.SLASH) < 0;
     }
     plan(bytes, first, end, prefix, isOneFolder ? PageFormat.NO_SLASH_AFTER_PREFIX : 0);
+    if (end - first > 1 && isSmallerApart(bytes, first, end)) {
+      for (int row = first; row < end; row++) {
+        packGroup(bytes, row, row + 1, prefix);
+      }
+      return;
+    }
     for (int row = first; row < end; row++) {
       int shared = grouping.shared[row];
       while (overflow.size() >= MAX_OVERFLOW_BYTES || !packRow(bytes, row)) {
@@ -276,6 +281,24 @@ public final class RowPacker {
       int length = keys.length(row);
       tell(bytes, keys.starts[row], length, shared, isOneFolder ? prefix : length, states[row]);
     }
+  }
+
+  /**
+   * One shape packs only the digits that line up in all rows. Where long ones do not, as in
+   * encrypted paths, a shape for each row takes less than the planned one.
+   */
+  private boolean isSmallerApart(byte[] bytes, int first, int end) {
+    int cost = Grouping.GROUP_BYTES + shape.size();
+    if ((keys.mostPlainBytes() + tails.mostPlainBytes()) / 2 <= cost) {
+      return false;
+    }
+    int saved = 0;
+    for (int row = first; row < end; row++) {
+      boolean hasTail =
+          bit(states[row], PageFormat.DELETED) + bit(states[row], PageFormat.OVERFLOWS) == 0;
+      saved += keys.savedAlone(bytes, row) + (hasTail ? tails.savedAlone(bytes, row) : 0);
+    }
+    return saved > cost * (end - first);
   }
 
   private void plan(byte[] bytes, int first, int end, int prefix, int kind) {

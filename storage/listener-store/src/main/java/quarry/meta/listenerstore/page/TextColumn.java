@@ -41,6 +41,8 @@ final class TextColumn {
   /** Of each text, in pieces other than the varying one. */
   private int fixedBytes;
 
+  private int mostPlainBytes;
+
   TextColumn(int capacity) {
     starts = new int[capacity];
     ends = new int[capacity];
@@ -69,6 +71,7 @@ final class TextColumn {
     }
     prefix = skipped;
     fixedBytes = 0;
+    mostPlainBytes = longest;
     pieces.clear();
     if (count == 1 && longest < 2 * MIN_SAVED_BYTES) {
       addPiece(RowDecoder.PLAIN, bytes, 0, longest, shape);
@@ -80,6 +83,40 @@ final class TextColumn {
       }
     }
     shape.u8(RowDecoder.END);
+  }
+
+  /** The most that the planned shape leaves unpacked of any one text. */
+  int mostPlainBytes() {
+    return mostPlainBytes;
+  }
+
+  /**
+   * Returns about how many bytes a shape of its own would save a row, by packing the hexadecimal
+   * digits that the planned shape leaves plain.
+   */
+  int savedAlone(byte[] bytes, int row) {
+    int saved = 0;
+    int stretches = 0;
+    int from = starts[row] + prefix;
+    for (int i = 0; i < pieces.size(); i++) {
+      int piece = pieces.array()[i] & 0xFF;
+      boolean varies = piece == RowDecoder.VARYING;
+      int to = from + (varies ? length(row) - prefix - fixedBytes : piece & RowDecoder.MAX_PIECE);
+      if (varies || (piece & ~RowDecoder.MAX_PIECE) == RowDecoder.PLAIN) {
+        for (int at = from; at < to && stretches < MAX_PIECES / 2; at += Long.BYTES) {
+          int start = at;
+          while (at + Long.BYTES <= to && digitsIn(Words.get(bytes, at)) == Words.TOPS) {
+            at += Long.BYTES;
+          }
+          if (at - start >= 2 * MIN_SAVED_BYTES) {
+            saved += (at - start) / 2;
+            stretches++;
+          }
+        }
+      }
+      from = to;
+    }
+    return saved;
   }
 
   /** Writes what the planned shape leaves to a row. Returns where that ends. */
@@ -203,6 +240,7 @@ final class TextColumn {
       }
     }
     fixedBytes += length;
+    mostPlainBytes -= kind == RowDecoder.PLAIN ? 0 : length;
   }
 
   /** Returns the highest bit of each byte that is a lower-case hexadecimal digit. */
