@@ -86,11 +86,7 @@ final class ManifestRepair {
       Path store, Path log, Path copy, Disk disk, Linker linker, DamagedDataException damage)
       throws IOException {
     RocksManifest manifest = new RocksManifest(store);
-    Disk.deleteTree(disk.held(copy));
-    disk.createFolder(copy);
-    for (Path table : Tables.in(store)) {
-      linker.link(disk.held(copy).resolve(table.getFileName()), table.toAbsolutePath());
-    }
+    linkTables(store, copy, disk, linker);
     for (int end :
         manifest.recordEnds().reversed().stream().limit(1 + MAX_DROPPED_RECORDS).toList()) {
       manifest.copyUpTo(end, copy, disk);
@@ -112,6 +108,35 @@ final class ManifestRepair {
       return earlier;
     }
     throw damage;
+  }
+
+  /**
+   * For a rescue, fills a new folder with the store, if its manifest needs mending and is then
+   * whole. That drops no record, so it needs no log.
+   */
+  static boolean mendedCopy(Path store, Path copy) throws IOException {
+    RocksManifest manifest = RocksManifest.mended(store).orElse(null);
+    if (manifest == null || !manifest.isWhole()) {
+      return false;
+    }
+    Disk disk = new Disk();
+    linkTables(store, copy, disk, Files::createSymbolicLink);
+    manifest.copyUpTo(manifest.recordEnds().getLast(), copy, disk);
+    try {
+      ClosedStore.in(copy);
+      return true;
+    } catch (DamagedDataException _) {
+      return false;
+    }
+  }
+
+  private static void linkTables(Path store, Path copy, Disk disk, Linker linker)
+      throws IOException {
+    Disk.deleteTree(disk.held(copy));
+    disk.createFolder(copy);
+    for (Path table : Tables.in(store)) {
+      linker.link(disk.held(copy).resolve(table.getFileName()), table.toAbsolutePath());
+    }
   }
 
   private static boolean leadsOn(Path folder, ClosedStore store) throws IOException {

@@ -159,6 +159,9 @@ public final class StoppedFolder implements AutoCloseable {
 
   private DiskStore openStore(Path store, Path scratch) throws IOException {
     if (!ListenerStore.isIn(store)) {
+      if (ManifestRepair.mendedCopy(store, scratch)) {
+        return LiveStore.inspect(scratch);
+      }
       try {
         ClosedStore.in(store);
       } catch (DamagedDataException damage) {

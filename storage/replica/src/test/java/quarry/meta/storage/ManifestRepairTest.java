@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -220,6 +221,46 @@ class ManifestRepairTest {
       assertHoldsKeysUpTo(rows, FLUSHED);
     }
     assertThat(manifestIn(parent)).hasBinaryContent(torn);
+  }
+
+  @Test
+  void aRescueMendsAFlippedBitOfARecordWhoseLogIsTrimmed() throws IOException {
+    trimWholeLog();
+    for (int at = 0; at < manifest.length; at += Math.abs(at - syncedBytes) < 17 ? 1 : 17) {
+      byte[] flipped = manifest.clone();
+      flipped[at] ^= (byte) (1 << at % 8);
+      Files.write(manifestIn(data()), flipped);
+
+      assertRescuesEveryKey();
+
+      assertThat(manifestIn(data())).hasBinaryContent(flipped);
+    }
+  }
+
+  @Test
+  void aRescueFindsTheOnlyManifestWithoutItsName() throws IOException {
+    trimWholeLog();
+    Files.write(storeIn(data()).resolve("CURRENT"), new byte[16]);
+
+    assertRescuesEveryKey();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/torn-manifest-destroys-a-store.md",
+      withExceptions = DamagedDataException.class)
+  void aRescueRebuildsALostRecordWhoseLogIsTrimmed() throws IOException {
+    trimWholeLog();
+    tear(data(), syncedBytes + 20, manifest.length);
+
+    assertRescuesEveryKey();
+  }
+
+  private void assertRescuesEveryKey() throws IOException {
+    try (StoppedFolder folder = new StoppedFolder(data());
+        OrderedStore rows = folder.openRows(temp.resolve("scratch"))) {
+      assertHoldsKeysUpTo(rows, LAST);
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
@@ -20,6 +21,7 @@ import quarry.meta.storage.StoredFile;
  */
 public final class RocksManifest {
   private static final String CURRENT = "CURRENT";
+  private static final String NAME = "MANIFEST-[0-9]+";
   private static final int BLOCK_BYTES = 32 << 10;
 
   /** A masked CRC32C, two bytes of length, and the type. */
@@ -35,11 +37,57 @@ public final class RocksManifest {
   private final byte[] bytes;
 
   public RocksManifest(Path store) throws IOException {
-    this.name = new String(read(store.resolve(CURRENT)), StandardCharsets.ISO_8859_1).strip();
-    if (!name.matches("MANIFEST-[0-9]+")) {
+    this(store, currentIn(store));
+  }
+
+  private RocksManifest(Path store, String name) throws IOException {
+    this.name = name;
+    this.bytes = read(store.resolve(name));
+  }
+
+  /**
+   * Mends, in memory, each record whose checksum shows one flipped bit, and does without {@code
+   * CURRENT} if there is only one manifest. Empty if neither was needed.
+   */
+  public static Optional<RocksManifest> mended(Path store) throws IOException {
+    RocksManifest manifest;
+    boolean isMended = false;
+    try {
+      manifest = new RocksManifest(store);
+    } catch (DamagedDataException unnamed) {
+      String[] names = store.toFile().list((_, name) -> name.matches(NAME));
+      if (names == null || names.length != 1) {
+        return Optional.empty();
+      }
+      manifest = new RocksManifest(store, names[0]);
+      isMended = true;
+    }
+    while (manifest.mendFragment(manifest.walk(_ -> {}))) {
+      isMended = true;
+    }
+    return isMended ? Optional.of(manifest) : Optional.empty();
+  }
+
+  private boolean mendFragment(int at) {
+    int to = at + HEADER_BYTES > bytes.length ? at : Math.min(bytes.length, endOf(at));
+    for (int i = at; i < to; i++) {
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        bytes[i] ^= (byte) (1 << bit);
+        if (isIntact(at)) {
+          return true;
+        }
+        bytes[i] ^= (byte) (1 << bit);
+      }
+    }
+    return false;
+  }
+
+  private static String currentIn(Path store) throws IOException {
+    String name = new String(read(store.resolve(CURRENT)), StandardCharsets.ISO_8859_1).strip();
+    if (!name.matches(NAME)) {
       throw new DamagedDataException(store.resolve(CURRENT) + " names no manifest");
     }
-    this.bytes = read(store.resolve(name));
+    return name;
   }
 
   private static byte[] read(Path file) throws IOException {
@@ -54,6 +102,11 @@ public final class RocksManifest {
     return ends;
   }
 
+  /** Whether it ends with a whole record. */
+  public boolean isWhole() {
+    return recordEnds().contains(bytes.length);
+  }
+
   /** RocksDB's reader never gets past a type that only its recycled logs have, and spins. */
   void requireKnownTypes(Path store) throws DamagedDataException {
     int typeAt = walk(_ -> {}) + HEADER_BYTES - 1;
@@ -64,14 +117,10 @@ public final class RocksManifest {
 
   /** Returns the offset after the last fragment that is whole. */
   private int walk(IntConsumer onRecordEnd) {
-    ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     int at = 0;
-    while (at + HEADER_BYTES <= bytes.length) {
+    while (at + HEADER_BYTES <= bytes.length && isIntact(at)) {
       int typeAt = at + HEADER_BYTES - 1;
-      int end = at + HEADER_BYTES + Short.toUnsignedInt(in.getShort(at + Integer.BYTES));
-      if (end > bytes.length || in.getInt(at) != maskedChecksum(in.slice(typeAt, end - typeAt))) {
-        break;
-      }
+      int end = endOf(at);
       if (bytes[typeAt] == FULL || bytes[typeAt] == LAST) {
         onRecordEnd.accept(end);
       }
@@ -79,6 +128,21 @@ public final class RocksManifest {
       at = restOfBlock < HEADER_BYTES ? end + restOfBlock : end;
     }
     return at;
+  }
+
+  private boolean isIntact(int at) {
+    int typeAt = at + HEADER_BYTES - 1;
+    int end = endOf(at);
+    return end <= bytes.length
+        && view().getInt(at) == maskedChecksum(view().slice(typeAt, end - typeAt));
+  }
+
+  private int endOf(int at) {
+    return at + HEADER_BYTES + Short.toUnsignedInt(view().getShort(at + Integer.BYTES));
+  }
+
+  private ByteBuffer view() {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   private static int maskedChecksum(ByteBuffer fragment) {
