@@ -37,13 +37,13 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kT17 | Voters that were restored from different backups serve the wrong one | not tried | [It held](../testing/cases/operator/FINDS.md#what-held) with one started late, but [a newer backup once won silently](leads.md#the-latest-fixes). A grown `votersAdded` was not run |
 | kT1, upgrade | A power cut late in a listener's conversion loses keys | refuted | It held on 0.4.0. Not run: a store of 0.1.0, and a voter's conversion for listeners |
 | kT5 | A bad sector under a checkpoint's source spoils the copy | refuted | It held on 0.4.0 |
-| kT5 | A bad sector under a compaction spoils the store | not tried | One try gave no verdict |
-| kT7 | A flipped bit in never-written space sets a whole log aside | not tried | [It held](../testing/cases/operator/FINDS.md#what-held) near the end of an unused segment. The sector after the last record was not tried |
+| kT5 | A bad sector under a compaction spoils the store | refuted | `sectors/bad-sector-under-a-compaction` holds. The voter stops twice, sets its store aside, and then lists every key |
+| kT7 | A flipped bit in never-written space sets a whole log aside | refuted | `FileLogTest.aStrayBitInSpaceThatWasNeverWrittenCostsNoEntry` and `LogEndTest.aStrayBitAfterTheLastRecordCostsNothing`. [It also held on a node](../testing/cases/operator/FINDS.md#what-held), in an unused segment |
 | disks | A flipped length in the `MANIFEST` opens an older state, and deletes newer tables | narrowed | [Its entry](bugs/torn-manifest-destroys-a-store.md), `ManifestRepairTest`. The tables are kept, but a sole voter with a trimmed log stays down |
 | disks | A flipped bit in `identity` or `state/live` defeats a rescue | fixed | [Its entry](bugs/flipped-bit-in-a-small-file-defeats-the-rescue.md) |
-| disks | A rescue stops at a damaged entry that the store already has | open | [Its entry](bugs/disk-results-taken-for-proof.md) |
-| review | A failure of storage is dropped during a drain or the JIT's warm-up, or by a race on `RocksStore.flushing` | not tried | By reading, `Node.live`, `JitWarmUp.giveUp` and `RocksStore.discard` still allow it. No harm has been shown |
-| review | An iterator that is reused across snapshots misreads range deletes | not tried | By reading, `RocksCursor` still refreshes it |
+| disks | A rescue stops at a damaged entry that the store already has | fixed | [Its entry](bugs/disk-results-taken-for-proof.md), `StoppedLogTest` |
+| review | A failure of storage is dropped during a drain or the JIT's warm-up, or by a race on `RocksStore.flushing` | fixed | [Its entry](bugs/failures-of-the-store-are-dropped.md) |
+| review | An iterator that is reused across snapshots misreads range deletes | refuted | In RocksDB 11.8.1, `ArenaWrappedDBIter::Refresh` rereads the write buffer's range deletes, and passes the snapshot's number to those of every level. `RocksCursorTest` compares 10,000 scans with a model |
 | kJ69 | A wrong total of a bucket goes unnoticed, and misjudges a quota | not tried | [No audit covers such rows](row-kinds.md). No wrong total has been shown |
 | kJ78 | A listener's reads without locks go wrong on ARM64 | not tried | [Only reasoned](page-pool-memory-order.md) |
 | | **Writes, retries and reads** | | |
@@ -189,7 +189,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kC6, kC13 | Reads fail while all listeners restart, and perhaps after a long surge | open | [Restarts](bugs/small-listeners-do-not-recover-from-a-surge.md), [the surge](bugs/reads-fail-after-a-long-surge.md) |
 | kC7 | A corrupt page of PostgreSQL's catalog or periods stalls the mirror | open | [Its entry](bugs/corrupt-index-stops-billing.md) |
 | kC8 | A corrupt SQLite file is not repaired | open | No fix: [its entry](bugs/unreadable-totals-say-following.md) |
-| kC9 | A bad sector in a small file keeps a node down | open | [Its entry](bugs/bad-sector-keeps-node-down.md) |
+| kC9 | A bad sector in a small file keeps a node down | narrowed | [Its entry](bugs/bad-sector-keeps-node-down.md), `BadSectorsTest`. Small files and conversions heal |
 | kC10 | Many restarts defeat `--trust-disk` | fixed | [Its entry](bugs/many-restarts-defeat-trust-disk.md) |
 | kC11 | A listener is stranded once every voter that it knew is replaced | narrowed | [Its entry](bugs/node-that-missed-changes-waits.md) |
 | kC12 | A listener that is killed in its first copy depends on its seeds | fixed | [Its entry](bugs/killed-listener-forgets-voters.md) |
@@ -198,7 +198,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kC16, kJ38 | Small heaps run out under a mixture of worst cases | narrowed | [Its entry](bugs/budgets-miss-what-requests-become.md) |
 | kC17, kC18 | The heaviest entries stop a small listener, or its readers | open | [Its entry](bugs/heavy-entry-stops-readers.md) |
 | kC19, kC20 | A small disk that fills quickly refuses keys early | open | [Small disks](bugs/small-disk-at-full-speed.md), [the reserve](bugs/disk-kept-for-others.md#what-remains) |
-| kC21 | A nearly full disk keeps a log from opening after a failed sync | open | No fix: [its entry](bugs/log-rewritten-in-place-after-failed-sync.md) |
+| kC21 | A nearly full disk keeps a log from opening after a failed sync | narrowed | [Its entry](bugs/log-rewritten-in-place-after-failed-sync.md), `FileLogTest`. A hidden quota no longer does |
 | kC22 | A minority of voters runs out of memory | open | No fix: [its entry](bugs/voter-short-of-memory.md) |
 | kC23, kJ41 | A crawling link keeps the lead, or slows a copy | open | No fix: [the lead](bugs/leader-sends-heartbeats-and-no-entries.md), [the copy](bugs/copy-crawls-behind-delays.md) |
 | kC24 | One hung read stops a sole voter's large batches | open | No fix: [its entry](bugs/one-hung-read-stops-batches.md) |

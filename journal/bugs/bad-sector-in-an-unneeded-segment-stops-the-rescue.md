@@ -15,7 +15,7 @@
 
 ## Fix
 
-After a failed read, `PatientRead` reads the file page by page, in up to three more tries. A page that stays unreadable counts as damage. It is named in a warning if the segment has entries that the store lacks.
+After a failed read, `PatientRead` reads the file page by page, in up to three more tries. A page that stays unreadable counts as damage. It is named in a warning if it may hide entries that the store lacks.
 
 Such a page is filled with ones, since zeros could pass for a torn write. Skipping the segment at the first error was rejected: one passing fault would leave writes out of the backup.
 

@@ -3,7 +3,7 @@
 - **Kind:** crash or hang
 - **State:** narrowed
 - **Found by:** independent model-run testing of the core on a failing block device
-- **Cases:** sectors/bad-sector-keeps-voter-down, sectors/bad-sector-stops-listener-for-good
+- **Cases:** sectors/bad-sector-keeps-voter-down, sectors/bad-sector-stops-listener-for-good, sectors/bad-sector-in-a-small-file
 
 ## How it showed
 
@@ -21,9 +21,11 @@ synced and read back from the device. Its part is then set aside, as for wrong b
 Independent model-run reading of that found that the count of stops never falls, and that RocksDB's own text logs were read too. Two passing errors could so condemn a sound store. Those files are now skipped.
 The count stays, since a bad sector in cold data stops a node only once in hours.
 
+The search also reads `identity`, `voter`, `state/live` and an unfinished conversion, and sets each aside as for wrong bytes. A bad piece of 256 KiB between two sound ones does not count towards the three files.
+
 ## Tests
 
-`BadSectorsTest`, in which `aLogWithBadSectorsInFourOfItsFilesIsSetAside` is expected to fail. The two cases stay in `testing/cases/sectors`, since only they give a running node a real I/O error.
+`BadSectorsTest`, in which `aLogWithBadSectorsInFourOfItsFilesIsSetAside` is expected to fail. The cases stay in `testing/cases/sectors`, since only they give a running node a real I/O error.
 
 ## Cost
 
@@ -31,4 +33,4 @@ The node stays closed while it reads its folder. As with wrong bytes, a sole vot
 
 ## What remains
 
-A node still stays down with a bad sector in a small file such as `voter`, in a half-converted store, in more than three files, or on a file system without direct I/O. The error is known by its English text.
+A node still stays down on a file system without direct I/O, or if more than three files are unreadable at an end or for longer than one piece. The error is known by its English text.

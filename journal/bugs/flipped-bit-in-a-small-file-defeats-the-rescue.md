@@ -15,7 +15,7 @@ The rescue needed both files whole, and never looked in `damaged/state`.
 ## Fix
 
 The rescue mends one bit in memory, which the file's CRC32C identifies. It reads `damaged/state` if the live store is empty and the log does not reach back to its first entry.
-A whole log comes first, since the store may have been set aside for a failed audit. Wider damage to these files still stops a rescue.
+A whole log comes first, since the store may have been set aside for a failed audit. [A later fix](disk-results-taken-for-proof.md) covers wider damage to these files.
 
 ## Cost
 

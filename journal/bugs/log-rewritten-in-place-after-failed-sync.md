@@ -21,9 +21,11 @@ ext4 marks new blocks as written only when their first write succeeds. A segment
 At first that kept a node with a nearly full disk down, where 0.2.0 served, and the unfinished copy took the last room. Now a disk with less than twice the segment free syncs it in place and reads it
 back with direct I/O. It is copied only if the device's bytes differ, and a failed copy is deleted. Skipping the copy after a clean stop was not enough, since a full disk seldom gives one.
 
+Free space does not show a quota, so the same proof is tried after a copy has failed for lack of room.
+
 ## Tests
 
-`FileLogTest`: `entriesWhoseSyncFailedAreInANewFileBeforeTheyCount`, `aLogOpensOnADiskWithNoRoomToCopyItsNewestSegment` and `onAFullDiskEntriesThatOnlyTheCacheHasDoNotCountAndNoCopyIsLeft`.
+`FileLogTest`: `entriesWhoseSyncFailedAreInANewFileBeforeTheyCount`, `aLogOpensOnADiskWithNoRoomToCopyItsNewestSegment`, `underAHiddenQuotaALogOpensOnlyIfTheDeviceHasItsEntries` and `onAFullDiskEntriesThatOnlyTheCacheHasDoNotCountAndNoCopyIsLeft`.
 
 ## Cost
 
@@ -31,4 +33,5 @@ Each start copies up to one segment. The spare segment is deleted first.
 
 ## What remains
 
-A node still needs room for the copy after a sync has really failed, on a file system without direct I/O, and under a quota that its free space does not show.
+A node still needs room for the copy after a sync has really failed, and on a file system without direct I/O.
+Cutting the segment where the device differs, and appending the rest again, was rejected. The difference may be damage to acknowledged entries, and a crash after the cut would make that look like a clean end.

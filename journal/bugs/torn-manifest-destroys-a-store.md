@@ -46,7 +46,14 @@ Each start inspects the store once more. A repair reads the whole store. The ori
 `ManifestRepairTest` uses real RocksDB, a sole voter and a trimmed log, and compares every key. It tears the last append at offsets throughout, fails each sync of the repair, and cuts the power before each.
 A Java test cannot fail RocksDB's own sync, so it deletes the table as RocksDB would. The case above fails the real call.
 
+## After the log is trimmed
+
+A starting node sets such a store aside. A rescue mends one flipped bit in each record, which the record's checksum identifies, and does without `CURRENT` if there is only one manifest.
+It works in its scratch folder, and the backup must match the log's digest. See `ManifestRepairTest.aRescueMendsAFlippedBitOfARecordWhoseLogIsTrimmed`.
+
 ## What remains
 
-A synced record that is damaged after its log is trimmed is not rebuilt. Its tables are kept, but no command reads them.
-A torn manifest of a store under conversion still makes the listener fetch another copy.
+A synced record with wider damage is not rebuilt after its log is trimmed. Its tables are kept, but no command reads them, and `aRescueRebuildsALostRecordWhoseLogIsTrimmed` is expected to fail.
+A merge of the tables was considered, and not built. It needs each table's deletes and sequence numbers, which `SstFileReader`'s ordinary iterator hides.
+
+A torn manifest of a store under conversion still makes the listener fetch another copy. The half-converted one is kept in `damaged/conversion`.
