@@ -103,7 +103,7 @@ class BackupTest {
     Path dir = temp.resolve("restored");
     Path obstacle = Files.createDirectories(dir.resolve("voter-2/data/log"));
     Object[] restore = {
-      "restore", file, "--dir", dir, "--voters", 2, "--base-port", LoopbackPorts.findFree(6)
+      "restore", file, "--dir", dir, "--voters", 2, "--base-port", LoopbackPorts.findFree(15)
     };
     assertThat(Cli.PLAIN.run(restore).err()).contains("not a quarry-meta data folder");
 

@@ -120,7 +120,7 @@ class LedgerviewProcessTest {
     Cli cli = new Cli(dir);
     Cli.PLAIN.ok("backup", backup, "--dir", cluster.dir());
     Cli.PLAIN.ok(
-        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(3));
+        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(12));
     LocalCluster restored =
         LocalCluster.start(new ClusterSpec(dir).listeners(0).small().withoutLedgerview());
     ClusterFile.Node voter = restored.describe().voters().getFirst();

@@ -520,7 +520,7 @@ class ObjectModelCopiesTest {
       throws Exception {
     Stream<Object> place =
         Stream.of(
-            "--dir", dir.resolve(name), "--voters", 1, "--base-port", LoopbackPorts.findFree(9));
+            "--dir", dir.resolve(name), "--voters", 1, "--base-port", LoopbackPorts.findFree(12));
     Cli.PLAIN.ok(Stream.of(Stream.of("restore"), Stream.of(from), place).flatMap(s -> s).toArray());
     run(
         name,

@@ -88,7 +88,7 @@ class SurvivorsTest {
     Path dir = temp.resolve("restored");
     Cli.PLAIN.ok("restore", file, "--check");
     Cli.PLAIN.ok(
-        "restore", file, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(3));
+        "restore", file, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(12));
     LocalCluster restored =
         LocalCluster.start(new ClusterSpec(dir).listeners(0).small().withoutLedgerview());
     try (QuarryClient client = QuarryClient.builder(restored.describe().addresses()).build()) {

@@ -43,7 +43,7 @@ class TwoHistoriesTest {
     Cli.PLAIN.ok("backup", backup, "--dir", source.dir());
     Path dir = temp.resolve("c");
     Cli.PLAIN.ok(
-        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(6));
+        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(12));
     LocalCluster cluster =
         LocalCluster.start(new ClusterSpec(dir).listeners(1).small().withoutLedgerview());
     ClusterFile.Node voter = cluster.describe().voters().getFirst();
@@ -114,7 +114,7 @@ class TwoHistoriesTest {
     Cli.PLAIN.ok("backup", backup, "--dir", source.dir());
     Path dir = temp.resolve("c");
     Cli.PLAIN.ok(
-        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(6));
+        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(12));
     LocalCluster cluster =
         LocalCluster.start(new ClusterSpec(dir).listeners(0).small().withoutLedgerview());
     ClusterFile.Node voter = cluster.describe().voters().getFirst();
@@ -148,7 +148,7 @@ class TwoHistoriesTest {
     Cli.PLAIN.ok("backup", backup, "--dir", source.dir());
     Path dir = temp.resolve("c");
     Cli.PLAIN.ok(
-        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(6));
+        "restore", backup, "--dir", dir, "--voters", 1, "--base-port", LoopbackPorts.findFree(12));
     Path file = dir.resolve("voter-1/node.json");
     NodeConfig config = NodeConfig.read(file);
     Files.writeString(Path.of(config.dataDir(), "state/live"), "damaged");
