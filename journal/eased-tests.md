@@ -10,6 +10,7 @@ Each could hide a fault. This is what became of them.
 | The recorder allowed any failed call under faults | Writes that were refused while only listeners were down | Both rigs fail if a write fails then. The bug is fixed |
 | The recorder took every voter out of the load balancer before an upgrade | A broken drain | Only voters of 0.3.0 are taken out. An upgrade from 0.4.0 had no failed call in 484,866 |
 | `recorder.py` retried every 5xx for two minutes | A healthy node that fails a write | With one node, as in the tests without faults, it never retries. It never retries a 500 |
+| The test of an import's report below format level 3 was removed | [A key that came back in silence](bugs/untrue-writers-stopped-revives-keys.md) | `ImportRaceTest` demands the report, and that the key ends deleted |
 | `KeptRowsTest` flushed 100 rows, down from 200 | Nothing | It passes with 200 again |
 | `BatchReadsTest`'s small pool grew from 200 to 700 KiB | At 200 KiB, one seed answers 886 reads without deferring, where the test wanted over 1,000. Every answer is right | 200 KiB is a further case, which wants over 500. The 700 KiB case is unchanged |
 | `SmallClientTest` waited 1.4 s for handshakes, and failed over only after 31 s | Nothing | It also waits just under 4 s, and fails over after 3 s. A young client still has its seeds' connections, so the test now counts dials of the leader too |
@@ -49,6 +50,6 @@ A second model-run review read the change to `SeededPeriodsTest`. Each seed is c
 
 ## Not done
 
-- Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, the report under `--writers-stopped`, and the fault rig's undo without moved locations.
+- Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, and the fault rig's undo without moved locations.
 - May still fail by chance: `UpgradeTest`'s look for an old listener, `SmallDiskTest`'s fixed sleeps, `ProxyTest`'s health checks on shared cores, `SmallestListenerTest`'s class path and `SmallNodeTest`'s flood.
   `ProxyTest` failed once on a machine with a load of over 100. The others have not failed during the work on 0.5.0.

@@ -75,7 +75,7 @@ two bad ways to undo a mass delete: the upgrade, which ends the way back to 0.3.
 | **Refuse, unless the operator says `--writers-stopped`** | Chosen. Unlike `--revive`, it keeps every check against the stream |
 
 A missing bucket is refused too. Otherwise the refused run would leave an empty bucket, which the next run did not create and so may not fill.
-The report after the fact is gone, with its reading of the stream after each chunk. So a false `--writers-stopped` goes unnoticed, like a false `--blobs-kept`.
+Dropping the report after the fact was a mistake, since a false `--writers-stopped` then went unnoticed. The third option [now backs the flag up](bugs/untrue-writers-stopped-revives-keys.md).
 
 ## Passed over
 

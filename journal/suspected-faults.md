@@ -71,12 +71,12 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | review | A client's serial numbers wrap, or versions pass 2⁵³ | refuted | By calculation, it takes a reply that is 32 days late, 139 years, or 512 restores |
 | review | Three copies of the rule for which changes touch an object disagree | refuted | By a reading of 0.4.0, they agree for every kind of change |
 | | **Blobs** | | |
-| kJ5 | `import --blobs-kept` announces a renamed object's blob as free | narrowed | [Its entry](bugs/import-frees-a-renamed-objects-blob.md). It remains if the rename is split between commands |
+| kJ5 | `import --blobs-kept` announces a renamed object's blob as free | narrowed | [Its entry](bugs/import-frees-a-renamed-objects-blob.md). It remains under a leader of 0.4.0 |
 | kJ6 | A bucket that is made again loses its mark, and an old sweep frees live copies | fixed | [Its entry](bugs/removed-bucket-loses-its-mark.md) |
 | kJ7 | A put names a blob that is already free | narrowed | [Its entry](bugs/put-names-a-freed-blob.md), `SplitMovesTest` |
 | security | A tenant has another tenant's live blob announced as free | narrowed | [Its entry](bugs/tenant-announces-a-foreign-location.md). It takes a node of 0.4.0 |
 | objects | A batch moves a part's blob out of its count | fixed | [Its entry](bugs/batch-moves-lose-parts.md), `BlobMovesTest` |
-| history, objects | Under steady deletes, a new leader never frees the parts that its predecessor left | not tried | By reading, `PartRemover.poll` still searches only while nothing is due. That would delay frees, and lose nothing |
+| history, objects | Under steady deletes, a new leader never frees the parts that its predecessor left | fixed | [Its entry](bugs/steady-deletes-starve-old-parts.md), `DeferredFreesTest` |
 | kL28 | The example store writes blobs that a later mount hides | narrowed | [Its entry](bugs/example-store-uses-its-mount-point.md). It takes `init` on the mount point of a bucket with no blobs |
 | objects | The example's sweep deletes blobs that it did not name | fixed | [Its entry](bugs/example-sweeps-other-blobs.md) |
 | objects | The example reads an inline object as empty | fixed | [Its entry](bugs/example-reads-inline-objects-as-empty.md) |
@@ -87,7 +87,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kL3, kJ19 | `import` replaces a newer object that was backdated, or dated by a wrong clock | narrowed | [Its entry](bugs/import-takes-times-for-order.md). A client's write stands during a migration. Outside one it is an assumption |
 | kL14 | Another cluster's later export silently loses to its earlier one | fixed | [Its entry](bugs/earlier-export-beats-later-one.md). The row is reported |
 | kW15 | A zeroed end of a gzip file passes for padding | fixed | [Its entry](bugs/import-guesses-facts-about-files.md) |
-| kJ14 | Below format level 3, an untrue `--writers-stopped` brings back a deleted key with no report | open † | By reading. The flag [is the operator's word](import-tombstones.md#free-keys-below-level-3), and the report was not restored |
+| kJ14 | Below format level 3, an untrue `--writers-stopped` brings back a deleted key with no report | narrowed | [Its entry](bugs/untrue-writers-stopped-revives-keys.md), `ImportRaceTest` |
 | kJ15 | The `import` of 0.3.0 brings back deleted keys | narrowed † | [Its entry](bugs/old-programs-drop-what-they-cannot-see.md). It remains for rows with no time, and under a leader of 0.4.0 |
 | kJ16 | `compare` and `import` check only the number of an object's parts | fixed | `ImportOrderTest.aNewUploadOfTheSameBytesNeverGetsTheOldParts` |
 | transfer | `NULL` is stored as an etag, or a quote in a TSV file swallows rows | fixed | [Its entry](bugs/import-guesses-facts-about-files.md) |

@@ -31,11 +31,32 @@ Writing puts before markers was rejected, because it misses a rename onto a key 
 
 Those keys are read twice, and written one batch at a time. No position is saved while any is held, so an interrupted import repeats more. Each swap takes a round trip, and an import past its quota stops later.
 
+## A rename that is split between commands
+
+Ordering one command's writes cannot help there, nor where the new holder's row is unsettled. Three cures were weighed:
+
+| Cure | Verdict |
+|---|---|
+| The second command leaves the row unsettled | The migration could never store that live object |
+| The leader announces nothing for an import's writes | Every blob that an import really drops would leak |
+| **The leader holds the announcements until `migration finish`** | Built |
+
+We had thought that the third needs a format level. It does not, since [tenants' blobs](../tenants-locations.md) already wait in parts of no object, which backups carry.
+`DeferredFrees` does the same for a blob that an import drops, or that anybody drops during a migration. Its removal starts at part 0, which flags it, and the bucket's mark gets another value.
+`migration finish` puts the mark back, and the removals then run. A blob that has gained a record meanwhile only loses one from its count.
+
+Waiting only while the bucket is in a migration was passed over. A restore ends a migration, and a new bucket is imported without one.
+
+`DeferredFreesTest` and `ImportModelTest.changesSplitBetweenCommandsFreeExactlyTheDroppedBlobs` check that nothing is announced before the finish, and exactly the dropped blobs after it.
+The two older models demanded some frees without a finish. They now finish first, and make the same assertion.
+
+It costs space: nothing is freed during a migration, and each waiting blob takes three rows, which count towards the weight of its batch. A write that drops a blob reads two more rows, in the round that reads its count. None of this was measured.
+
 ## What remains
 
-`--blobs-kept` still vouches for the rest: the two rows of a rename in separate commands, a new holder whose row is unsettled,
-and a command that holds back more than 64 MiB, which it then writes early. `ImportModelTest.aRenameThatIsSplitBetweenCommandsFreesNoLiveBlob` is expected to fail. Three cures were weighed, and none was built:
+`--blobs-kept` still vouches for these:
 
-- The second command could leave a row unsettled if the stream has freed its blob. The migration could then never store that live object.
-- The leader could announce nothing for an import's writes. Every blob that an import really drops would then be reported never, and not once.
-- The leader could hold those announcements until `migration finish`. That is the full cure. But parts are freed later, from a row that has no room for such a flag, and backups must carry what is held, so it needs a format level.
+- A leader of 0.4.0 announces waiting blobs at once.
+- A client's write is not deferred outside a migration, so an overwrite can free a blob that a later row names. `DeferredFreesTest.aClientsOverwriteOutsideAMigrationFreesNoBlobThatARowNames` is expected to fail.
+  The leader cannot know that such a row will come, which is what `migration begin` tells it.
+- An import of the cluster's own export finishes the migration that it began, which releases that bucket's blobs.

@@ -1,7 +1,7 @@
 # `import` misorders rows and files that have no times
 
 - **Kind:** lost data
-- **State:** open
+- **State:** narrowed
 - **Found by:** independent model-run testing of the order of imports
 - **Cases:** testing/cases/import/undated-inventory-outranks-later-changes, testing/cases/import/second-file-of-a-command-loses-its-undelete, testing/cases/import/older-inventory-repeats-an-undone-delete
 
@@ -28,6 +28,9 @@ Model-run testing of the third fix found two faults in it:
 - It held back only rows that won by their time, so an older inventory still undid a newer one's storage class. That now takes `--reclassify` (`ImportOrderTest.anOlderInventoryTakesNoClassBack`).
 - An object under the mark's reserved key failed every import of a listing. The leader now ignores that object, and a file's delete marker for the key is a bad row (`anObjectUnderTheListingMarksKeyStopsNoImport`). Under a leader of 0.4.0 the import still stops.
 
+A backup did not hold the mark, so a restored cluster forgot it. `ListingTimes` now keeps it in 256 settings too, which a restore freezes (`MigrationTest.aRestoredClusterKnowsItsLatestListing`).
+Buckets that share one get its latest time, which only leaves more rows unsettled. Taking the time of the restore for every bucket's mark was passed over, since it would doubt every older log of changes.
+
 ## A wrong test
 
 A first attempt made 5 of `ImportModelTest`'s 40 migrations unsettled, and was withdrawn. But the test asked for the bug. It gives all of a command's files a time after their last change, and names them in any order.
@@ -43,7 +46,7 @@ A log that is split over files settles only if they are named oldest first, with
 
 ## What remains
 
-A backup does not hold the time of a bucket's latest listing, and a cluster below format level 3 cannot store it. `MigrationTest.aRestoredClusterKnowsItsLatestListing` is expected to fail.
+A cluster below format level 3 cannot store the time of a bucket's latest listing. `MigrationTest.aClusterBelowLevelThreeKnowsItsLatestListing` is expected to fail.
 Below format level 3, and in records of earlier releases, an invented time has no mark.
 
 `load` needs `--as-of` whatever its files are, so it believes their rows' times, as an import without that option does. Doubting them left 24,000 of `LoadTest`'s 148,000 keys out.

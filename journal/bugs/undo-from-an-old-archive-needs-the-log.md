@@ -1,7 +1,7 @@
 # Undoing deletes that 0.4.0 archived needs the cluster's log
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to the operator's tools
 - **Cases:** testing/cases/operator/undo-from-an-old-archive-needs-the-log
 
@@ -14,7 +14,17 @@ The message blames the time since the export, but a new export does not help.
 
 It is a cost of [an unreleased fix](undo-beside-an-old-node-revives-keys.md). Entries from a node of 0.4.0 may hide a second delete of a key, so `LoggedDeletes` must read them again from the cluster.
 
-## What remains
+## Fix
 
-No fix has been tried. Going on without the log could bring back such a key silently, which is worse. `--revive` finishes the undo, but also ignores deletes since the export, so stop the bucket's writers and export again first.
-A leader of 0.4.0 logs no such deletes, so for its entries the refusal protects nothing. An archive does not say which release led.
+A leader of 0.4.0 logs no deletes of absent keys, so its entries hide none. A newer leader now adds a setting to the first entry that has one, and nodes of 0.4.0 pass that on to archives.
+`export --deleted` doubts only the entries from there on.
+
+Going on without the log in every case was rejected, since it could bring back a key silently. So an undo still needs the log if a node of 0.4.0 served the archiver after a newer leader had logged such a delete.
+
+## Cost
+
+One setting, written once.
+
+## Test
+
+`UndoInAnUpgradeTest.anArchiveOfAnOldLeaderNeedsNoLogFromBeforeItsEnd`.

@@ -241,14 +241,13 @@ public final class AsyncSession {
   }
 
   CompletableFuture<Receipt> write(Write.Builder write) {
-    return scope.call(scope.request().setWrite(write), (reply, from) -> WriteCalls.receipt(reply));
+    return scope.call(scope.newWrite(write.build()), (reply, from) -> WriteCalls.receipt(reply));
   }
 
   private CompletableFuture<Displaced> returningPrevious(Write.Builder builder) {
     Write write =
         builder.setReturnPrevious(true).setObjectModel(scope.options().objectModel()).build();
-    return scope.call(
-        scope.request().setWrite(write), (reply, from) -> WriteCalls.displaced(write, reply));
+    return scope.call(scope.newWrite(write), (reply, from) -> WriteCalls.displaced(write, reply));
   }
 
   private static Optional<BucketInfo> bucket(Reply reply) throws InvalidProtocolBufferException {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param node if not null, the only node that reads go to
  * @param requireComplete whether reads of objects need their bucket to be marked complete
  * @param objectModel see {@link Session#withObjectModel}
+ * @param isImport see {@link QuarryClient#forImport}
  */
 record CallOptions(
     long timeoutNanos,
@@ -17,41 +18,62 @@ record CallOptions(
     @Nullable String node,
     boolean retry,
     boolean requireComplete,
-    boolean objectModel) {
+    boolean objectModel,
+    boolean isImport) {
   CallOptions(Duration timeout) {
-    this(positiveNanos(timeout), -1, null, true, false, false);
+    this(positiveNanos(timeout), -1, null, true, false, false, false);
   }
 
   CallOptions withTimeout(Duration timeout) {
     return new CallOptions(
-        positiveNanos(timeout), maxStalenessMs, node, retry, requireComplete, objectModel);
+        positiveNanos(timeout),
+        maxStalenessMs,
+        node,
+        retry,
+        requireComplete,
+        objectModel,
+        isImport);
   }
 
   /** For a call that asks the node to wait. The sum may be more than a caller can set. */
   CallOptions withLongerTimeout(Duration wait) {
     return new CallOptions(
-        timeoutNanos + wait.toNanos(), maxStalenessMs, node, retry, requireComplete, objectModel);
+        timeoutNanos + wait.toNanos(),
+        maxStalenessMs,
+        node,
+        retry,
+        requireComplete,
+        objectModel,
+        isImport);
   }
 
   CallOptions withMaxStalenessMs(int millis) {
-    return new CallOptions(timeoutNanos, millis, node, retry, requireComplete, objectModel);
+    return new CallOptions(
+        timeoutNanos, millis, node, retry, requireComplete, objectModel, isImport);
   }
 
   CallOptions at(String address) {
     return new CallOptions(
-        timeoutNanos, maxStalenessMs, address, retry, requireComplete, objectModel);
+        timeoutNanos, maxStalenessMs, address, retry, requireComplete, objectModel, isImport);
   }
 
   CallOptions withoutRetries() {
-    return new CallOptions(timeoutNanos, maxStalenessMs, node, false, requireComplete, objectModel);
+    return new CallOptions(
+        timeoutNanos, maxStalenessMs, node, false, requireComplete, objectModel, isImport);
   }
 
   CallOptions requiringCompleteBuckets() {
-    return new CallOptions(timeoutNanos, maxStalenessMs, node, retry, true, objectModel);
+    return new CallOptions(timeoutNanos, maxStalenessMs, node, retry, true, objectModel, isImport);
   }
 
   CallOptions withObjectModel() {
-    return new CallOptions(timeoutNanos, maxStalenessMs, node, retry, requireComplete, true);
+    return new CallOptions(
+        timeoutNanos, maxStalenessMs, node, retry, requireComplete, true, isImport);
+  }
+
+  CallOptions forImport() {
+    return new CallOptions(
+        timeoutNanos, maxStalenessMs, node, retry, requireComplete, objectModel, true);
   }
 
   static long positiveNanos(Duration timeout) {

@@ -31,7 +31,10 @@ public final class Migrations {
     return Instant.ofEpochMilli(write(begin).getModifiedMs());
   }
 
-  /** Ends a bucket's migration and removes its tombstones. If it fails partway, call it again. */
+  /**
+   * Ends a bucket's migration, removes its tombstones, and lets its dropped blobs be announced. If
+   * it fails partway, call it again.
+   */
   public void finish(String bucket) {
     FinishMigration.Builder step = FinishMigration.newBuilder();
     do {

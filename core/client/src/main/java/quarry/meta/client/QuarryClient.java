@@ -55,6 +55,15 @@ public final class QuarryClient extends Session implements AutoCloseable {
     return new Session(scope.startingAt(cursor));
   }
 
+  /**
+   * A view for {@code quarry-meta import}, which shares this client's connections. Its writes may
+   * name blobs that were announced as free. Those that they drop are announced only after {@link
+   * Migrations#finish}.
+   */
+  public QuarryClient forImport() {
+    return new QuarryClient(scope.forImport());
+  }
+
   /** The cluster's id. Blocks if no node has been reached yet. */
   public String clusterId() {
     if (scope.lanes().identity().id().isEmpty()) {

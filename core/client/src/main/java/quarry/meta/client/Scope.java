@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.transport.IoThreads;
 import quarry.meta.client.transport.PendingCall;
 import quarry.meta.client.transport.PendingResult;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteSource;
 
 /**
  * A session's position and settings, and the step from a request to a result under them.
@@ -104,6 +107,10 @@ record Scope(
     return with(options.withObjectModel());
   }
 
+  Scope forImport() {
+    return with(options.forImport());
+  }
+
   private Scope with(CallOptions others) {
     return new Scope(lanes, index, era, origin, others, pinned);
   }
@@ -134,6 +141,17 @@ record Scope(
   Request.Builder request() {
     Request.Builder request = Request.newBuilder().setHistoryId(historyId());
     return origin.clusterId().isEmpty() ? request : request.setClusterId(origin.clusterId());
+  }
+
+  /** Starts a write, which names its source if the leader could mistake that. */
+  Request.Builder newWrite(Write write) {
+    Request.Builder request = request().setWrite(write);
+    if (options.isImport()) {
+      return request.setWriteSource(WriteSource.FROM_IMPORT);
+    }
+    return Writes.looksLikeImport(write)
+        ? request.setWriteSource(WriteSource.FROM_CLIENT)
+        : request;
   }
 
   /** Ties a request in wire form to this session's history, unless it names one. */

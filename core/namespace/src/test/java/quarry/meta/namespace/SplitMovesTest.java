@@ -7,8 +7,10 @@ import static quarry.meta.namespace.Requests.utf8;
 
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,9 +22,12 @@ import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+import quarry.meta.protocol.wire.WriteSource;
 
 /** Copies and moves that a program makes by a stat, a put and a delete. */
 class SplitMovesTest {
@@ -60,23 +65,51 @@ class SplitMovesTest {
     ok(put("b", "L"));
   }
 
-  @Test
-  void putsThatRaceWithDeletesNeverNameAFreedBlobAcrossChangesOfLeader() {
-    Random random = new Random(1);
-    for (int turn = 0; turn < 5000; turn++) {
-      String key = "k" + random.nextInt(3);
-      switch (random.nextInt(7)) {
-        case 0, 1 -> node.submit(request(put(key, "L" + turn / 20)));
-        case 2, 3 -> node.submit(request(delete(key)));
-        case 4 -> node.finishReads();
-        case 5 -> node.commitOne();
-        default -> node.apply(2);
-      }
-      if (random.nextInt(200) == 0) {
-        node.crashAndLead(random.nextInt(3));
+  @ParameterizedTest
+  @EnumSource(names = {"FROM_CLIENT", "FROM_IMPORT"})
+  void onlyAnImportMayNameAFreedLocationWhateverFormItsWriteHas(WriteSource source) {
+    Write.Builder dated = put("a", "L");
+    dated.getPutBuilder().setIfAbsent(true).setKeepModified(true);
+    Write.Builder begin = Requests.write();
+    begin.getBeginUploadBuilder().getRecordBuilder().setKey(utf8("c"));
+    long id = Requests.body(node.write(begin), WriteResult.parser()).getVersion();
+    Write.Builder part = Requests.write();
+    part.getPutPartBuilder()
+        .setKey(utf8("c"))
+        .setUploadId(id)
+        .getPartBuilder()
+        .setNumber(1)
+        .setLocation(utf8("N"));
+    List.of("L", "M", "N", "last").forEach(location -> ok(put("old", location)));
+
+    for (Write.Builder write : List.of(dated, inParts("b", "M"), part)) {
+      Reply reply = node.write(request(write).toBuilder().setWriteSource(source).build());
+      if (source == WriteSource.FROM_IMPORT) {
+        assertThat(reply.getError()).isEqualTo(ErrorCode.OK);
+      } else {
+        assertThat(reply.getMessage()).contains("announced as free");
       }
     }
-    node.settle();
+  }
+
+  @Test
+  void partsThatRaceWithDeletesNeverHaveABlobFreedTwice() {
+    Random random = new Random(2);
+    race(
+        random,
+        (key, location) -> random.nextBoolean() ? inParts(key, location) : put(key, location));
+
+    assertThat(
+            node.log.stream()
+                .flatMap(entry -> LoggedChanges.of(entry.bytes()).stream())
+                .flatMap(change -> change.getFreesList().stream()))
+        .hasSizeGreaterThan(100)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void putsThatRaceWithDeletesNeverNameAFreedBlobAcrossChangesOfLeader() {
+    race(new Random(1), SplitMovesTest::put);
 
     Set<ByteString> freed = new HashSet<>();
     for (LoggedPayload entry : node.log) {
@@ -143,6 +176,23 @@ class SplitMovesTest {
     assertThat(node.write(delete("tmp")).getError()).isNotEqualTo(ErrorCode.OK);
   }
 
+  private void race(Random random, BiFunction<String, String, Write.Builder> put) {
+    for (int turn = 0; turn < 5000; turn++) {
+      String key = "k" + random.nextInt(3);
+      switch (random.nextInt(7)) {
+        case 0, 1 -> node.submit(request(put.apply(key, "L" + turn / 20)));
+        case 2, 3 -> node.submit(request(delete(key)));
+        case 4 -> node.finishReads();
+        case 5 -> node.commitOne();
+        default -> node.apply(2);
+      }
+      if (random.nextInt(200) == 0) {
+        node.crashAndLead(random.nextInt(3));
+      }
+    }
+    node.settle();
+  }
+
   private void passMinutes(int minutes) {
     for (long step = 0; step < minutes * 60L / AnswerClock.STEP.toSeconds(); step++) {
       node.nanos += AnswerClock.STEP.toNanos();
@@ -151,6 +201,10 @@ class SplitMovesTest {
   }
 
   private void putInParts(String key) {
+    ok(inParts(key, "P"));
+  }
+
+  private static Write.Builder inParts(String key, String location) {
     Write.Builder put = Requests.put(key, "e-1");
     put.getPutBuilder()
         .getRecordBuilder()
@@ -158,8 +212,8 @@ class SplitMovesTest {
         .addPartListBuilder()
         .setNumber(1)
         .setSize(7)
-        .setLocation(utf8("P"));
-    ok(put);
+        .setLocation(utf8(location));
+    return put;
   }
 
   private void putWithoutData(String bucket, CallerAge age) {

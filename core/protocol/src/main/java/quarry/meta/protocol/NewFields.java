@@ -18,6 +18,7 @@ import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.SdkAttempt;
+import quarry.meta.protocol.wire.WriteSource;
 
 /**
  * Finds the fields of a request that format level 2 lacks. The fields of that level are frozen
@@ -66,6 +67,7 @@ public final class NewFields {
           "Request.bootstrap",
           "Request.idempotency",
           "Request.caller_age",
+          "Request.write_source",
           "StatBucket.details",
           "ListBuckets.details",
           "ReadChanges.object_model",
@@ -146,8 +148,8 @@ public final class NewFields {
    * retry, and says so only to a tentative write. The sender must not trust such an answer.
    */
   public static Request forFourthRelease(Request request) {
-    if (request.getCallerAge() != CallerAge.CURRENT_CALLER) {
-      return forFourthRelease(request.toBuilder().clearCallerAge().build());
+    if (describesCaller(request)) {
+      return forFourthRelease(request.toBuilder().clearCallerAge().clearWriteSource().build());
     } else if (!request.hasIdempotency()) {
       return request;
     }
@@ -163,6 +165,11 @@ public final class NewFields {
         .build();
   }
 
+  private static boolean describesCaller(Request request) {
+    return request.getCallerAge() != CallerAge.CURRENT_CALLER
+        || request.getWriteSource() != WriteSource.UNSTATED_SOURCE;
+  }
+
   /** Marks a refusal that release 0.4.0 has not remembered, if the write was tentative. */
   public static Reply fromFourthRelease(Reply reply) {
     return reply.getError() == ErrorCode.PRECONDITION_FAILED && reply.getCause() == Cause.NO_CAUSE
@@ -175,8 +182,9 @@ public final class NewFields {
    * 3: there no answer is remembered, and no bucket has an id, an owner or totals.
    */
   public static Request forOldNode(Request request) {
-    if (request.hasIdempotency() || request.getCallerAge() != CallerAge.CURRENT_CALLER) {
-      return forOldNode(request.toBuilder().clearIdempotency().clearCallerAge().build());
+    if (request.hasIdempotency() || describesCaller(request)) {
+      return forOldNode(
+          request.toBuilder().clearIdempotency().clearCallerAge().clearWriteSource().build());
     } else if (request.getStatBucket().getDetails()) {
       return request.toBuilder()
           .setStatBucket(request.getStatBucket().toBuilder().clearDetails())

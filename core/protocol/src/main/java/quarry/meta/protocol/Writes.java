@@ -1,7 +1,9 @@
 package quarry.meta.protocol;
 
 import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.CompleteUpload;
@@ -9,7 +11,9 @@ import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteSource;
 
 /** Looks at a write as a list of operations on objects, whether or not it is a batch. */
 public final class Writes {
@@ -55,12 +59,35 @@ public final class Writes {
     };
   }
 
-  /** The records of the write's puts, less those that have the form of an import's. */
-  public static List<ObjectRecord> putByNoImport(Write write) {
-    return operations(write).stream()
-        .filter(op -> op.hasPut() && !mayBeImports(op.getPut()))
-        .map(op -> op.getPut().getRecord())
-        .toList();
+  /** The import of release 0.4.0 is known for certain only by its delete markers. */
+  public static boolean isOfImport(Request request) {
+    return request.getWriteSource() == WriteSource.FROM_IMPORT
+        || operations(request.getWrite()).stream().anyMatch(op -> op.getDelete().hasMarkerMs());
+  }
+
+  /** Whether the write has a put in the form that an import gives it. */
+  public static boolean looksLikeImport(Write write) {
+    return mayBeImports(write.getPut())
+        || write.getBatch().getOpsList().stream().anyMatch(op -> mayBeImports(op.getPut()));
+  }
+
+  /** Maps each location that a write names to its key, unless an import vouches for it. */
+  public static Map<ByteString, ByteString> unvouchedLocations(Request request) {
+    Map<ByteString, ByteString> keys = new LinkedHashMap<>();
+    Write write = request.getWrite();
+    if (request.getWriteSource() == WriteSource.FROM_IMPORT) {
+      return keys;
+    }
+    keys.put(write.getPutPart().getPart().getLocation(), write.getPutPart().getKey());
+    for (BatchOp op : operations(write)) {
+      if (request.getWriteSource() == WriteSource.FROM_CLIENT || !mayBeImports(op.getPut())) {
+        ObjectRecord record = op.getPut().getRecord();
+        keys.put(record.getLocation(), record.getKey());
+        record.getPartListList().forEach(part -> keys.put(part.getLocation(), record.getKey()));
+      }
+    }
+    keys.remove(ByteString.EMPTY);
+    return keys;
   }
 
   private static boolean mayBeImports(Put put) {

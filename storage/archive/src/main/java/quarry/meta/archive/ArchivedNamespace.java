@@ -22,6 +22,7 @@ import quarry.meta.client.Cursor;
 import quarry.meta.namespace.Tally;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.OtherRows;
+import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
@@ -120,13 +121,15 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
 
   private void apply(ChangeEntry entry) throws IOException {
     replayed = new Point(entry.getIndex(), entry.getHash(), entry.getTimeMs());
-    if (overlay instanceof Deletions deletions && deletions.mayMissDeleteIn(entry)) {
-      deletesKnownThrough = Math.min(deletesKnownThrough, entry.getIndex() - 1);
-    }
     loggedObjects = entry.getObjects();
     loggedDigest = entry.getDigest();
     for (SettingChange setting : entry.getSettingsList()) {
       settings.compute(setting.getName(), (_, _) -> setting.hasValue() ? setting.getValue() : null);
+    }
+    if (overlay instanceof Deletions deletions
+        && deletions.mayMissDeleteIn(entry)
+        && settings.containsKey(RemovedBuckets.ABSENT_DELETES)) {
+      deletesKnownThrough = Math.min(deletesKnownThrough, entry.getIndex() - 1);
     }
     otherRowsLevel = Math.max(otherRowsLevel, entry.getOtherRowsLevel());
     for (StoredRow row : entry.getOtherRowsList()) {

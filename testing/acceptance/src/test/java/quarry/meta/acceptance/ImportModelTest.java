@@ -3,6 +3,7 @@ package quarry.meta.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -34,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.acceptance.OldStore.Event;
 import quarry.meta.acceptance.OldStore.Item;
 import quarry.meta.client.BucketUpdate;
@@ -156,7 +156,7 @@ class ImportModelTest {
     if (provesOrder) {
       assertThat(unsettled).as("exact times settle everything, but %s", notices).isEmpty();
       assertThat(records().values().stream().flatMap(item -> item.blobs().stream()))
-          .doesNotContainAnyElementsOf(freed(stream));
+          .doesNotContainAnyElementsOf(freedByTheEnd(stream));
     } else {
       // Two seconds on, the pause is provably later than any time that was cut.
       long pausedMs = store.tick() + 2000;
@@ -319,13 +319,56 @@ class ImportModelTest {
           .isEqualTo(live(store).stream().collect(Collectors.toMap(Event::key, Event::item)));
     }
     assertThat(records().values().stream().flatMap(item -> item.blobs().stream()))
-        .doesNotContainAnyElementsOf(freed(stream));
+        .doesNotContainAnyElementsOf(freedByTheEnd(stream));
+  }
+
+  /** Each key's rows go into one of two commands. With an odd seed there is no migration. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void changesSplitBetweenCommandsFreeExactlyTheDroppedBlobs(int seed) throws IOException {
+    Random random = new Random(seed);
+    client.createBucket(bucket, BucketUpdate.of().countBlobs(true));
+    Object[] options =
+        seed % 2 == 0
+            ? new Object[] {"--blobs-kept", "--as-of", client.migrations().begin(bucket)}
+            : new Object[] {"--blobs-kept"};
+    ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
+    OldStore store = new OldStore(random, LONG_AGO_MS);
+    Set<String> dropped = new HashSet<>();
+    for (int round = 0; round < 3; round++) {
+      int from = store.history.size();
+      store.run(100);
+      Map<String, Boolean> isFirst = new HashMap<>();
+      for (List<Event> half :
+          store.history.subList(from, store.history.size()).stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      event -> isFirst.computeIfAbsent(event.key(), _ -> random.nextBoolean())))
+              .values()) {
+        Set<String> reported = load(List.of(lines(half, 1, Set.copyOf(half))), options);
+        if (seed % 2 == 0) { // Only a migration settles a move of an object's data.
+          assertThat(reported).isEmpty();
+        }
+        records().values().forEach(item -> dropped.addAll(item.blobs()));
+      }
+    }
+    records().values().forEach(item -> item.blobs().forEach(dropped::remove));
+    List<String> freed = new ArrayList<>(freed(stream));
+    assertThat(freed).isEmpty();
+    assertThat(notices).contains("migration finish " + bucket);
+
+    client.migrations().finish(bucket);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              freed.addAll(freed(stream));
+              assertThat(freed).isNotEmpty().containsExactlyInAnyOrderElementsOf(dropped);
+            });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-frees-a-renamed-objects-blob.md",
-      withExceptions = AssertionError.class)
   void aRenameThatIsSplitBetweenCommandsFreesNoLiveBlob() throws IOException {
     client.createBucket(bucket, BucketUpdate.of().countBlobs(true));
     Instant since = client.migrations().begin(bucket);
@@ -423,6 +466,20 @@ class ImportModelTest {
           object.key(), new Item(object.etag(), timeMs, object.storageClass(), names(blobs)));
     }
     return records;
+  }
+
+  /** Finishes the migrations. Their blobs are then freed in order, so a last key shows the end. */
+  private List<String> freedByTheEnd(ChangeStream stream) {
+    client.updateBucket(bucketOfA, BucketUpdate.of().quotaObjects(Integer.MAX_VALUE));
+    client.put(bucketOfA, PutOp.of("~", 1, "e").location(ByteString.copyFromUtf8(bucket + "~")));
+    client.delete(bucketOfA, "~");
+    buckets().forEach(client.migrations()::finish);
+    List<String> freed = new ArrayList<>();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> freed.addAll(freed(stream)) && freed.remove("~"));
+    freed.addAll(freed(stream));
+    return freed;
   }
 
   private List<String> freed(ChangeStream stream) {

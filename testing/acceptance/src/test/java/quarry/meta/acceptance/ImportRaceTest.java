@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,12 +16,15 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ChangeStream;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.DeleteTracking.State;
 import quarry.meta.transfer.ImportOptions;
 import quarry.meta.transfer.ImportReport;
@@ -91,6 +95,48 @@ class ImportRaceTest {
       assertThat(old.client.stat("photos", "quiet").object()).isPresent();
       assertThat(old.client.stat("photos", "raced").object()).isEmpty();
     }
+  }
+
+  @Test
+  void aKeyThatIsDeletedDespiteWritersStoppedEndsDeletedAndIsReported() throws Exception {
+    try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
+      old.client.createBucket("photos");
+
+      ImportReport report = raceDespiteWritersStopped(old.client);
+
+      assertThat(hasRaced).isTrue();
+      assertThat(old.client.stat("photos", "raced").object()).isEmpty();
+      assertThat(old.client.stat("photos", "quiet").object()).isPresent();
+      assertThat(report.written()).isOne();
+      assertThat(report.unsettled()).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/untrue-writers-stopped-revives-keys.md",
+      withExceptions = AssertionError.class)
+  void aKeyThatIsDeletedDespiteWritersStoppedNeverComesBack() throws Exception {
+    try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
+      old.client.createBucket("photos");
+      ChangeStream stream = old.client.changesAfter(old.client.cursor());
+
+      raceDespiteWritersStopped(old.client);
+
+      for (long end = old.client.readIndex(); stream.cursor().index() < end; ) {
+        assertThat(stream.next(Duration.ZERO))
+            .flatExtracting(ChangeEntry::getChangesList)
+            .filteredOn(change -> change.getKey().toStringUtf8().equals("raced"))
+            .noneMatch(change -> change.getAfter().getStorageClass().equals(NEW_CLASS));
+      }
+    }
+  }
+
+  private ImportReport raceDespiteWritersStopped(QuarryClient client) throws IOException {
+    Path export = exportDeletes(client, "photos");
+    Observer racer = racing(() -> putAndDelete(client, "photos", "raced"));
+    return new Importer(List.of(export), ImportOptions.DEFAULTS.withWritersStopped(true), racer)
+        .load(client, dir, false);
   }
 
   /** The row waits for the import's end, since it takes a counted blob from the record. */

@@ -329,9 +329,6 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-misorders-files-without-times.md",
-      withExceptions = AssertionError.class)
   void aRestoredClusterKnowsItsLatestListing() throws Exception {
     load(csv("a,5,e," + JANUARY + ",,"), "--as-of", JANUARY.plusSeconds(300));
     Path backup = dir.resolve("backup");
@@ -344,6 +341,23 @@ class MigrationTest {
         QuarryClient restored = QuarryClient.builder(cluster.describe().addresses()).build()) {
       client = restored;
       cli = new Cli(home);
+
+      load(csv("a,,," + JANUARY.plusSeconds(100) + ",,true"), "--as-of", JANUARY.plusSeconds(200));
+
+      assertThat(keys()).containsExactly("a");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-misorders-files-without-times.md",
+      withExceptions = AssertionError.class)
+  void aClusterBelowLevelThreeKnowsItsLatestListing() throws Exception {
+    try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
+      client = old.client;
+      cli = new Cli(dir.resolve("c"));
+      load(
+          csv("a,5,e," + JANUARY + ",,"), "--as-of", JANUARY.plusSeconds(300), "--writers-stopped");
 
       load(csv("a,,," + JANUARY.plusSeconds(100) + ",,true"), "--as-of", JANUARY.plusSeconds(200));
 

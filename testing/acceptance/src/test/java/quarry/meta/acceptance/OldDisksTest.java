@@ -168,6 +168,17 @@ class OldDisksTest {
       assertThat(fresh.stat(BUCKET, "deleted").exists()).isFalse();
       assertThat(cli.run("import", lost, later, "--state-dir", dir).code()).isEqualTo(4);
       cli.ok("import", later, "--state-dir", dir);
+      // Without a cluster, only the files can show that the later one does not outdate the other.
+      assertThat(
+              cli.run("import", lost, later, "--dry-run", "--json", "--state-dir", dir)
+                  .json()
+                  .required("written")
+                  .asLong())
+          .isGreaterThan(
+              cli.ok("import", later, "--dry-run", "--json", "--state-dir", dir)
+                  .json()
+                  .required("written")
+                  .asLong());
     }
   }
 

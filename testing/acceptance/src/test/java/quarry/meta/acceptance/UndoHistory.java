@@ -184,7 +184,7 @@ final class UndoHistory {
       Part part =
           Part.newBuilder().setNumber(1).setSize(1).setEtag("e").setLocation(location).build();
       Upload upload = client.uploads().begin(key.bucket, PutOp.of(key.name, 0, ""));
-      client.uploads().putPart(upload, part);
+      client.forImport().uploads().putPart(upload, part);
       client.uploads().complete(upload, CompleteOp.of(blob, List.of(part)));
     } else {
       try {
@@ -193,7 +193,7 @@ final class UndoHistory {
         if (!String.valueOf(e.getMessage()).contains("announced as free")) {
           throw e;
         }
-        write(key, blob, true); // A blob that has left the counts can return only as a part.
+        write(key, blob, true); // Only an import's write can bring a freed blob back.
         return;
       }
     }

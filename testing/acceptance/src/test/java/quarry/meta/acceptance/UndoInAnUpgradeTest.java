@@ -41,16 +41,7 @@ class UndoInAnUpgradeTest {
       Instant until = logTime(client);
       await().atMost(PATIENCE).until(() -> logTime(client).isAfter(until));
       client.delete(BUCKET, "before-export");
-      await().atMost(PATIENCE).until(() -> Archive.open(archive).end().index() >= client.index());
-      Path file = dir.resolve("deleted.jsonl");
-      Cli.PLAIN.ok(
-          "export",
-          file,
-          "--archive=" + archive,
-          "--bucket=" + BUCKET,
-          "--deleted",
-          "--index=" + index,
-          "--until=" + until);
+      Path file = exportDeleted(archive, client, index, until);
       client.delete(BUCKET, "after-export");
       Object[] words = {"import", file, "--seeds", cluster.seeds(), "--state-dir", dir};
 
@@ -60,6 +51,42 @@ class UndoInAnUpgradeTest {
 
       assertThat(keys).filteredOn(key -> client.stat(BUCKET, key).exists()).containsExactly("lost");
     }
+  }
+
+  @Test
+  void anArchiveOfAnOldLeaderNeedsNoLogFromBeforeItsEnd() throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, Build.FOURTH, 1, 0)) {
+      QuarryClient client = cluster.client;
+      Path archive = dir.resolve("archive");
+      cluster.spawn(
+          "archiver",
+          Build.FOURTH.command("archive", archive.toString(), "--seeds", cluster.seeds()));
+      await().atMost(PATIENCE).until(() -> cluster.log("archiver").contains("Added a base"));
+      client.createBucket(BUCKET);
+      long index = client.put(BUCKET, PutOp.of("lost", 1, "e")).index();
+      client.delete(BUCKET, "lost");
+      Instant until = logTime(client);
+      await().atMost(PATIENCE).until(() -> logTime(client).isAfter(until));
+
+      assertThat(exportDeleted(archive, client, index, until))
+          .content()
+          .contains("lost")
+          .doesNotContain("deletesKnownThrough");
+    }
+  }
+
+  private Path exportDeleted(Path archive, QuarryClient client, long index, Instant until) {
+    await().atMost(PATIENCE).until(() -> Archive.open(archive).end().index() >= client.index());
+    Path file = dir.resolve("deleted.jsonl");
+    Cli.PLAIN.ok(
+        "export",
+        file,
+        "--archive=" + archive,
+        "--bucket=" + BUCKET,
+        "--deleted",
+        "--index=" + index,
+        "--until=" + until);
+    return file;
   }
 
   private static Instant logTime(QuarryClient client) {

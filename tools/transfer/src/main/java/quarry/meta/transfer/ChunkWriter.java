@@ -131,6 +131,13 @@ final class ChunkWriter {
 
   /** Follows the last chunk. Returns the rows of buckets that keep another owner or settings. */
   ImportCounts finishBuckets() {
+    for (String name : batches.heldBack.bucketsLosingBlobs()) {
+      if (!deletes.watch.hasBegun(name)) {
+        onNotice.accept(
+            "After the last import, run 'quarry-meta migration finish %s' to free the blobs that no record needs"
+                .formatted(name));
+      }
+    }
     deletes.watch.finish();
     buckets.forEach(
         (name, bucket) -> {
@@ -220,6 +227,7 @@ final class ChunkWriter {
     if (isLast || batches.heldBack.isFull()) {
       writeHeldBack();
     }
+    count(deletes.unguarded.takeBackRaced());
     chunk.objects.forEach((bucket, keys) -> batches.endLeftUploads(bucket, keys, onNotice));
     return takeTally();
   }

@@ -99,6 +99,10 @@ final class DeleteWatch {
         && noted.tombstone.getVersion() == tombstone.getVersion();
   }
 
+  boolean hasBegun(String bucket) {
+    return begun.contains(bucket);
+  }
+
   /** Ends the migrations that {@link #prepare} began. */
   void finish() {
     begun.forEach(migrations::finish);

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Receipt;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.Tombstones;
@@ -42,6 +43,7 @@ final class DeletedKeys {
   final ForeignRows foreign;
   final DeleteWatch watch;
   final ListingMarks listings;
+  final UnguardedPuts unguarded;
 
   /** Whether the cluster's format level has tombstones. */
   final boolean areTracked;
@@ -55,6 +57,7 @@ final class DeletedKeys {
   private final QuarryClient client;
   private final boolean revives;
   private final List<LoggedDeletes> streams;
+  private final @Nullable LoggedDeletes sinceFirstRun;
 
   /** Each bucket's, as it was last read. A put that rests on it fails if it has changed. */
   private final Map<String, DeleteTracking> tracking = new ConcurrentHashMap<>();
@@ -77,7 +80,8 @@ final class DeletedKeys {
     this.exports = own;
     this.vetoOfFreeKeys =
         areTracked || options.revives() || options.writersStopped() ? null : UNGUARDED;
-    LoggedDeletes sinceFirstRun =
+    this.unguarded = new UnguardedPuts(client);
+    this.sinceFirstRun =
         areTracked || options.revives() || buckets.values().stream().allMatch(own::aloneName)
             ? null
             : new LoggedDeletes(client, firstIndex, buckets, _ -> true, OptionalLong.empty());
@@ -154,6 +158,14 @@ final class DeletedKeys {
   /** Whether the row ignores deletes, and needs the {@link #watch} only to stay in its bucket. */
   boolean needsSameBucket(Row row) {
     return areTracked && revives && exports.include(row);
+  }
+
+  /** Must be told of each row that has taken a free key. */
+  void onTaken(String bucket, Row row, Receipt receipt) {
+    LoggedDeletes log = exports.include(row) ? exports.deletes : sinceFirstRun;
+    if (!areTracked && log != null) {
+      unguarded.note(bucket, row, receipt, log);
+    }
   }
 
   boolean followsStream() {

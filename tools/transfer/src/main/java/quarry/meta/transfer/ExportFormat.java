@@ -7,6 +7,8 @@ import java.util.HexFormat;
 import java.util.OptionalLong;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.client.Cursor;
+import quarry.meta.namespace.state.SkippedVersions;
+import quarry.meta.namespace.state.SkippedVersions.Descent;
 import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.MetadataEntry;
@@ -30,6 +32,7 @@ final class ExportFormat {
    * @param hash of the log at the index; 0 if the export names none
    * @param deletesKnownThrough its rows reflect the deletes of absent keys only up to this index
    * @param isLost whether the cluster has the export's history, but no longer its place in the log
+   * @param newestVersion of its objects, if it has {@code gaps}
    */
   record Origin(
       String clusterId,
@@ -37,9 +40,11 @@ final class ExportFormat {
       long index,
       long hash,
       long deletesKnownThrough,
-      boolean isLost) {
+      boolean isLost,
+      SkippedVersions gaps,
+      long newestVersion) {
     Origin(String clusterId, long historyId, long index) {
-      this(clusterId, historyId, index, 0, index, false);
+      this(clusterId, historyId, index, 0, index, false, SkippedVersions.UNKNOWN, 0);
     }
 
     Cursor cursor() {
@@ -47,14 +52,23 @@ final class ExportFormat {
     }
 
     Origin asLost() {
-      return new Origin(clusterId, historyId, index, hash, deletesKnownThrough, true);
+      return new Origin(
+          clusterId, historyId, index, hash, deletesKnownThrough, true, gaps, newestVersion);
     }
 
     /** Whether nothing shows that the two are of different logs. */
     boolean mayShareLogWith(Origin other) {
       return clusterId.equals(other.clusterId)
           && isLost == other.isLost
-          && (historyId == other.historyId || historyId == 0 || other.historyId == 0);
+          && (historyId == other.historyId || historyId == 0 || other.historyId == 0)
+          && descent(other) != Descent.OTHER_BRANCH;
+    }
+
+    /** Whether, of the two, the log at the higher index has had all the other's objects. */
+    Descent descent(Origin other) {
+      return index < other.index
+          ? other.descent(this)
+          : gaps.descentFrom(other.gaps, other.newestVersion);
     }
 
     boolean sharesLogWith(Origin other) {
@@ -64,7 +78,8 @@ final class ExportFormat {
 
   private ExportFormat() {}
 
-  static void writeStart(JsonGenerator out, BackupSource source, boolean hasNewData)
+  static void writeStart(
+      JsonGenerator out, BackupSource source, boolean hasNewData, long newestVersion)
       throws IOException {
     out.writeStartObject();
     out.writeStringField("format", NAME);
@@ -84,6 +99,11 @@ final class ExportFormat {
     if (source.deletesKnownThrough() != source.index()) {
       out.writeNumberField("deletesKnownThrough", source.deletesKnownThrough());
     }
+    SkippedVersions gaps = SkippedVersions.of(source.settings().get(SkippedVersions.SETTING));
+    if (!gaps.equals(SkippedVersions.UNKNOWN)) {
+      out.writeStringField("newestVersion", HexFormat.of().toHexDigits(newestVersion));
+      out.writeStringField("skippedVersions", gaps.text());
+    }
     endLine(out);
   }
 
@@ -100,13 +120,19 @@ final class ExportFormat {
 
   static Origin originOf(JsonNode start) throws IOException {
     long index = Math.max(0, start.path(start.has("hashIndex") ? "hashIndex" : "index").asLong());
+    SkippedVersions gaps = new SkippedVersions(start.path("skippedVersions").asText(""));
+    if (!gaps.isWellFormed()) {
+      throw new IOException("the export's skippedVersions is damaged");
+    }
     return new Origin(
         start.path("clusterId").asText(),
         hexOf(start, "historyId"),
         index,
         hexOf(start, "hash"),
         Math.clamp(start.path("deletesKnownThrough").asLong(index), 0, index),
-        false);
+        false,
+        gaps,
+        hexOf(start, "newestVersion"));
   }
 
   private static long hexOf(JsonNode start, String field) throws IOException {

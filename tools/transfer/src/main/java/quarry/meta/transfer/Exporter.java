@@ -70,6 +70,7 @@ public final class Exporter {
   private List<BucketObjects> page = new ArrayList<>();
   private int pageBytes;
   private boolean hasNewData;
+  private long newestVersion;
 
   private Exporter(ExportFile file, boolean gzip, PartSpool spool, @Nullable Session live) {
     this.spool = spool;
@@ -106,7 +107,7 @@ public final class Exporter {
       throws IOException {
     Path folder = target.toAbsolutePath().resolveSibling("");
     boolean gzip = TextFile.isGzipped(target);
-    int startBytes = start(source, gzip, false).length;
+    int startBytes = start(source, gzip, false, 0).length;
     return WholeFile.ORDINARY.make(
         target,
         mayReplace,
@@ -149,7 +150,7 @@ public final class Exporter {
         out ->
             ExportFormat.writeEnd(out, buckets.size() + objects, objects, source.loggedDigest()));
     drainTo(0);
-    file.finish(start(source, gzip, hasNewData));
+    file.finish(start(source, gzip, hasNewData, newestVersion));
     return new Result(source.index(), buckets.size(), objects);
   }
 
@@ -220,6 +221,9 @@ public final class Exporter {
 
   private void addWhole(BucketObjects run) throws IOException {
     hasNewData = hasNewData || NewData.isIn(run);
+    for (ObjectRecord object : run.getObjectsList()) {
+      newestVersion = Math.max(newestVersion, object.getVersion());
+    }
     page.add(run);
     pageBytes += run.getSerializedSize();
     if (pageBytes >= PAGE_BYTES) {
@@ -254,10 +258,13 @@ public final class Exporter {
     }
   }
 
-  /** It is not compressed, so that its length is the same for each version. */
-  private static byte[] start(BackupSource source, boolean gzip, boolean hasNewData) {
+  /** It is not compressed, so that its length is known before the objects are. */
+  private static byte[] start(
+      BackupSource source, boolean gzip, boolean hasNewData, long newestVersion) {
     return encode(
-        out -> ExportFormat.writeStart(out, source, hasNewData), gzip, Deflater.NO_COMPRESSION);
+        out -> ExportFormat.writeStart(out, source, hasNewData, newestVersion),
+        gzip,
+        Deflater.NO_COMPRESSION);
   }
 
   private static byte[] encode(Lines lines, boolean gzip, int level) {

@@ -11,6 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeSet;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ObjectRecord;
 
@@ -72,16 +74,25 @@ final class HeldBack {
   private record Chain(List<Change> changes, boolean hasCycle) {}
 
   private final List<Change> changes = new ArrayList<>();
+  private final Set<String> losingBlobs = new TreeSet<>();
   private long bytes;
 
   synchronized void add(Change change) {
     changes.add(change);
+    if (!change.before.isEmpty()) {
+      losingBlobs.add(change.bucket);
+    }
     change.before.forEach(blob -> bytes += ITEM_BYTES + blob.size());
     for (Row row : change.key.rows()) {
       ObjectRecord record = row.state().record();
       long items = 3L + record.getUserMetadataCount() + record.getPartListCount();
       bytes += items * ITEM_BYTES + record.getSerializedSize();
     }
+  }
+
+  /** The buckets in which any key so far was to lose a counted blob. */
+  synchronized List<String> bucketsLosingBlobs() {
+    return List.copyOf(losingBlobs);
   }
 
   synchronized boolean isEmpty() {

@@ -18,7 +18,7 @@ final class ImportCounts {
 
     Notice notice(String reason) {
       String more = rows == 1 ? "" : " (the first of " + rows + " such rows)";
-      return new Notice(first, NOT_IMPORTED + reason + more);
+      return new Notice(first, reason + more);
     }
   }
 
@@ -68,7 +68,17 @@ final class ImportCounts {
   /** For a reason that holds for a whole bucket. Its rows share one message. */
   void unsettledAlike(Place place, String reason) {
     unsettled++;
-    alike.merge(reason, new Alike(place, 1), Alike::plus);
+    alike.merge(NOT_IMPORTED + reason, new Alike(place, 1), Alike::plus);
+  }
+
+  /** Counts as unsettled too a row that was counted as written. */
+  void storedInDoubt(Place place, String reason) {
+    unsettled++;
+    alike.merge("imported, but " + reason, new Alike(place, 1), Alike::plus);
+  }
+
+  void takeBackOneWritten() {
+    written--;
   }
 
   void bad(Place place, String cause) {

@@ -239,10 +239,11 @@ final class ImportWriter {
     }
     return LargeObjects.batch(client, job.bucket, plan.ops)
         .handle(
-            (_, thrown) -> {
+            (receipt, thrown) -> {
               if (thrown != null) {
                 return recover(thrown, job, plan.pending, round + 1);
               }
+              plan.takers.forEach(row -> deletes.onTaken(job.bucket, row, receipt));
               counted.accept(plan.ifStored);
               return plan.unfinished.isEmpty()
                   ? CompletableFuture.<Void>completedFuture(null)

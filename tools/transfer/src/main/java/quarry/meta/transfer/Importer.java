@@ -88,7 +88,8 @@ public final class Importer {
     try (SortedInput input = new SortedInput(stateFolder)) {
       InputReader.read(
           inputs, options, observer, input, export -> OwnExports.place(export, client));
-      ImportReport report = store(client, input, start, stateFile, blobsKept).plus(input.dropped());
+      ImportReport report =
+          store(client.forImport(), input, start, stateFile, blobsKept).plus(input.dropped());
       Files.deleteIfExists(stateFile);
       return report;
     }

@@ -2,7 +2,7 @@ package quarry.meta.transfer;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,20 +12,15 @@ import org.jspecify.annotations.Nullable;
  * last, where their times need not: a put can give a time of its own, and a move keeps it.
  */
 final class LaterExports {
-  private record Log(String clusterId, long historyId, boolean isLost) {}
-
   private record Exported(ExportFormat.Origin origin, Row row) {}
 
-  private final Map<Log, Exported> latest = new HashMap<>();
+  private final Map<ExportFormat.Origin, Exported> exports = new LinkedHashMap<>();
 
   private LaterExports(List<Row> rows) {
     for (Row row : rows) {
       ExportFormat.Origin origin = row.export();
       if (origin != null) {
-        latest.merge(
-            new Log(origin.clusterId(), origin.historyId(), origin.isLost()),
-            new Exported(origin, row),
-            (kept, next) -> next.origin.index() > kept.origin.index() ? next : kept);
+        exports.putIfAbsent(origin, new Exported(origin, row));
       }
     }
   }
@@ -57,10 +52,12 @@ final class LaterExports {
   }
 
   private @Nullable Exported after(ExportFormat.Origin origin) {
-    return latest.values().stream()
+    return exports.values().stream()
         .filter(other -> other.origin.mayShareLogWith(origin))
         .filter(other -> other.origin.index() > origin.index())
-        .max(Comparator.comparing(other -> other.origin.sharesLogWith(origin)))
+        .max(
+            Comparator.comparing((Exported other) -> other.origin.sharesLogWith(origin))
+                .thenComparingLong(other -> other.origin.index()))
         .orElse(null);
   }
 }

@@ -45,6 +45,9 @@ final class Plan {
   /** Those of them that need a second write, and are planned again after this one. */
   final List<KeyRows> unfinished = new ArrayList<>();
 
+  /** The rows that take free keys. */
+  final List<Row> takers = new ArrayList<>();
+
   /** The rows of keys that need no write. They are done with, whatever becomes of the others. */
   final ImportCounts settled = new ImportCounts();
 
@@ -147,6 +150,7 @@ final class Plan {
     } else if (!winner.state().deleted() && deletes.vetoOfFreeKeys != null) {
       leave(settlement).unsettledAlike(winner.row().place(), deletes.vetoOfFreeKeys);
     } else if (!winner.state().deleted()) {
+      takers.add(winner.row());
       PutOp put = put(winner).ifAbsent();
       boolean isGuarded =
           isMigrating()

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.files.Parallel;
+import quarry.meta.namespace.state.SkippedVersions.Descent;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.sort.StableSort;
@@ -176,9 +177,25 @@ final class SortedInput implements Closeable {
       rows.forEach(
           row -> bucket(row.name).addRow(row.place, row.createdMs, row.config, row.export));
     }
+    buckets.values().stream().map(bucket -> bucket.exports).distinct().forEach(this::requireOrder);
     buckets.values().forEach(bucket -> bucket.exports.removeAll(outdated));
     buckets.values().removeIf(bucket -> bucket.exports.isEmpty() && !bucket.namedElsewhere);
     bucketRowsByFile.clear();
+  }
+
+  /** Refuses a bucket's exports if nothing shows whether one of them outdates another. */
+  private void requireOrder(Set<ExportFormat.Origin> exports) {
+    Set<ExportFormat.Origin> rivals = new HashSet<>(exports);
+    rivals.addAll(wholeExports);
+    for (ExportFormat.Origin export : exports) {
+      for (ExportFormat.Origin other : rivals) {
+        if (export.sharesLogWith(other) && export.descent(other) == Descent.FORGOTTEN) {
+          throw new IllegalArgumentException(
+              "Too many elections lie between the exports at index %s and %s to show that the cluster never went back to old disks; name only the one that you want"
+                  .formatted(export.index(), other.index()));
+        }
+      }
+    }
   }
 
   /** The rows that were left out as they were read. */

@@ -28,6 +28,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /** From files to the puts that would be stored. */
@@ -409,6 +410,15 @@ class ReadingTest {
         """;
     assertThat(read("k.csv", text.getBytes(UTF_8))).containsExactly("logs|NULL|1|e||0");
     assertThat(notices).hasSize(8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-guesses-facts-about-files.md",
+      withExceptions = AssertionError.class)
+  void aLineOfTotalsInAnyWordsIsNotStored() throws IOException {
+    String text = "bucket,key,size\nlogs,a,1\nlogs,b,2\nlogs,Razem,3\n";
+    assertThat(read("k.csv", text.getBytes(UTF_8))).hasSize(2);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package quarry.meta.namespace.codec;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Lays out the rows that say which buckets share blobs, and how many holders each blob has. */
@@ -13,6 +14,18 @@ public final class BlobRows {
 
   public static byte[] mark() {
     return new byte[] {1};
+  }
+
+  /**
+   * The mark of a bucket whose {@linkplain PartRows.Removal#ofDeferred deferred} blobs must wait.
+   * Release 0.4.0 takes it for the plain one.
+   */
+  public static byte[] deferringMark() {
+    return new byte[] {2};
+  }
+
+  public static boolean isDeferring(byte @Nullable [] mark) {
+    return Arrays.equals(mark, deferringMark());
   }
 
   public static RowKey countKey(ByteString location) {

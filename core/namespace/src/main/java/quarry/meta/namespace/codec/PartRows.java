@@ -54,6 +54,18 @@ public final class PartRows {
       return new Removal(1, BitSet.valueOf(new long[] {1L << WITHHELD})).encode();
     }
 
+    /**
+     * Returns the removal of parts whose blobs an import may yet name. It starts below the first
+     * part, which means nothing to release 0.4.0.
+     */
+    public static byte[] ofDeferred() {
+      return new Removal(0, new BitSet()).encode();
+    }
+
+    public static boolean isDeferred(byte[] value) {
+      return decode(value).from == 0;
+    }
+
     public static boolean isWithheld(byte[] value) {
       return decode(value).kept.get(WITHHELD);
     }

@@ -5,8 +5,10 @@ import java.util.List;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.state.ListingTimes;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.ReadTombstones;
@@ -34,6 +36,11 @@ record TombstonesRead(ReadTombstones asked) implements Read {
       for (byte[] value : rows.getAll(keys)) {
         found.addTombstones(TombstoneRows.decode(value));
       }
+    }
+    int mark = asked.getKeysList().indexOf(ListingMark.KEY_BYTES);
+    long restoredMs = ListingTimes.beforeRestoreMs(context.view().settings(), bucket);
+    if (mark >= 0 && found.getTombstones(mark).getTimeMs() < restoredMs) {
+      found.getTombstonesBuilder(mark).setTimeMs(restoredMs);
     }
     return Replies.ok(context.index(), found.build());
   }

@@ -26,6 +26,9 @@ public final class RemovedBuckets {
   /** The setting that holds {@link #sinceMs}. */
   public static final String SINCE = PREFIX + "since";
 
+  /** Exists from the first entry that records the delete of an absent key. */
+  public static final String ABSENT_DELETES = PREFIX + "absent-deletes";
+
   private static final String SHARED = PREFIX + "shared/";
 
   private RemovedBuckets() {}
@@ -89,6 +92,15 @@ public final class RemovedBuckets {
     return settings.with(blockName(filter, hash), ByteString.copyFrom(block.toByteArray()));
   }
 
+  /** Returns the name of the setting, among a few with this prefix, that covers the bucket. */
+  static String blockName(String prefix, ByteString bucket) {
+    return blockName(prefix, hashOf(bucket));
+  }
+
+  private static String blockName(String filter, long hash) {
+    return filter + (hash >>> (Long.SIZE - BLOCK_NUMBER_BITS));
+  }
+
   private static long hashOf(ByteString bucket) {
     return RowKey.hash(bucket.toByteArray(), bucket.size());
   }
@@ -96,10 +108,6 @@ public final class RemovedBuckets {
   private static BitSet block(String filter, Settings settings, long hash) {
     ByteString stored = settings.get(blockName(filter, hash));
     return stored == null ? new BitSet() : BitSet.valueOf(stored.toByteArray());
-  }
-
-  private static String blockName(String filter, long hash) {
-    return filter + (hash >>> (Long.SIZE - BLOCK_NUMBER_BITS));
   }
 
   private static IntStream bitsOf(long hash) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
@@ -21,6 +22,7 @@ import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.write.WithheldBlobs.Verdict;
 import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.Request;
 
 /**
  * Works out what one write does to shared blobs and parts. It goes by the rows that the write
@@ -40,6 +42,8 @@ final class BlobCounts {
   private final List<Effect> changes;
   private final boolean isByTenant;
   private final WithheldBlobs withheld;
+  private final DeferredFrees deferral;
+  private final BucketAccounts accounts;
   private final Map<ByteString, Tally> locations = new LinkedHashMap<>();
   private final Map<Long, Tally> partSets = new LinkedHashMap<>();
 
@@ -50,21 +54,29 @@ final class BlobCounts {
   /** The locations that cannot be announced yet, by the change that would have done so. */
   private final Map<Integer, List<ByteString>> unproven = new LinkedHashMap<>();
 
+  /** The same for those that wait for the end of a migration. */
+  private final Map<Integer, List<ByteString>> deferred = new LinkedHashMap<>();
+
   private int withheldBytes;
 
   /** The accounts must have admitted the changes. */
   BlobCounts(
-      List<Effect> changes, BucketAccounts accounts, boolean isByTenant, WithheldBlobs withheld) {
+      List<Effect> changes, BucketAccounts accounts, Request request, WithheldBlobs withheld) {
     this.changes = List.copyOf(changes);
-    this.isByTenant = isByTenant;
+    this.accounts = accounts;
+    this.isByTenant = request.getCallerBucketsCount() > 0;
+    this.deferral = new DeferredFrees(request);
     this.withheld = withheld;
-    tally(accounts);
+    tally();
   }
 
   /** Adds the new counts to the transaction. The other rows are read in the same round. */
   void count(Transaction txn, List<RowKey> otherRows) {
     write(txn, otherRows);
-    unproven.forEach((change, blobs) -> withhold(change, blobs, txn));
+    unproven.forEach(
+        (change, blobs) -> withhold(change, blobs, PartRows.Removal.ofWithheld(), txn));
+    deferred.forEach(
+        (change, blobs) -> withhold(change, blobs, PartRows.Removal.ofDeferred(), txn));
   }
 
   boolean gainsHolders(ByteString location) {
@@ -107,7 +119,7 @@ final class BlobCounts {
     return shared.nextSetBit(0);
   }
 
-  private void tally(BucketAccounts accounts) {
+  private void tally() {
     Set<ByteString> newlyMarked =
         changes.stream()
             .map(Effect::key)
@@ -160,6 +172,11 @@ final class BlobCounts {
             rows.add(removalOf(id, tally.lastDrop));
           }
         });
+    Stream.concat(locations.values().stream(), partSets.values().stream())
+        .filter(tally -> tally.gained < 0)
+        .map(this::droppedFrom)
+        .distinct()
+        .forEach(bucket -> rows.addAll(DeferredFrees.rows(bucket)));
     rows.addAll(otherRows);
     txn.load(rows);
     locations.forEach((location, tally) -> writeCount(location, tally, txn));
@@ -174,6 +191,9 @@ final class BlobCounts {
     boolean isFromTenant = count == null ? isByTenant : BlobRows.isFromTenant(count);
     if (holders > 0) {
       txn.put(row, BlobRows.encodeCount(holders, isFromTenant));
+    } else if (holders == 0 && deferral.defer(droppedFrom(tally), txn)) {
+      txn.put(row, BlobRows.encodeCount(1, isFromTenant || isByTenant));
+      deferred.computeIfAbsent(announcer(tally.lastDrop), _ -> new ArrayList<>()).add(location);
     } else if (holders == 0) {
       // A count that release 0.4.0 wrote does not say who brought the location.
       Verdict verdict = isFromTenant || isByTenant ? withheld.verdictOn(location) : Verdict.FREE;
@@ -198,7 +218,7 @@ final class BlobCounts {
    * Keeps the blobs in parts of no object, which are announced as they are removed. That happens
    * under the change's key, since a collector may follow only a prefix.
    */
-  private void withhold(int change, List<ByteString> blobs, Transaction txn) {
+  private void withhold(int change, List<ByteString> blobs, byte[] removal, Transaction txn) {
     long id = txn.newVersion();
     int number = 0;
     for (ByteString location : blobs) {
@@ -208,7 +228,7 @@ final class BlobCounts {
       txn.insert(row, part);
       withheldBytes += row.bytes().length + part.length;
     }
-    txn.insert(removalOf(id, change), PartRows.Removal.ofWithheld());
+    txn.insert(removalOf(id, change), removal);
   }
 
   private void writePartSet(long id, Tally tally, Transaction txn) {
@@ -220,8 +240,17 @@ final class BlobCounts {
       txn.put(row, new PartRows.PartSet(holders, parts.used()).encode());
     } else if (holders == 0) {
       txn.delete(row);
-      txn.put(removalOf(id, tally.lastDrop), PartRows.Removal.ofAll());
+      boolean waits =
+          accounts.of(changes.get(tally.lastDrop).key()).countsBlobs
+              && deferral.defer(droppedFrom(tally), txn);
+      txn.put(
+          removalOf(id, tally.lastDrop),
+          waits ? PartRows.Removal.ofDeferred() : PartRows.Removal.ofAll());
     }
+  }
+
+  private ByteString droppedFrom(Tally tally) {
+    return Keys.bucketOf(changes.get(announcer(tally.lastDrop)).key().bytes());
   }
 
   private RowKey removalOf(long id, int change) {

@@ -91,7 +91,7 @@ final class BufferedTransaction implements Transaction {
     if (!footprint.mayShareBlobs()) {
       return;
     }
-    blobs = new BlobCounts(changes, accounts, request.getCallerBucketsCount() > 0, withheld);
+    blobs = new BlobCounts(changes, accounts, request, withheld);
     SplitMoves splitMoves = new SplitMoves(request, changes, blobs);
     blobs.count(this, splitMoves.rows(this));
     splitMoves.check(this);

@@ -64,6 +64,7 @@ public final class Epoch {
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.survey = new ClassSurvey(state, settings, totals.objects(), host, this::submit);
     RemovalHorizon removals = new RemovalHorizon(host, settings, start.totals());
+    VersionGaps.Recorder gap = new VersionGaps.Recorder(host, settings, start.totals(), totals);
     UncountedChanges uncounted = new UncountedChanges();
     this.accounts = new BucketAccounts(host, state, limits, pending, uncounted);
     this.drafts =
@@ -79,6 +80,7 @@ public final class Epoch {
               survey.startEntry(draft);
               answers.startEntry(draft);
               removals.startEntry(draft);
+              gap.startEntry(draft);
             },
             accounts::closeEntry);
     this.usageSurvey = new UsageSurvey(state, host, drafts, accounts, uncounted, this::submit);

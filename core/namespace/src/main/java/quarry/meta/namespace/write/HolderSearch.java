@@ -53,7 +53,7 @@ final class HolderSearch {
     return found;
   }
 
-  static boolean isWithheld(StoreCursor removal) {
+  private static boolean isWithheld(StoreCursor removal) {
     return PartRows.Removal.isWithheld(valueOf(removal));
   }
 

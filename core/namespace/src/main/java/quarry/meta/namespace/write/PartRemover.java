@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.PartRows;
@@ -16,8 +16,6 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.namespace.state.NamespaceView;
-import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -35,8 +33,7 @@ final class PartRemover {
   /** Further removals are found again in the store. */
   private static final int MAX_KNOWN = 4096;
 
-  private final AppliedState state;
-  private final PipelineHost host;
+  private final RemovalSearch search;
   private final WithheldBlobs withheld;
   private final Consumer<PendingWrite> pipeline;
 
@@ -45,41 +42,41 @@ final class PartRemover {
 
   private final Set<RowKey> running = new HashSet<>();
 
-  /**
-   * The store has removals that are not known here, once it has this payload. -1 if it has none.
-   */
-  private long unknownAt;
-
-  private boolean isSearching;
+  /** Those that the search has found and that have had no step. It goes on when there are none. */
+  private final Set<RowKey> found = new HashSet<>();
 
   PartRemover(
       AppliedState state,
       PipelineHost host,
       WithheldBlobs withheld,
       Consumer<PendingWrite> pipeline) {
-    this.state = state;
-    this.host = host;
+    this.search = new RemovalSearch(state, host);
     this.withheld = withheld;
     this.pipeline = pipeline;
     boolean mayHaveAny =
         Feature.UPLOADS.isOnAt(host.formatLevel())
             && state.views().position().totals().digest() != 0;
-    unknownAt = mayHaveAny ? 0 : -1;
+    if (mayHaveAny) {
+      search.wantPassAt(0);
+    }
   }
 
   /** Must see every effect that is decided. */
   void onDecided(Effect effect, Draft draft) {
     byte[] after = effect.after();
-    if (effect.key().kind() != RowKind.PART_REMOVAL) {
+    if (effect.key().kind() == RowKind.OBJECT_MODEL_MARK && BlobRows.isDeferring(effect.before())) {
+      search.wantPassAt(draft.number());
+    } else if (effect.key().kind() != RowKind.PART_REMOVAL) {
       return;
-    } else if (after == null) {
+    } else if (after == null || PartRows.Removal.isDeferred(after)) {
       due.remove(effect.key());
+      found.remove(effect.key());
     } else if (effect.before() == null && PartRows.Removal.isWithheld(after)) {
       withheld.onWithheld();
     } else if (due.size() < MAX_KNOWN) {
       due.add(effect.key());
     } else {
-      unknownAt = draft.number();
+      search.wantPassAt(draft.number());
     }
   }
 
@@ -91,46 +88,22 @@ final class PartRemover {
           .limit((long) STEPS_AT_ONCE - running.size())
           .toList()
           .forEach(this::submit);
-    } else if (unknownAt >= 0
-        && !isSearching
-        && state.views().position().totals().payloads() >= unknownAt) {
-      unknownAt = -1;
-      isSearching = true;
-      host.runScan(this::search);
+    }
+    if (found.isEmpty()) {
+      search.poll(this::onFound);
     }
   }
 
-  /** On a reading thread. */
-  private void search() {
-    List<RowKey> found = new ArrayList<>();
-    boolean hasWithheld = false;
-    try (NamespaceView view = state.views().acquire()) {
-      if (view == null) {
-        return;
-      }
-      try (StoreCursor rows =
-          view.rows().cursor(RowKind.PART_REMOVAL.first(), RowKind.PART_REMOVAL.end())) {
-        while (found.size() < MAX_KNOWN && rows.next()) {
-          if (HolderSearch.isWithheld(rows)) {
-            hasWithheld = true;
-          } else {
-            found.add(new RowKey(rows.copyKey()));
-          }
-        }
-      }
+  private void onFound(RemovalSearch.Found step) {
+    if (step.hasWithheld()) {
+      withheld.onWithheld();
     }
-    if (hasWithheld) {
-      host.runOnPipeline(withheld::onWithheld);
-    }
-    host.runOnPipeline(
-        () -> {
-          due.addAll(found);
-          unknownAt = found.size() == MAX_KNOWN ? Math.max(0, unknownAt) : unknownAt;
-          isSearching = false;
-        });
+    found.addAll(step.ready());
+    due.addAll(step.ready());
   }
 
   private void submit(RowKey removal) {
+    found.remove(removal);
     due.remove(removal);
     running.add(removal);
     pipeline.accept(
@@ -146,8 +119,11 @@ final class PartRemover {
   }
 
   private static Outcome step(RowKey row, Transaction txn) {
+    txn.load(List.of(row, RemovalSearch.markOf(row)));
     byte[] stored = txn.get(row);
-    if (stored != null) {
+    if (stored != null
+        && !(PartRows.Removal.isDeferred(stored)
+            && BlobRows.isDeferring(txn.get(RemovalSearch.markOf(row))))) {
       PartRows.Removal removal = PartRows.Removal.decode(stored);
       long id = UploadRows.idOf(row.bytes());
       NavigableMap<RowKey, byte[]> parts =

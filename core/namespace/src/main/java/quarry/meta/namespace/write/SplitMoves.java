@@ -24,11 +24,13 @@ import quarry.meta.protocol.wire.Request;
 final class SplitMoves {
   private static final byte[] NO_DETAIL = {1};
 
+  private record Taken(ByteString location, ByteString key) {}
+
   private final Request request;
   private final BlobCounts blobs;
 
-  /** The records that the write puts with counted locations, and what would forbid each. */
-  private final Map<RecentFact, ObjectRecord> taken = new LinkedHashMap<>();
+  /** The keys to which the write gives counted locations, and what would forbid each. */
+  private final Map<RecentFact, Taken> taken = new LinkedHashMap<>();
 
   /** The same for the objects made of parts that it drops. */
   private final Map<ObjectRecord, RecentFact> dropped = new LinkedHashMap<>();
@@ -40,11 +42,13 @@ final class SplitMoves {
     this.request = request;
     this.blobs = blobs;
     // With --blobs-kept the operator vouches for freed blobs, as when a delete is undone.
-    for (ObjectRecord record : Writes.putByNoImport(request.getWrite())) {
-      if (blobs.gainsHolders(record.getLocation())) {
-        taken.put(RecentFact.freed(record.getLocation()), record);
-      }
-    }
+    Writes.unvouchedLocations(request)
+        .forEach(
+            (location, key) -> {
+              if (blobs.gainsHolders(location)) {
+                taken.put(RecentFact.freed(location), new Taken(location, key));
+              }
+            });
     changes.stream().filter(change -> change.key().kind() == RowKind.OBJECT).forEach(this::add);
   }
 
@@ -84,12 +88,12 @@ final class SplitMoves {
   }
 
   private void refuseFreedBlobs(Transaction txn) throws WriteRefusal {
-    for (Map.Entry<RecentFact, ObjectRecord> put : taken.entrySet()) {
-      if (blobs.hadNoHolder(put.getValue().getLocation()) && put.getKey().recall(txn) != null) {
+    for (Map.Entry<RecentFact, Taken> put : taken.entrySet()) {
+      if (blobs.hadNoHolder(put.getValue().location) && put.getKey().recall(txn) != null) {
         throw new WriteRefusal(
             ErrorCode.INVALID_ARGUMENT,
             "the location of %s has been announced as free; store the data under a new location, and use copy for a second record"
-                .formatted(Texts.quote(put.getValue().getKey().toStringUtf8())));
+                .formatted(Texts.quote(put.getValue().key.toStringUtf8())));
       }
     }
   }

@@ -1,7 +1,11 @@
 package quarry.meta.namespace.write;
 
+import com.google.protobuf.ByteString;
 import java.util.function.LongSupplier;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.state.Settings;
+import quarry.meta.namespace.state.SkippedVersions;
+import quarry.meta.protocol.Feature;
 
 /**
  * How many versions a new leader skips. It cannot tell whether another log once went on from the
@@ -34,6 +38,33 @@ final class VersionGaps {
     boolean isNewLog = last.payloads() == 0 && last.serial() == 0;
     long serial = isNewLog ? firstVersion : last.serial() + gap(last, nowMs, random);
     return new Totals(last.payloads(), last.timeMs(), serial, last.objects(), last.digest());
+  }
+
+  /** Logs a leader's gap, in its first entry of format level 3. */
+  static final class Recorder {
+    private final PipelineHost host;
+    private final LeaderSettings settings;
+    private final long lastUsed;
+    private final long lastSkipped;
+    private boolean isLogged;
+
+    Recorder(PipelineHost host, LeaderSettings settings, Totals last, Totals skipped) {
+      this.host = host;
+      this.settings = settings;
+      this.lastUsed = last.serial();
+      this.lastSkipped = skipped.serial();
+    }
+
+    void startEntry(Draft draft) {
+      if (!isLogged && Feature.DELETE_TRACKING.isOnAt(host.formatLevel())) {
+        isLogged = true;
+        Settings decided = settings.decided();
+        SkippedVersions gaps =
+            SkippedVersions.of(decided.get(SkippedVersions.SETTING)).plus(lastUsed, lastSkipped);
+        settings.set(
+            decided.with(SkippedVersions.SETTING, ByteString.copyFromUtf8(gaps.text())), draft);
+      }
+    }
   }
 
   private static long gap(Totals last, long nowMs, LongSupplier random) {

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ClosePin;
@@ -15,6 +16,7 @@ import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.ResetTime;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteSource;
 
 /** The operations under {@code /v1/}, and how each one's fields become a native request. */
 final class Operations {
@@ -83,6 +85,9 @@ final class Operations {
       operation.accept(in, request);
       if (WriteRequests.mayNotKnowAttributes(in, request.getWriteOrBuilder())) {
         request.setCallerAge(CallerAge.MAY_NOT_KNOW_ATTRIBUTES);
+      }
+      if (Writes.looksLikeImport(request.getWrite())) {
+        request.setWriteSource(WriteSource.FROM_CLIENT);
       }
       if (!request.hasAdmin() && !request.hasReadChanges()) {
         SessionField.read(in, request);

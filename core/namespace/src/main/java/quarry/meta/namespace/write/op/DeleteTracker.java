@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.TombstoneRows;
+import quarry.meta.namespace.state.ListingTimes;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
@@ -70,6 +71,10 @@ final class DeleteTracker {
   void onAbsentKeyDeleted(Transaction txn, ByteString key) {
     if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel())) {
       txn.delete(TombstoneRows.absentDeleteKey(bucket, key));
+      if (txn.settings().get(RemovedBuckets.ABSENT_DELETES) == null) {
+        txn.setSettings(
+            txn.settings().with(RemovedBuckets.ABSENT_DELETES, ByteString.copyFromUtf8("1")));
+      }
     }
   }
 
@@ -81,6 +86,8 @@ final class DeleteTracker {
   /** Raises that mark, which says nothing of deletes. */
   void onListed(Transaction txn, long version, long timeMs) {
     if (tombstone(txn, ListingMark.KEY_BYTES).getTimeMs() < timeMs) {
+      // Other buckets share the setting, so a time in the future must not reach it.
+      txn.setSettings(ListingTimes.with(txn.settings(), bucket, Math.min(timeMs, txn.timeMs())));
       putTombstone(
           txn,
           ListingMark.KEY_BYTES,

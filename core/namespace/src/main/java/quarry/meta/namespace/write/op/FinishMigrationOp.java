@@ -3,9 +3,11 @@ package quarry.meta.namespace.write.op;
 import com.google.protobuf.ByteString;
 import java.util.NavigableSet;
 import java.util.function.Predicate;
+import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.TombstoneRows;
+import quarry.meta.namespace.write.DeferredFrees;
 import quarry.meta.namespace.write.KeyRange;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
@@ -34,6 +36,7 @@ final class FinishMigrationOp implements WriteOp {
   @Override
   public void declare(ReadSet reads) {
     deletes.declare(reads);
+    reads.unlocked(BlobRows.markKey(bucket));
   }
 
   @Override
@@ -41,6 +44,7 @@ final class FinishMigrationOp implements WriteOp {
     NavigableSet<RowKey> found = txn.range(tombstones, Limits.BATCH_KEYS).navigableKeySet();
     // In every step, since another migration may have begun after the first.
     deletes.finish(txn);
+    DeferredFrees.release(bucket, txn);
     found.stream().filter(Predicate.not(deletes.listingMark()::equals)).forEach(txn::delete);
     long resumeAt =
         found.size() < Limits.BATCH_KEYS
