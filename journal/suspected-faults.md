@@ -51,13 +51,13 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kL8, kJ17 | An abandoned pipelined write overwrites a later one | fixed | [Its entry](bugs/abandoned-put-overwrites-later-write.md), `PipelinedWritesTest.aPipelinedWriteIsAsOldAsItsRequest`. A wait in the caller's own socket falls under the row above |
 | kL21 | A Java write that ended as unknown overwrites a later one | fixed | [Its entry](bugs/abandoned-native-write-overwrites-a-later-one.md) |
 | kL20, kJ18 | Below format level 3, an HTTP retry is a new write | narrowed | An `Idempotency-Key` [is refused there](bugs/idempotency-key-is-ignored-before-the-upgrade.md). An SDK's retry [is still made twice](bugs/s3-retry-is-made-twice.md) |
-| kL20, kJ18 | An HTTP retry is a new write after 15 to 30 minutes, or after a restore | open † | No fix: [its entry](bugs/sdk-retry-is-a-new-write.md). [The manual](../docs/concepts/retries.md#retries-over-http) states it |
+| kL20, kJ18 | An HTTP retry is a new write after 15 to 30 minutes, or after a restore | narrowed | After a restore an SDK's retry destroys no object. Expiry has no fix: [its entry](bugs/sdk-retry-is-a-new-write.md). [The manual](../docs/concepts/retries.md#retries-over-http) states it |
 | kL20, http | Some SDKs send no invocation id, so each retry is a new write | open † | Seen with s5cmd 2.3, and with [AWS's JavaScript SDK 2](../testing/cases/clients/FINDS.md#seen-once-with-no-script). The manual names no such SDK |
 | kL16 | Without TLS, a client or mirror takes another cluster at a reused seed for its own | narrowed | [Its entry](bugs/write-reaches-another-cluster.md), `SeedComparisonTest` |
 | kJ23, kT3 | An old cluster runs on among the seeds of its restored one, and a new client keeps to it | not tried | Without TLS, seeds of two clusters [are now refused](bugs/write-reaches-another-cluster.md). Two histories under one cluster id were not run |
 | kL22 | Versions repeat in a cluster that is made again, so a stale `ifVersion` matches | fixed | [Its entry](bugs/write-reaches-another-cluster.md), `ClusterMadeAgainTest` |
 | kL22 | Versions repeat after disks and clocks both go back, or under a leader of 0.3.0 | open † | No fix: [its entry](bugs/versions-repeat-after-old-disks.md) |
-| kW9 | A delayed administrative request over JSON undoes a later one | open | [Its entry](bugs/delayed-admin-request-undoes-a-later-one.md) |
+| kW9 | A delayed administrative request over JSON undoes a later one | open | [No node can tell it from a new one](bugs/delayed-admin-request-undoes-a-later-one.md#why-no-node-can-fix-the-rest) |
 | kW10, kJ21 | After old disks, a reader with a bare index goes on in the other log | assumption | [Its entry](bugs/bare-index-goes-on-in-another-log.md) |
 | kW11, kJ22 | A frozen machine gives a bounded-stale answer past its bound | assumption | [Its entry](bugs/frozen-machine-answers-past-its-bound.md) |
 | kJ24 | A JSON session goes back after an error | fixed | [Its entry](bugs/json-error-drops-the-session.md) |

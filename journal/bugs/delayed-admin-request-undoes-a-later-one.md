@@ -52,3 +52,17 @@ One more round trip for each operator's request. Requests that are made together
 - No node can tell a JSON request that was held on its way to it from a new one, unless it has `x-quarry-deadline`.
   `DelayedAdminTest.aJsonRequestWithNoDeadlineThatWasHeldOnTheWayIsRefused` is expected to fail.
 - A node learns that a JSON caller has gone only from its close. If that is lost on the way, or a proxy keeps its own connection open, the node goes on trying for the request's 5 s.
+
+## Why no node can fix the rest
+
+Take two runs. In one, an operator sends `remove`, a proxy holds it, and the operator gives up and sends `add`. Then the proxy connects and delivers `remove`. In the other, the operator sends `add`, and then `remove` through that proxy.
+Every node sees the same connections and bytes at the same times. The second `remove` must be carried out, so the first is too.
+
+A lost close is alike. The node sees exactly what it would if one operator still waited while another made a request, and then either order is right.
+
+| Rejected | Why |
+|---|---|
+| Refusing a request with no deadline or pass | It would work, but every call that follows 0.4.0's manual would fail. These operations are served only on a local cluster without credentials |
+| Counting a request's age from its connection's start | A proxy connects late, and a pool connects early |
+| Refusing an opposite request for some seconds | A delay has no bound, and a script that adds and then removes would fail |
+| Ending a request once another has overtaken it | It covers only the lost close, and fails requests that are made together, such as adding several classes |

@@ -3,7 +3,7 @@
 - **Kind:** lost data
 - **State:** narrowed
 - **Found by:** a model-run reading of the journal and the manual's caveats
-- **Cases:** none
+- **Cases:** testing/cases/retries/retry-after-a-restore-removes-a-later-put
 
 ## How it showed
 
@@ -27,6 +27,26 @@ Taking an equal etag for the first attempt would give a lock to two callers that
 `AwsSdkTest.aConditionalPutWhoseFirstAnswerIsLostIsCalledUnknownAndNotRefused` shows that the 412 is gone. `HiddenRetriesTest` uses the SDK and JSON on running nodes, and kills the leader.
 `RememberedAnswersTest` covers races, expiry and full disks. The simulator's `RetriedWrite` sends overlapping attempts under its faults.
 
+## After a restore, or a raised level
+
+A restored cluster has the effects of recent calls, but not their answers. So has one that has just reached format level 3.
+For 15 minutes of its log's time, an attempt that an SDK numbers as a retry, and whose id is unknown, now gets 504 if it would remove an object or replace it with other data. That 504 is remembered, so a late original changes nothing either.
+`LostAnswersTest` shows this.
+
+**Cost.** In those 15 minutes such a call fails even if its first attempt only got 503. A new call succeeds. A bulk load counts as a restore.
+
+| Rejected | Why |
+|---|---|
+| 504 for every unknown retry in that time | Puts of new keys would fail too, and they destroy nothing |
+| Judging by the displaced record's time | Imports bring their own times |
+| Carrying answers in backups and archives | It would also cover `Idempotency-Key`, and was not built. Listeners serve both and store no answers, and the change stream has none |
+
 ## What remains
 
-An attempt is a new write if it has no id, comes after the answer has expired, or reaches a cluster that was restored in between.
+- After a restore, a retry is still a new write if it has an `Idempotency-Key` or no attempt number, or if a proxy resent the first attempt. None of these says that it is a retry. An SDK's retried put can also bring back a deleted key, or fail its own condition.
+- **After expiry, no fix exists in bounded space.** A new call's key is any string that was not used before, and the request has no time of its first attempt: an SDK signs each attempt afresh.
+  If two sets of used keys leave the same state, some key is in only one, and must be applied after one history and not after the other. So the state would have to grow with every call, for ever.
+  A filter of fixed size fills up, and then refuses new calls. Refusing every unknown `attempt=2` would fail each call that met a restart. Keys that hold their own time would work, but callers do not send them.
+- An attempt with no id has the same bytes as a new call.
+
+`LostAnswersTest` has a test that is expected to fail for a chosen key after a restore, and one for expiry.

@@ -11,9 +11,9 @@ public final class Replies {
   public static final Reply AMBIGUOUS_RETRY =
       error(
               ErrorCode.OUTCOME_UNKNOWN,
-              "an equal write with this amz-sdk-invocation-id came before, from this call or from"
-                  + " another process; this attempt changed nothing, so read the key to see what it"
-                  + " holds")
+              "an equal write with this amz-sdk-invocation-id may have come before, from this call"
+                  + " or from another process; this attempt changed nothing, so read the key to see"
+                  + " what it holds")
           .toBuilder()
           .setCause(Cause.REPEATED)
           .build();

@@ -18,6 +18,9 @@ public record AnswerClock(long steps, long emptyFrom) {
   /** A generation lasts as long as an S3 signature does: 15 minutes. */
   private static final int STEPS_PER_GENERATION = 30;
 
+  /** Every answer is kept for at least this long. */
+  public static final Duration KEPT = STEP.multipliedBy(STEPS_PER_GENERATION);
+
   static final int LIVE_GENERATIONS = 2;
 
   private static final String SETTING = "answer-clock";

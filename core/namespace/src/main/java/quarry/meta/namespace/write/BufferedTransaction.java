@@ -125,6 +125,13 @@ final class BufferedTransaction implements Transaction {
     return true;
   }
 
+  /** Whether it would remove an object, or replace one with other data. */
+  boolean destroysObject() {
+    return !onlyRepeats()
+        && changes.stream()
+            .anyMatch(change -> change.before() != null && change.key().kind() == RowKind.OBJECT);
+  }
+
   /**
    * Returns the positions of the changes whose old records have bodies, which the log leaves out.
    */

@@ -173,6 +173,14 @@ final class Decider {
     Request request = attempt.request;
     WriteId id = request.getWriteId();
     Decision decision = judge(attempt);
+    AnswerRead read = attempt.answerRead;
+    if (read != null
+        && decision.succeeds()
+        && answers.mayHaveLostAnswer(request.getIdempotency(), drafts.open())
+        && decision.txn().destroysObject()) {
+      answers.rememberUnknown(read, request.getIdempotency(), drafts.open());
+      return WriteReplies.of(AMBIGUOUS_RETRY);
+    }
     requireResources(attempt, decision);
     BufferedTransaction txn = decision.txn();
     Outcome outcome = decision.outcome();

@@ -12,6 +12,7 @@ import quarry.meta.namespace.codec.RememberedAnswer;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.LoggedOutcome;
+import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.state.StoredAnswers.Earlier;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -101,6 +102,26 @@ final class LeaderAnswers {
       requireRoom();
       note(read, key, draft);
     }
+  }
+
+  /**
+   * Whether this is an SDK's retry whose first attempt may have come before the cluster began to
+   * keep answers, at a restore or at format level 3. It began to record removed buckets then too.
+   */
+  boolean mayHaveLostAnswer(Idempotency key, Draft draft) {
+    if (key.getAttempt() != SdkAttempt.LATER_ATTEMPT) {
+      return false;
+    }
+    long sinceMs = RemovedBuckets.sinceMs(settings.decided()).orElse(0);
+    long ageMs = draft.timeMs() - sinceMs;
+    return sinceMs != 0 && ageMs >= 0 && ageMs < AnswerClock.KEPT.toMillis();
+  }
+
+  /** Keeps every later attempt under this id from taking effect. */
+  void rememberUnknown(AnswerRead read, Idempotency key, Draft draft) throws WriteRefusal {
+    requireRoom();
+    remember(read, key, new LoggedOutcome(0, NO_OUTCOME, 0), draft);
+    note(read, key, draft);
   }
 
   /** For a write that frees no room for its answer. */
