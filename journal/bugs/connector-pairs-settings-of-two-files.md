@@ -1,7 +1,7 @@
 # The connector pairs Spark's seeds with a bucket's endpoint in Hadoop's file
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/callers/hadoops-bucket-endpoint-is-paired-with-sparks-seeds
 
@@ -14,6 +14,10 @@ A job read from the other store, which had three files, and listed Quarry's one 
 
 `Settings.endpointOfSeeds` lays Spark's file over Hadoop's, and then prefers the bucket's endpoint, whichever file it came from. [The opposite pairing](connector-answers-for-another-store.md) is fixed.
 
-## What remains
+## Fix
 
-No fix has been tried. An endpoint in the file that has the seeds should come first.
+An endpoint in the file that has the seeds hides those of the other file (`Settings.hidingOtherEndpoints`).
+
+## Test and cost
+
+`SparkDefaultsTest`. Such a job uses plain S3A.

@@ -1,7 +1,7 @@
 # `cp -r --if-absent` cannot be run again for objects without etags
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/callers/copy-without-etags-cannot-be-run-again
 
@@ -13,6 +13,10 @@ A copy of 1,500 objects with locations and no etags stopped at a quota after 1,0
 
 `CopyCommand.hasSameData` [recognises the command's own copies](valid-work-is-refused.md) only by an etag that is not empty.
 
-## What remains
+## Fix
 
-No fix has been tried. An equal location, upload id or body would also show that a target is a copy. Without `--if-absent` the command finishes, but replaces any target.
+Without an etag, a target counts as a copy if it has the source's location or body, or both are empty. A record with none of these proves nothing, and still fails the command.
+
+## Test and cost
+
+`CopyInterfacesTest.aCopyWithNoEtagIsKnownByItsData`. Each batch takes one more read.

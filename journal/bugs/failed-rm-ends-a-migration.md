@@ -1,7 +1,7 @@
 # `rm -r` ends a migration, and then exits as if nothing had happened
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/callers/failed-rm-hides-that-it-ended-a-migration
 
@@ -13,6 +13,10 @@
 
 `FolderBatches.remove` does not call `Output.noteDone` when it has finished the migration.
 
-## What remains
+## Fix
 
-No fix has been tried. That call would give exit code 8.
+It makes that call, so the exit code is 8.
+
+## Test and cost
+
+`PartlyDoneTest.aRemovalThatFailsAfterItEndedAMigrationSaysSo`. It costs nothing.

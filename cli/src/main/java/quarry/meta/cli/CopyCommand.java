@@ -89,23 +89,43 @@ final class CopyCommand extends ClientCommand {
     UnaryOperator<String> targetOf = key -> to.key() + key.substring(from.key().length());
     new FolderBatches(client, output, from, "Copied")
         .into(to)
-        .choosing(page -> onto.ifAbsent ? notYetCopied(client, page, to.bucket(), targetOf) : page)
+        .choosing(
+            page ->
+                onto.ifAbsent
+                    ? notYetCopied(client, page, from.bucket(), to.bucket(), targetOf)
+                    : page)
         .run(key -> copy(from.bucket(), key, targetOf.apply(key)).in(to.bucket()));
   }
 
   /** Lets a command that has failed be run again. Any other object at a target still fails it. */
   private static List<ObjectInfo> notYetCopied(
-      QuarryClient client, List<ObjectInfo> page, String bucket, UnaryOperator<String> targetOf) {
+      QuarryClient client,
+      List<ObjectInfo> page,
+      String from,
+      String to,
+      UnaryOperator<String> targetOf) {
     List<String> keys = page.stream().map(ObjectInfo::key).map(targetOf).toList();
-    List<Optional<ObjectInfo>> targets = client.statMany(bucket, keys).value();
+    List<Optional<ObjectInfo>> targets = client.statMany(to, keys).value();
+    // A listing leaves out locations and bodies.
+    List<Optional<ObjectInfo>> sources =
+        client.statMany(from, page.stream().map(ObjectInfo::key).toList()).value();
     return IntStream.range(0, page.size())
-        .filter(i -> targets.get(i).filter(each -> hasSameData(each, page.get(i))).isEmpty())
+        .filter(
+            i ->
+                sources.get(i).isEmpty()
+                    || targets.get(i).isEmpty()
+                    || !hasSameData(sources.get(i).orElseThrow(), targets.get(i).orElseThrow()))
         .mapToObj(page::get)
         .toList();
   }
 
   private static boolean hasSameData(ObjectInfo one, ObjectInfo other) {
-    return one.size() == other.size() && !one.etag().isEmpty() && one.etag().equals(other.etag());
+    return one.size() == other.size()
+        && one.etag().equals(other.etag())
+        && (!one.etag().isEmpty()
+            || one.size() == 0
+            || (!one.location().isEmpty() && one.location().equals(other.location()))
+            || (one.body().isPresent() && one.body().equals(other.body())));
   }
 
   private CopyOp copy(String fromBucket, String key, String to) {

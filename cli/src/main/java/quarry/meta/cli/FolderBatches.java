@@ -48,6 +48,9 @@ final class FolderBatches {
     awaitEarlierWrites(folder);
     if (folder.key().isEmpty() && isMigrating()) {
       session.migrations().finish(folder.bucket());
+      output.noteDone(
+          "The migration has ended. Run the command again to remove the objects.",
+          Output.object().put("objects", 0));
       output.err().println("Finished the migration of " + folder.bucket());
     }
     run(DeleteOp::of);

@@ -2,6 +2,7 @@ package quarry.meta.hadoop;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,7 +69,7 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
     Configuration site = new Configuration();
     Map<String, String> spark = SparkDefaults.read(System.getenv());
     if (givesTheSeeds(spark, ownSeeds, isSet(site, ownSeeds))) {
-      spark.forEach(site::set);
+      hidingOtherEndpoints(spark, ofBucket).forEach(site::set);
     }
     String ownEndpoint = ofBucket + ".endpoint";
     if (isSet(site, ownSeeds) && site.get(ownSeeds).equals(conf.get(ownSeeds))) {
@@ -77,6 +78,15 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
       return isSet(conf, ownSeeds) ? conf.getTrimmed(ENDPOINT) : null;
     }
     return (isSet(site, SEEDS) || isSet(site, ownSeeds) ? site : conf).getTrimmed(ENDPOINT, "");
+  }
+
+  /** An endpoint in the file that has the seeds comes before another file's for the bucket. */
+  static Map<String, String> hidingOtherEndpoints(Map<String, String> file, String ofBucket) {
+    Map<String, String> settings = new HashMap<>(file);
+    if (file.containsKey(ENDPOINT)) {
+      settings.putIfAbsent(ofBucket + ".endpoint", "");
+    }
+    return settings;
   }
 
   /** Spark's defaults may name another store than the one beside the seeds in Hadoop's files. */

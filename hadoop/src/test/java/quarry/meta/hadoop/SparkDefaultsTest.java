@@ -41,6 +41,15 @@ class SparkDefaultsTest {
         .isEqualTo(isSparks);
   }
 
+  @Test
+  void anEndpointBesideSparksSeedsHidesHadoopsEndpointForTheBucket() {
+    assertThat(
+            Settings.hidingOtherEndpoints(Map.of("fs.s3a.endpoint", "quarry"), "fs.s3a.bucket.b"))
+        .containsEntry("fs.s3a.endpoint", "quarry")
+        .containsEntry("fs.s3a.bucket.b.endpoint", "");
+    assertThat(Settings.hidingOtherEndpoints(Map.of(), "fs.s3a.bucket.b")).isEmpty();
+  }
+
   private static String endpoint(Map<String, String> environment) throws IOException {
     return SparkDefaults.read(environment).getOrDefault("fs.s3a.endpoint", "");
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,6 +165,24 @@ class CopyInterfacesTest {
         .contains("Copied 2 objects");
     assertThat(cli.run("cp", "-r", "--if-absent", from + "/d", to + "/f").code()).isEqualTo(4);
     assertThat(client.stat(to, "f/y").object().orElseThrow().etag()).isEqualTo("another");
+  }
+
+  @Test
+  void aCopyWithNoEtagIsKnownByItsData() {
+    ByteString one = ByteString.copyFromUtf8("1");
+    client.put(from, PutOp.of("d/blob", 1, "").location(one));
+    client.put(from, PutOp.of("d/body", 1, "").body(one));
+    client.put(from, PutOp.of("d/empty", 0, ""));
+    cli.ok("cp", "-r", from + "/d", to + "/e");
+    client.put(from, PutOp.of("d/unknown", 1, ""));
+    client.put(to, PutOp.of("f/blob", 1, "").location(ByteString.copyFromUtf8("2")));
+    client.put(to, PutOp.of("g/unknown", 1, ""));
+
+    assertThat(cli.run("cp", "-r", "--if-absent", from + "/d", to + "/g").code()).isNotZero();
+    client.put(from, PutOp.of("d/unknown", 0, ""));
+    assertThat(cli.run("cp", "-r", "--if-absent", from + "/d", to + "/f").code()).isEqualTo(4);
+    assertThat(cli.ok("cp", "-r", "--if-absent", from + "/d", to + "/e").out())
+        .contains("Copied 1 object");
   }
 
   @Test

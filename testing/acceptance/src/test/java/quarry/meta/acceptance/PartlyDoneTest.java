@@ -64,6 +64,26 @@ class PartlyDoneTest {
   }
 
   @Test
+  void aRemovalThatFailsAfterItEndedAMigrationSaysSo() {
+    cli.ok("migration", "begin", bucket);
+    StringWriter deletesTheBucket =
+        new StringWriter() {
+          @Override
+          public void write(String text, int offset, int length) {
+            super.write(text, offset, length);
+            if (text.equals("Finished the migration of " + bucket)) {
+              client.deleteBucket(bucket);
+            }
+          }
+        };
+
+    Cli.Run run = cli.runWithErr(deletesTheBucket, "rm", "-r", bucket, "--json");
+
+    assertThat(run.code()).as(run.err()).isEqualTo(PARTLY_DONE);
+    assertThat(run.json().path("objects").asInt(-1)).isZero();
+  }
+
+  @Test
   void anImportThatStopsSaysHowManyItStored() throws IOException {
     Path file =
         Files.writeString(dir.resolve("k.csv"), "key,size,storageClass\na,1,\nb,1,NO_SUCH\n");
