@@ -33,23 +33,25 @@ final class LedgerviewAdoptCommand extends LedgerviewSubcommand {
           "Adopt a cluster that is behind the billed time. Periods are marked as closed early.")
   private boolean wasAhead;
 
-  @Option(
-      names = "--old-clocks-were-right",
-      description = "Make provisional periods exact. Without it, they are marked as closed early.")
+  @Option(names = "--old-clocks-were-right", description = "Make provisional periods exact.")
   private boolean wereRight;
+
+  @Option(
+      names = "--old-clocks-were-wrong",
+      description = "Mark provisional periods as closed early, for good.")
+  private boolean wereWrong;
 
   record Adopted(String clusterId, boolean changed) {}
 
   @Override
   int run() throws IOException {
-    if (wasAhead && wereRight) {
-      throw new IllegalArgumentException("the old clocks cannot have been both ahead and right");
+    if ((wasAhead || wereWrong) && wereRight) {
+      throw new IllegalArgumentException("the old clocks cannot have been both wrong and right");
     }
-    OldClocks clocks = wasAhead ? OldClocks.AHEAD : wereRight ? OldClocks.RIGHT : OldClocks.UNKNOWN;
     try (ClientSource source = connect();
         Database database = new Database(database())) {
       boolean changed =
-          Adoption.adopt(database, from, new SourceReader(source), servedSince.millis(), clocks);
+          Adoption.adopt(database, from, new SourceReader(source), servedSince.millis(), clocks());
       print(
           new Adopted(source.clusterId(), changed),
           changed
@@ -58,5 +60,12 @@ final class LedgerviewAdoptCommand extends LedgerviewSubcommand {
               : "The database mirrors this cluster already; nothing changed");
     }
     return ExitCode.OK;
+  }
+
+  private OldClocks clocks() {
+    if (wasAhead) {
+      return OldClocks.AHEAD;
+    }
+    return wereWrong ? OldClocks.WRONG : wereRight ? OldClocks.RIGHT : OldClocks.UNKNOWN;
   }
 }

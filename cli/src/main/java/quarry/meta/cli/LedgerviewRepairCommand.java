@@ -1,6 +1,7 @@
 package quarry.meta.cli;
 
 import java.io.IOException;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -9,6 +10,7 @@ import quarry.meta.archive.Archive;
 import quarry.meta.ledgerview.audit.PeriodRepair;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.sql.periods.AdoptionTable.Served;
 import quarry.meta.remote.Location;
 
 /**
@@ -31,6 +33,13 @@ final class LedgerviewRepairCommand extends LedgerviewSubcommand {
 
   @Mixin private ServedSince servedSince;
 
+  @Option(
+      names = "--served-until",
+      paramLabel = "TIME",
+      converter = PastOptions.TimeConverter.class,
+      description = "Until when a former cluster alone took writes, while the next one stood by.")
+  private @Nullable Instant servedUntil;
+
   record Tried(long startMs, long endMs, boolean complete, @Nullable String problem) {}
 
   record Report(long completed, long incomplete) {}
@@ -40,8 +49,10 @@ final class LedgerviewRepairCommand extends LedgerviewSubcommand {
 
   @Override
   int run() throws IOException {
+    long untilMs = servedUntil == null ? Long.MIN_VALUE : servedUntil.toEpochMilli();
     try (Database database = new Database(database())) {
-      new PeriodRepair(database, servedSince.millis()).run(Archive.open(location), this::report);
+      new PeriodRepair(database, new Served(servedSince.millis(), untilMs))
+          .run(Archive.open(location), this::report);
     }
     print(
         new Report(completed, incomplete),

@@ -147,7 +147,7 @@ class ChecksumTest extends OnEachEngine {
   private List<ClosedPeriod> upgrade() {
     run();
     try (Database database = new Database(rig.dialect())) {
-      return database.renewChecksums();
+      return database.auditPeriods();
     }
   }
 

@@ -34,6 +34,7 @@ import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.View;
 
 /** A page of one table is overwritten while the mirror is stopped. */
+@Tag("slow")
 class CorruptPagesTest {
   private static final View USAGE = new BucketUsage();
   private static final String ROWS = "ledgerview_rows_bucket_usage";
@@ -117,7 +118,6 @@ class CorruptPagesTest {
 
   /** Readers that got in at a time-out could outlast every later try too. */
   @Test
-  @Tag("slow")
   void theTruncationKeepsItsPlaceBehindALongReaderAndSaysSo() throws Exception {
     corruptOnPostgres(ROWS);
     String waits =

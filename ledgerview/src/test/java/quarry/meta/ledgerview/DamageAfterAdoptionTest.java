@@ -54,6 +54,21 @@ class DamageAfterAdoptionTest extends OnEachEngine {
     assertThat(closedAt(30)).containsExactly("3|1000000|1");
   }
 
+  @Test
+  void damageLongAfterAReturnToOldDisksCostsNoPeriod() throws Exception {
+    try (Database database = new Database(rig.dialect())) {
+      database.adopt(cluster.clusterId(), cluster.historyId, cluster.clockMs);
+    }
+    at(9);
+    run();
+    closedAt(15);
+    closedAt(25);
+    Engine.execute(rig.url, PAGES);
+    run();
+
+    assertThat(closedAt(30)).endsWith("2|1000000|1", "3|1000000|1");
+  }
+
   private List<String> closedAt(int second) throws Exception {
     at(second);
     run();

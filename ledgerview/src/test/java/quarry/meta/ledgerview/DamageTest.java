@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.Database;
 
 /** Rows that no mirror wrote, and databases that release 0.1.0 did. */
+@Tag("slow")
 class DamageTest extends OnEachEngine {
   private static final String USAGE = "UPDATE ledgerview_rows_bucket_usage SET ";
 

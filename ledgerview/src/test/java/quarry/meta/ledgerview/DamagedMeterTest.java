@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +16,7 @@ import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.view.BucketUsage;
 
 /** What a damaged meter had measured is measured again. Periods last 10 s, and times are in s. */
+@Tag("slow")
 class DamagedMeterTest extends OnEachEngine {
   private static final String ROW = "DELETE FROM ledgerview_meter";
   private static final String PAGES = "DELETE FROM ledgerview_meter_pages";

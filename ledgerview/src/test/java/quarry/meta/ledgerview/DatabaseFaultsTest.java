@@ -76,4 +76,22 @@ class DatabaseFaultsTest extends OnEachEngine {
                     + " 'SELECT')"))
         .isEqualTo(List.of("1"));
   }
+
+  @Test
+  void aMigrationKeepsAUsersViewWhoseNameItNeeds() throws Exception {
+    rig.stopCheckingPeriods();
+    Engine.execute(
+        rig.url,
+        "DROP VIEW owner_usage_periods",
+        "CREATE VIEW owner_usage_periods AS SELECT 7 AS mine",
+        "UPDATE ledgerview_meta SET format = 3");
+
+    try (Database database = new Database(rig.dialect())) {
+      assertThatThrownBy(() -> database.periods().progress(cluster.clusterId()))
+          .hasMessageContainingAll("owner_usage_periods", "Rename");
+    }
+
+    assertThat(rig.query("SELECT mine, format FROM owner_usage_periods, ledgerview_meta"))
+        .containsExactly("7|3");
+  }
 }

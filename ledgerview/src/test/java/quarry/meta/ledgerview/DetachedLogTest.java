@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Detached;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
@@ -14,6 +16,7 @@ import quarry.meta.ledgerview.view.BucketUsage;
  * Billing from what a returning node has kept. Entry N has the time of N - 1 s, and periods last 10
  * s. The meter stands at entry 5, and the other nodes' logs begin after entry 100.
  */
+@Tag("slow")
 class DetachedLogTest extends OnEachEngine {
   private static final int ENTRIES = 201;
 
@@ -104,6 +107,37 @@ class DetachedLogTest extends OnEachEngine {
     cluster.detached = new Detached(cluster, 25, 80);
 
     assertThat(completePeriods()).isEqualTo(17);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lost-branch-fills-a-gap.md",
+      withExceptions = AssertionError.class)
+  void norAreThoseOfABranchThatForksAfterTheMeter() throws Exception {
+    assertThat(completePeriods()).isEqualTo(9);
+    rig.stopCheckingPeriods();
+    FakeCluster branch = new FakeCluster(cluster.clusterId(), rig.random);
+    write(branch, 30, 1);
+    write(branch, ENTRIES, 1000);
+    cluster.detached = new Detached(branch, 5, 110);
+
+    completePeriods();
+
+    assertThat(
+            rig.query("SELECT period FROM usage_periods WHERE complete = 1 AND byte_ms > 10000000"))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/billing-gap-is-never-filled.md",
+      withExceptions = AssertionError.class)
+  void aGapWhoseRecordIsLostIsFilledWithoutAnArchive() throws Exception {
+    completePeriods();
+    Engine.execute(rig.url, "DELETE FROM ledgerview_gaps");
+    cluster.regain(0);
+
+    assertThat(completePeriods()).isEqualTo(20);
   }
 
   /** The rig checks each period's sums against the writes. */

@@ -11,8 +11,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
+import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
@@ -119,18 +123,119 @@ class EveryTableTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/sql-readers-see-damaged-periods.md",
-      withExceptions = AssertionError.class)
   void sqlReadersSeeThatAPeriodHasLostItsRows() throws Exception {
     Engine.executeAsMirror(rig.url, "DELETE FROM ledgerview_time_doubts");
     Engine.execute(rig.url, "DELETE FROM ledgerview_period_rows WHERE period = 1");
-    try (MirrorProcess mirror = start()) {
-      run(mirror);
-    }
+    audit();
 
     assertThat(rig.query("SELECT complete FROM billing_periods WHERE period = 1"))
         .containsExactly("0");
+  }
+
+  @Test
+  void aPeriodIsIncompleteInSqlForAsLongAsAnyCellOfItIsWrong() throws Exception {
+    Engine.executeAsMirror(rig.url, "DELETE FROM ledgerview_time_doubts");
+    String complete = "SELECT complete FROM billing_periods ORDER BY period";
+    for (String cell :
+        List.of(
+            "periods.start_ms",
+            "periods.end_ms",
+            "periods.first_index",
+            "periods.last_index",
+            "periods.missing_ms",
+            "periods.cluster_id",
+            "periods.history_id",
+            "periods.checksum",
+            "periods.repeated",
+            "period_rows.bucket",
+            "period_rows.byte_ms")) {
+      String table = "ledgerview_" + cell.substring(0, cell.indexOf('.'));
+      String undo = change(table, cell.substring(cell.indexOf('.') + 1), "period = 1");
+      assertThat(audit()).as(cell).containsExactly(1L);
+      assertThat(rig.query(complete)).as(cell).containsExactly("0", "1");
+
+      Engine.execute(rig.url, undo);
+      assertThat(audit()).as(cell).isEmpty();
+      assertThat(rig.query(complete)).as(cell).containsExactly("1", "1");
+    }
+  }
+
+  @Test
+  void aPeriodThatIsDistrustedWhileItIsDamagedStaysIncomplete() throws Exception {
+    Engine.executeAsMirror(rig.url, "UPDATE ledgerview_meter SET checked_periods = 0");
+    String undo = change("ledgerview_period_rows", "byte_ms", "period = 1");
+    audit();
+    try (Database database = new Database(rig.dialect())) {
+      database.periods().distrustPeriods();
+    }
+    Engine.execute(rig.url, undo);
+
+    assertThat(audit()).isEmpty();
+    assertThat(periods()).isNotEmpty().noneMatch(stored -> stored.period().complete());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "meta, cluster_id",
+    "meter, history_id",
+    "meter, period_ms",
+    "meter, closed_periods",
+    "meter, checked_periods"
+  })
+  void whatAMeterStartsAgainFromIsPutBack(String name, String column) throws Exception {
+    String table = "ledgerview_" + name;
+    String select = "SELECT %s FROM %s".formatted(column, table);
+    List<String> sound = rig.query(select);
+    change(table, column, "true");
+    assertThatThrownBy(this::periods).hasMessageContaining(table);
+
+    try (Database database = new Database(rig.dialect())) {
+      database.periods().progress(cluster.clusterId());
+    }
+
+    assertThat(rig.query(select)).isEqualTo(sound);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log_hash = log_hash / 2 + 1",
+        "last_entry_ms = time_ms - 1",
+        "phase = 'MEASURINF'"
+      })
+  void theMetersChecksumCoversItsLastEntry(String damage) throws Exception {
+    try (Database database = new Database(rig.dialect())) {
+      assertThat(database.periods().load().damaged()).isFalse();
+      Engine.execute(rig.url, "UPDATE ledgerview_meter SET " + damage);
+      assertThat(database.periods().load().damaged()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/wrong-rows-were-moved-on.md",
+      withExceptions = AssertionError.class)
+  void sqlReadersSeeNoEditedRowBeforeAMirrorHasLooked() throws Exception {
+    Engine.execute(rig.url, "UPDATE ledgerview_rows_bucket_usage SET bytes = 8");
+
+    assertThat(rig.query("SELECT bytes FROM bucket_usage")).doesNotContain("8");
+  }
+
+  /** Changes one cell, and returns the statement that puts it back. */
+  private String change(String table, String column, String where) throws SQLException {
+    String sound =
+        rig.query("SELECT %s FROM %s WHERE %s".formatted(column, table, where)).getFirst();
+    String wrong =
+        sound.matches("-?\\d+") ? Long.toString(Long.parseLong(sound) ^ 64) : sound + "x";
+    String set = "UPDATE %s SET %s = '".formatted(table, column);
+    Engine.execute(rig.url, set + wrong + "' WHERE " + where);
+    return set + sound + "' WHERE " + where;
+  }
+
+  private List<Long> audit() {
+    try (Database database = new Database(rig.dialect())) {
+      return database.auditPeriods().stream().map(ClosedPeriod::number).toList();
+    }
   }
 
   private List<String> tables() throws SQLException {

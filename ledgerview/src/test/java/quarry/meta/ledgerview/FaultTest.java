@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import quarry.meta.follow.History;
 import quarry.meta.ledgerview.mirror.Generation;
@@ -22,6 +23,7 @@ import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
 
 /** Faults of the database, of the source, and of whoever runs the mirror. */
+@Tag("slow")
 class FaultTest extends OnEachEngine {
   @Test
   void aRequestToRebuildIsNotRefusedBecauseAMirrorHasJustCommitted() throws Exception {

@@ -8,6 +8,7 @@ import java.time.YearMonth;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +30,7 @@ import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.view.BucketUsage;
 
 /** No time stays unmeasured whose entries can be had. Periods last 10 s, and times are in s. */
+@Tag("slow")
 class GapsTest extends OnEachEngine {
   private static final List<String> EXACT =
       List.of("1|10000", "2|16000", "3|5010000", "4|2024000", "5|30000", "6|30000");

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.billing.PeriodUsage;
@@ -19,6 +20,7 @@ import quarry.meta.ledgerview.billing.PeriodUsage;
  * commit and after it, and no two views are ever updated by one process.
  */
 @SuppressWarnings("NullAway.Init") // The test sets the process.
+@Tag("slow")
 class KillTest extends OnEachEngine {
   private static final String STATES =
       """

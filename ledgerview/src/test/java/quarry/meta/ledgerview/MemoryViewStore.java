@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.mirror.ViewState;
@@ -13,10 +14,16 @@ import quarry.meta.ledgerview.view.Table;
 /** The plainest store that keeps the contract, for mirrors that all have one definition. */
 final class MemoryViewStore implements ViewStore {
   private final Table table;
+  private final LongSupplier clockMs;
   private final Map<Long, Map<List<Object>, ViewRow>> generations = new HashMap<>();
   private ViewState state = ViewState.EMPTY;
 
   MemoryViewStore(Table table) {
+    this(table, () -> 0);
+  }
+
+  MemoryViewStore(Table table, LongSupplier clockMs) {
+    this.clockMs = clockMs;
     this.table = table;
   }
 
@@ -27,7 +34,14 @@ final class MemoryViewStore implements ViewStore {
 
   @Override
   public ViewState load(String clusterId) {
-    return state;
+    return new ViewState(
+        state.published(),
+        state.building(),
+        state.hasRetired(),
+        state.damaged(),
+        state.unchecked(),
+        state.problem(),
+        clockMs.getAsLong());
   }
 
   @Override

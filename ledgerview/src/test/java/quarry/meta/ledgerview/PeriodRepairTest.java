@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,11 +22,13 @@ import quarry.meta.ledgerview.audit.PeriodVerifier;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.periods.AdoptionTable.Served;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.protocol.wire.ChangePage;
 
 /** The rig checks the sums and indexes of each period that becomes complete against the writes. */
+@Tag("slow")
 class PeriodRepairTest extends OnEachEngine {
   @TempDir Path archives;
 
@@ -187,6 +190,43 @@ class PeriodRepairTest extends OnEachEngine {
   }
 
   @Test
+  void theOldArchiveCompletesAStandbysPeriodsOnTheOperatorsWord() throws Exception {
+    rig.stopCheckingPeriods();
+    cluster.entryGapMs = 100;
+    while (cluster.head() < 60) {
+      cluster.write(FakeCluster.Op.put("old", 1000));
+      if (cluster.head() == 26) {
+        run();
+      }
+    }
+    Archive old = archiveUpTo(cluster.head());
+    cluster = new FakeCluster("cluster-b", rig.random);
+    cluster.entryGapMs = 100;
+    while (cluster.head() < 60) {
+      cluster.write(FakeCluster.Op.put("new", 1));
+    }
+    try (Database database = new Database(rig.dialect())) {
+      database.adopt("cluster-b", 0, FakeCluster.START_MS + 5500);
+    }
+    run();
+    repair(old);
+    Archive foreign =
+        ArchiveOfPage.write(
+            archives.resolve("c"), "cluster-c", cluster.changePage(0, cluster.head()));
+
+    try (Database database = new Database(rig.dialect())) {
+      Served served = new Served(Long.MAX_VALUE, FakeCluster.START_MS + 4500);
+      new PeriodRepair(database, served).run(foreign, _ -> {});
+      assertThat(incomplete()).containsExactly("3", "4", "5");
+      new PeriodRepair(database, served).run(old, _ -> {});
+      assertThat(database.auditPeriods()).isEmpty();
+    }
+
+    assertThat(rig.query("SELECT period, byte_ms, complete FROM usage_periods WHERE period > 2"))
+        .containsExactly("3|1000000|1", "4|1000000|1", "5|1000|0");
+  }
+
+  @Test
   void theOldArchiveStillCompletesItsPeriodsAfterTheNewOneHasCompletedLaterOnes() throws Exception {
     rig.stopCheckingPeriods();
     missEntries(0);
@@ -239,6 +279,32 @@ class PeriodRepairTest extends OnEachEngine {
     repair(archiveUpTo(cluster.head()));
 
     assertThat(incomplete()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM ledgerview_period_rows, true",
+    "UPDATE ledgerview_period_rows SET byte_ms = 1, true",
+    "UPDATE ledgerview_periods SET missing_ms = 1, true",
+    "UPDATE ledgerview_periods SET end_ms = end_ms - 64, false"
+  })
+  void aDamagedPeriodGetsBackOnlyWhatItWasClosedWith(String damage, boolean isRepaired)
+      throws Exception {
+    rig.stopCheckingPeriods();
+    missEntries(0);
+    cluster.writeRandom(20);
+    run();
+    String all = "SELECT * FROM usage_periods ORDER BY period, bucket, storage_class";
+    List<String> sound = rig.query(all);
+    Engine.execute(rig.url, damage + " WHERE period = 2");
+    try (Database database = new Database(rig.dialect())) {
+      assertThat(database.auditPeriods()).hasSize(1);
+    }
+
+    repair(archiveUpTo(cluster.head()));
+
+    assertThat(rig.query(all).equals(sound)).isEqualTo(isRepaired);
+    assertThat(incomplete()).isEqualTo(isRepaired ? List.of() : List.of("2"));
   }
 
   /** Returns the old cluster's archive, which has entries that the mirror has not read. */

@@ -10,7 +10,6 @@ import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.MirrorEvents;
 import quarry.meta.ledgerview.mirror.ViewMirror;
 import quarry.meta.ledgerview.view.BucketUsage;
-import quarry.meta.ledgerview.view.View;
 
 class ViewLagTest implements MirrorEvents {
   private final FakeCluster cluster = new FakeCluster("cluster", new Random(1));
@@ -19,16 +18,7 @@ class ViewLagTest implements MirrorEvents {
 
   @Test
   void aClockThatIsBehindTheLogsHidesNoLag() {
-    View view = new BucketUsage();
-    ViewMirror mirror =
-        new ViewMirror(
-            view,
-            new SourceReader(cluster),
-            new MemoryViewStore(view.table()),
-            MirrorProcess.SMALL_BATCHES,
-            MirrorProcess.SCRATCH,
-            () -> Instant.ofEpochMilli(wallMs),
-            this);
+    ViewMirror mirror = mirrorInto(new MemoryViewStore(new BucketUsage().table()));
     cluster.writeRandom(1);
     pollFor(mirror, 100);
     assertThat(committed.index()).isEqualTo(cluster.head());
@@ -39,6 +29,33 @@ class ViewLagTest implements MirrorEvents {
 
     assertThat(committed.index()).isBetween(50L, cluster.head() - 1);
     assertThat(committed.freshness().currentAtMs()).isLessThan(writtenAtMs + 1_000);
+  }
+
+  @Test
+  void norDoesItForAMirrorThatStartsBehind() {
+    MemoryViewStore store = new MemoryViewStore(new BucketUsage().table(), () -> wallMs);
+    cluster.entryGapMs = 1;
+    cluster.writeRandom(1);
+    pollFor(mirrorInto(store), 100);
+    long stoppedAtMs = committed.freshness().committedAtMs();
+    cluster.writeRandom(2000);
+    wallMs += 300_000;
+
+    pollFor(mirrorInto(store), 200);
+
+    assertThat(committed.index()).isBetween(50L, cluster.head() - 1);
+    assertThat(committed.freshness().currentAtMs()).isLessThan(stoppedAtMs + 3_000);
+  }
+
+  private ViewMirror mirrorInto(MemoryViewStore store) {
+    return new ViewMirror(
+        new BucketUsage(),
+        new SourceReader(cluster),
+        store,
+        MirrorProcess.SMALL_BATCHES,
+        MirrorProcess.SCRATCH,
+        () -> Instant.ofEpochMilli(wallMs),
+        this);
   }
 
   private void pollFor(ViewMirror mirror, int steps) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /** Which periods a reset of the log's time puts in doubt. They last 100 s, and times are in s. */
+@Tag("slow")
 class WrongClocksTest extends OnEachEngine {
   /** What a pin tells of release 0.2.0. Null for nodes before 0.4.0. */
   private @Nullable ByteString oldReset;
@@ -415,6 +417,25 @@ class WrongClocksTest extends OnEachEngine {
     }
 
     assertThat(exact("usage_periods")).containsExactly(0, 100, 200, 300, 400);
+  }
+
+  @Test
+  void anAdoptionWithoutAWordOnProvisionalPeriodsChangesNothing() throws Exception {
+    step(250, 520);
+    mirror();
+    cluster = new FakeCluster("cluster-b", rig.random);
+    at(530, Op.put("a", 1));
+    SourceReader source = new SourceReader(cluster);
+
+    try (Database database = new Database(rig.dialect())) {
+      assertThatThrownBy(() -> Adoption.adopt(database, "cluster-a", source))
+          .hasMessageContainingAll("--old-clocks-were-right", "--old-clocks-were-wrong");
+      assertThat(database.clusterId()).isEqualTo("cluster-a");
+      assertThat(closedEarly()).isEmpty();
+
+      Adoption.adopt(database, "cluster-a", source, Long.MAX_VALUE, Adoption.OldClocks.WRONG);
+    }
+    assertThat(closedEarly()).containsExactly(200, 300, 400);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.time.YearMonth;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,7 @@ import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.BucketUsage;
 
 /** A mirror of an earlier release has misread entries, and left sound checksums. */
+@Tag("slow")
 class WrongMeterTest extends OnEachEngine {
   private static final String PERIODS = "SELECT period, complete FROM billing_periods";
 

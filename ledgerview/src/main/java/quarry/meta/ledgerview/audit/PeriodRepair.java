@@ -13,6 +13,7 @@ import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.periods.AdoptionTable.Served;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.protocol.wire.ChangeEntry;
@@ -32,7 +33,7 @@ public final class PeriodRepair {
   private record Candidate(StoredPeriod stored, boolean isLeft, boolean mayPrecedeLog) {}
 
   private final Database database;
-  private final long servedSinceMs;
+  private final Served served;
 
   /** Those that were read in vain. That takes long, and would end the same way again. */
   private final Set<StoredPeriod> hopeless = new HashSet<>();
@@ -43,7 +44,11 @@ public final class PeriodRepair {
 
   /** With an operator's word that the archive's log alone has served callers since this time. */
   public PeriodRepair(Database database, long servedSinceMs) {
-    this.servedSinceMs = servedSinceMs;
+    this(database, new Served(servedSinceMs, Long.MIN_VALUE));
+  }
+
+  public PeriodRepair(Database database, Served served) {
+    this.served = served;
     this.database = database;
   }
 
@@ -63,10 +68,10 @@ public final class PeriodRepair {
         try {
           PeriodUsage proved =
               completed(archive, candidate, verifier.recompute(stored, candidate.isLeft()));
-          if (!database.completePeriod(stored, proved, archive.clusterId(), servedSinceMs)) {
+          if (!database.completePeriod(stored, proved, archive.clusterId(), served)) {
             problem =
                 "it was changed meanwhile, or another cluster may have served it before `adopt`"
-                    + " (see --served-since)";
+                    + " (see --served-since and --served-until)";
             hopeless.add(stored);
           }
         } catch (Unproved e) {
@@ -97,7 +102,8 @@ public final class PeriodRepair {
               stored ->
                   new Candidate(
                       stored,
-                      verifier.isLeftFromArchivedLog(periods, stored),
+                      verifier.isLeftFromArchivedLog(periods, stored)
+                          || stored.period().endMs() <= served.untilMs(),
                       periods.beginsOnlyLog(stored.period())))
           .toList();
     }

@@ -29,6 +29,11 @@ public record ClosedPeriod(
     return startMs < servedSinceMs;
   }
 
+  public ClosedPeriod completed() {
+    return new ClosedPeriod(
+        number, startMs, endMs, firstIndex, lastIndex, missingMs, true, historyId);
+  }
+
   /** Its start and end, for people. */
   public String span() {
     return Instant.ofEpochMilli(startMs) + " to " + Instant.ofEpochMilli(endMs);

@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.SourceReader;
+import quarry.meta.ledgerview.mirror.Backlog;
+import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Standby;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.protocol.Texts;
@@ -107,7 +109,9 @@ public final class MeterMirror {
       if (stored.damaged()) {
         events.warned("the stored meter is damaged, so the open period is measured again");
       }
-      updater = new MeterUpdater(source, store, stored, options, events, totalsCheck);
+      Generation last = progress.view().published();
+      Backlog backlog = new Backlog(last == null ? 0 : last.freshness().currentAtMs());
+      updater = new MeterUpdater(source, store, stored, options, events, totalsCheck, backlog);
       mayMeasureWholeLog = stored.closedPeriods() == 0 && stored.version().writes() > 0;
       rewind = null;
       search = null;

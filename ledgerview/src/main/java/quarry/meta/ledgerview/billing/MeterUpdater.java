@@ -77,7 +77,7 @@ final class MeterUpdater {
   private int changes;
   private long oldestEntryMs;
 
-  private final Backlog backlog = new Backlog();
+  private final Backlog backlog;
   private long currentAtMs;
   private long nextCommitMs = Long.MIN_VALUE;
 
@@ -87,7 +87,9 @@ final class MeterUpdater {
       PeriodStore.Stored stored,
       MeterOptions options,
       MeterEvents events,
-      TotalsCheck totalsCheck) {
+      TotalsCheck totalsCheck,
+      Backlog backlog) {
+    this.backlog = backlog;
     this.source = source;
     this.store = store;
     this.pacing = options.pacing();
@@ -285,7 +287,10 @@ final class MeterUpdater {
       ChangeEntry entry = held != null ? held : feed.next();
       totalsCheck.reached(meter, entry == null ? feed.index() : entry.getIndex() - 1);
       if (entry == null) {
-        currentAtMs = uncommitted && feed.isCaughtUp() ? wallMs : currentAtMs;
+        if (uncommitted && feed.isCaughtUp()) {
+          currentAtMs = wallMs;
+          backlog.caughtUp();
+        }
         break;
       }
       // A restart reads the entry that closed the last period again. Its step has been recorded.
@@ -312,7 +317,7 @@ final class MeterUpdater {
       }
       held = null;
       oldestEntryMs = changes == 0 ? entry.getTimeMs() : oldestEntryMs;
-      currentAtMs = entry.getTimeMs();
+      currentAtMs = backlog.dated(entry.getTimeMs());
       changes += entry.getChangesCount();
     }
     return true;

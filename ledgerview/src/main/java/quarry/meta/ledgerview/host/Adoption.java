@@ -13,6 +13,8 @@ import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
+import quarry.meta.ledgerview.sql.periods.Exactness;
+import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
@@ -22,8 +24,12 @@ import quarry.meta.protocol.wire.ErrorCode;
 public final class Adoption {
   /** What the operator says of the former cluster's clocks. */
   public enum OldClocks {
-    /** Provisional periods are marked for good. */
+    /** A database with provisional periods is refused. */
     UNKNOWN,
+
+    /** Provisional periods are marked for good. */
+    WRONG,
+
     /** Likewise, and if the new cluster's time is behind the meter's, the meter's is wrong. */
     AHEAD,
     /** Provisional periods become exact, as {@code reset-time} would have made them. */
@@ -68,9 +74,33 @@ public final class Adoption {
     }
     if (clocks == OldClocks.RIGHT) {
       database.confirmClocks(clusterMs);
+    } else if (clocks == OldClocks.UNKNOWN) {
+      requireNoneProvisional(database);
     }
     database.adopt(cluster.clusterId(), cluster.historyId(), Math.min(servedSinceMs, clusterMs));
     return true;
+  }
+
+  private static void requireNoneProvisional(Database database) {
+    try (DatabaseSnapshot snapshot = database.read()) {
+      if (!snapshot.hasPeriods()) {
+        return;
+      }
+      List<StoredPeriod> provisional =
+          snapshot.periods().between(Long.MIN_VALUE, Long.MAX_VALUE).stream()
+              .filter(stored -> stored.flaws().contains(Exactness.Flaw.PROVISIONAL))
+              .toList();
+      if (!provisional.isEmpty()) {
+        throw new IllegalStateException(
+            ("the periods from %s to %s are provisional, because the old cluster's time jumped."
+                    + " Check whether it was only down then. If its clocks were right, add"
+                    + " --old-clocks-were-right to make them exact. If not, or if you cannot tell,"
+                    + " add --old-clocks-were-wrong to mark them for good. Nothing has changed")
+                .formatted(
+                    Instant.ofEpochMilli(provisional.getFirst().period().startMs()),
+                    Instant.ofEpochMilli(provisional.getLast().period().endMs())));
+      }
+    }
   }
 
   /** The time of the cluster's next entry, or else of its last. The latest of all if unknown. */

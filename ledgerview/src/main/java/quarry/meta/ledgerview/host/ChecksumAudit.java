@@ -29,13 +29,13 @@ public final class ChecksumAudit {
   /** Also the shortest pause between two checks of one view. */
   private static final Duration ROUND = Duration.ofSeconds(10);
 
-  /** Totals are checked as often as a hundredth of the time allows, and at least hourly. */
+  /** Rows are checked as often as a hundredth of the time allows, within the limits below. */
   private static final int PAUSE_PER_CHECK = 100;
 
   private static final Duration TOTALS_PAUSE = Duration.ofHours(1);
 
-  /** A table with a row per object takes far longer to read. */
-  private static final Duration OBJECTS_PAUSE = Duration.ofDays(1);
+  /** A table with a row per object takes far longer to read, and so may the closed periods. */
+  private static final Duration LONGEST_PAUSE = Duration.ofDays(1);
 
   private static final Duration RETRY_PAUSE = Duration.ofMinutes(1);
 
@@ -51,7 +51,7 @@ public final class ChecksumAudit {
   void repeat() throws InterruptedException {
     Map<View, Long> dueNanos = new LinkedHashMap<>();
     for (View view : views) {
-      dueNanos.put(view, System.nanoTime() + (isTotals(view) ? 0 : OBJECTS_PAUSE.toNanos()));
+      dueNanos.put(view, System.nanoTime());
     }
     Thread.sleep(FIRST_PAUSE);
     while (true) {
@@ -72,10 +72,13 @@ public final class ChecksumAudit {
     if (!isChecked) {
       return now + RETRY_PAUSE.toNanos();
     }
-    return now
-        + (isTotals(view)
-            ? Math.min(PAUSE_PER_CHECK * (now - began), TOTALS_PAUSE.toNanos())
-            : OBJECTS_PAUSE.toNanos());
+    return now + pauseAfter(now - began, isTotals(view)).toNanos();
+  }
+
+  static Duration pauseAfter(long checkNanos, boolean ofTotals) {
+    Duration longest = ofTotals ? TOTALS_PAUSE : LONGEST_PAUSE;
+    return Duration.ofNanos(
+        Math.clamp(PAUSE_PER_CHECK * checkNanos, ROUND.toNanos(), longest.toNanos()));
   }
 
   private static boolean isTotals(View view) {

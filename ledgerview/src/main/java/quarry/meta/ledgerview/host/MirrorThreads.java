@@ -81,7 +81,7 @@ public final class MirrorThreads {
                 new ViewReporter(PeriodUsage.VIEW, metrics));
         running.add(start(mirror::poll, replies, threads));
         threads.execute(() -> untilInterrupted(() -> watchPeriods(database, metrics)));
-        threads.execute(() -> untilInterrupted(() -> ChecksumRenewal.repeat(database)));
+        threads.execute(() -> untilInterrupted(() -> PeriodAudit.repeat(database)));
         if (archive != null) {
           threads.execute(() -> untilInterrupted(() -> BackgroundRepair.repeat(database, archive)));
         }

@@ -14,6 +14,34 @@ public final class Backlog {
 
   private final Deque<Sighting> ahead = new ArrayDeque<>();
 
+  /** The stored time that the mirror started from, until its first entry; 0 if there is none. */
+  private long resumedAtMs;
+
+  /** The most that the log's clock can be ahead of the store's, until the mirror has caught up. */
+  private long leadMs;
+
+  public Backlog(long storedCurrentAtMs) {
+    this.resumedAtMs = storedCurrentAtMs;
+  }
+
+  /**
+   * The earliest time, by the store's clock, of the next entry. The first came after the stored
+   * time.
+   */
+  public long dated(long entryMs) {
+    if (resumedAtMs != 0) {
+      leadMs = Math.max(0, entryMs - resumedAtMs);
+      resumedAtMs = 0;
+    }
+    return entryMs - leadMs;
+  }
+
+  /** From now on its own sightings bound the lag. */
+  public void caughtUp() {
+    resumedAtMs = 0;
+    leadMs = 0;
+  }
+
   /** The freshness at a commit, with a time that is no later than that of the oldest sighting. */
   public Generation.Freshness freshness(
       long index, long sourceIndex, long currentAtMs, long wallMs) {

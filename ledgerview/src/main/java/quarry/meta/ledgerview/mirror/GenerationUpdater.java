@@ -22,7 +22,7 @@ final class GenerationUpdater {
 
   private final Pacing pacing;
   private final PendingBatch pending;
-  private final Backlog backlog = new Backlog();
+  private final Backlog backlog;
 
   /** Stands where the committed rows and the pending changes stand together. */
   private final LogFollower log;
@@ -45,6 +45,7 @@ final class GenerationUpdater {
     this.committed = committed;
     this.log = new LogFollower(source, committed.index(), committed.history());
     this.currentAtMs = committed.freshness().currentAtMs();
+    this.backlog = new Backlog(committed.scan() == null ? currentAtMs : 0);
     if (committed.scan() != null) {
       Detail detail = view.needsOnlyUsage() ? Detail.USAGE : Detail.LISTING;
       BulkPatch patch = scratch == null ? null : new BulkPatch(log, pending, pacing, scratch);
@@ -113,7 +114,7 @@ final class GenerationUpdater {
     boolean received = log.receive(nowMs, pacing.fetchIntervalMs());
     ChangeEntry entry;
     while (!pending.isFull() && (entry = log.next()) != null) {
-      currentAtMs = entry.getTimeMs();
+      currentAtMs = backlog.dated(entry.getTimeMs());
       for (Change change : entry.getChangesList()) {
         pending.apply(change, entry.getTimeMs());
       }
@@ -121,7 +122,10 @@ final class GenerationUpdater {
     if (!received && log.index() == before) {
       return log.dueMs();
     }
-    currentAtMs = isCaughtUp() ? wallMs : currentAtMs;
+    if (isCaughtUp()) {
+      currentAtMs = wallMs;
+      backlog.caughtUp();
+    }
     markUncommitted(nowMs);
     return nowMs;
   }

@@ -17,11 +17,13 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
+import quarry.meta.ledgerview.sql.periods.DamagedPeriods;
 import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.views.Catalog;
+import quarry.meta.ledgerview.sql.views.Checksum;
 import quarry.meta.ledgerview.sql.views.RowTable;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.protocol.TimeStep;
@@ -62,12 +64,7 @@ public final class Database implements AutoCloseable {
 
   /** The cluster that the database mirrors, even in the middle of an {@link #adopt}. */
   public String clusterId() {
-    try (DatabaseLink link = dialect.connectReader()) {
-      link.begin();
-      return new Schema(new Sql(link.jdbc(), dialect)).clusterId();
-    } catch (SQLException e) {
-      throw new DatabaseException(dialect, e);
-    }
+    return readMain(sql -> new Schema(sql).clusterId());
   }
 
   /**
@@ -121,11 +118,10 @@ public final class Database implements AutoCloseable {
             return;
           }
           schema.migrate();
-          new Evidence(sql).lockAndMend();
           SqlPeriodStore.replaceLostRow(sql);
-          MeterRow meter = MeterRow.read(sql);
           String formerCluster = schema.clusterId();
           schema.setCluster(clusterId);
+          MeterRow meter = MeterRow.read(sql);
           String views = "SELECT DISTINCT view_name FROM ledgerview_generations";
           for (String view : sql.query(views, row -> row.getString(1))) {
             new Catalog(sql, view).adopt(historyId);
@@ -135,7 +131,6 @@ public final class Database implements AutoCloseable {
             new AdoptionTable(sql)
                 .add(new AdoptionTable.Log(formerCluster, meter.history().id()), servedSinceMs);
           }
-          new Evidence(sql).seal();
         };
     // The main file comes last, since it is the one that tells whether the work is done.
     Dialect apart = dialect.inventory();
@@ -164,63 +159,99 @@ public final class Database implements AutoCloseable {
    * thread may call it.
    */
   public boolean completePeriod(
-      StoredPeriod before, PeriodUsage proved, String clusterId, long servedSinceMs) {
+      StoredPeriod before, PeriodUsage proved, String clusterId, AdoptionTable.Served served) {
     main.update(sql -> new Schema(sql).migrate());
     return main.transact(
         sql -> {
-          new Evidence(sql).lockAndMend();
+          MeterRow.lock(sql);
+          if (before.withdrawn()) {
+            return new DamagedPeriods(sql).repair(before, proved, clusterId);
+          }
           return new AdoptionTable(sql)
                   .isWhollyOf(
-                      new AdoptionTable.Log(clusterId, proved.period().historyId()),
-                      before,
-                      servedSinceMs)
+                      new AdoptionTable.Log(clusterId, proved.period().historyId()), before, served)
               && SqlPeriodStore.complete(sql, before, proved, clusterId);
         });
   }
 
   /** Puts back any rows that the tables of {@link Evidence} have lost. Any thread may call it. */
   public void mendEvidence() {
-    try (DatabaseSnapshot snapshot = read()) {
-      if (snapshot.hasWholeEvidence()) {
-        return;
-      }
+    if (readMain(sql -> new Schema(sql).hasDamagedEvidence())) {
+      update(main, sql -> new Evidence(sql).lockAndMend());
     }
-    update(main, sql -> new Evidence(sql).lockAndMend());
   }
 
   /**
-   * Verifies each closed period that an earlier format left, and gives it today's checksum. Returns
-   * those that fail, which stay as they are. Any thread may call it, once a mirror has migrated the
-   * tables.
+   * Reads each closed period against its checksum, and returns those that fail, the newest first.
+   * See {@link DamagedPeriods} for what becomes of them. One that passes an outdated checksum gets
+   * today's. Any thread may call it, once a mirror has migrated the tables.
    */
-  public List<ClosedPeriod> renewChecksums() {
+  public List<ClosedPeriod> auditPeriods() {
     List<ClosedPeriod> damaged = new ArrayList<>();
-    for (StoredPeriod stored : readPeriods(PeriodTables::outdated)) {
+    for (StoredPeriod stored :
+        readPeriods(all -> all.between(Long.MIN_VALUE, Long.MAX_VALUE)).reversed()) {
       if (Thread.currentThread().isInterrupted()) {
         break;
       }
-      PeriodUsage usage = readPeriods(periods -> periods.rows(stored.period()));
-      if (stored.matches(usage)) {
-        long checksum = StoredPeriod.checksumOf(usage);
-        main.update(
-            sql -> {
-              MeterRow.lock(sql);
-              new Schema(sql).requireNewest();
-              new PeriodTables(sql).renewChecksum(stored, checksum);
-            });
-      } else if (readPeriods(PeriodTables::outdated).contains(stored)) {
+      try {
+        if (!audit(stored)) {
+          damaged.add(stored.period());
+        }
+      } catch (DatabaseException e) {
+        if (!e.isCorruption()) {
+          throw e;
+        }
+        // SQL readers get the same failure, and no wrong rows.
         damaged.add(stored.period());
       }
     }
     return damaged;
   }
 
+  /** Returns false if it is damaged. One that has changed since it was listed is left for later. */
+  private boolean audit(StoredPeriod stored) {
+    ClosedPeriod period = stored.period();
+    PeriodUsage usage = readPeriods(periods -> periods.rowsIfUnchanged(stored)).orElse(null);
+    if (usage == null) {
+      return true;
+    }
+    if (stored.isWholeAgain(usage)) {
+      updatePeriods(sql -> new DamagedPeriods(sql).reinstate(stored));
+    } else if (!stored.matches(usage)) {
+      if (period.complete()) {
+        updatePeriods(sql -> new DamagedPeriods(sql).withdraw(stored));
+      }
+      return false;
+    } else if (stored.withdrawn()) {
+      updatePeriods(sql -> new DamagedPeriods(sql).release(stored));
+    } else if (Checksum.isOutdated(stored.checksum())) {
+      long checksum = StoredPeriod.checksumOf(usage);
+      updatePeriods(sql -> new PeriodTables(sql).renewChecksum(stored, checksum));
+    }
+    return true;
+  }
+
+  private void updatePeriods(WriterConnection.Update update) {
+    main.update(
+        sql -> {
+          MeterRow.lock(sql);
+          new Schema(sql).requireNewest();
+          update.run(sql);
+        });
+  }
+
   private <T> T readPeriods(Function<PeriodTables, T> reader) {
+    return readMain(
+        sql -> {
+          new Schema(sql).requireNewest();
+          return reader.apply(new PeriodTables(sql));
+        });
+  }
+
+  private <T> T readMain(WriterConnection.Work<T> reader) {
     try (DatabaseLink link = dialect.connectReader()) {
       link.begin();
-      Sql sql = new Sql(link.jdbc(), dialect);
-      new Schema(sql).requireNewest();
-      return reader.apply(new PeriodTables(sql));
+      return reader.run(new Sql(link.jdbc(), dialect));
     } catch (SQLException e) {
       throw new DatabaseException(dialect, e);
     }

@@ -102,9 +102,18 @@ public final class DatabaseSnapshot implements AutoCloseable {
 
   private void addBilling(Sql sql) throws SQLException {
     Schema schema = new Schema(sql);
-    periods = new PeriodTables(sql, schema.hasTimeTables(), schema.hasDoubts());
+    periods =
+        new PeriodTables(sql, schema.hasTimeTables(), schema.hasDoubts(), schema.hasEvidence());
     unchecked = schema.hasEvidence() ? new Evidence(sql) : null;
-    MeterRow row = MeterRow.read(sql);
+    MeterRow row;
+    try {
+      row = MeterRow.read(sql);
+    } catch (IllegalArgumentException impossibleLength) {
+      if (unchecked != null) {
+        unchecked.requireWhole();
+      }
+      throw impossibleLength;
+    }
     if (row != null) {
       meterProgress = row.view(sql.nowMs());
       meter = row.state();
@@ -177,12 +186,9 @@ public final class DatabaseSnapshot implements AutoCloseable {
     return periods;
   }
 
-  boolean hasWholeEvidence() {
-    try {
-      return unchecked == null || unchecked.isWhole();
-    } catch (SQLException e) {
-      throw new DatabaseException(database, e);
-    }
+  /** False for a database from before billing. */
+  public boolean hasPeriods() {
+    return periods != null;
   }
 
   /** When the newest incomplete billing period ended, or 0. */

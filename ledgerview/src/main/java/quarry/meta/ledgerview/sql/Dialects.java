@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.sql;
 
+import java.util.regex.Pattern;
 import quarry.meta.files.LocalPaths;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.postgres.PostgresDialect;
@@ -7,6 +8,10 @@ import quarry.meta.ledgerview.sql.sqlite.SqliteDialect;
 
 /** Chooses the dialect for the database that a user names. */
 public final class Dialects {
+  /** Another program's form of address. Taken for a path, it would be printed with its password. */
+  private static final Pattern ADDRESS =
+      Pattern.compile("(?i)^jdbc:|://|(password|pwd)\\s*=|^[^/]*:[^/]*@");
+
   private Dialects() {}
 
   /** SQLite for a path or a {@code jdbc:sqlite:} URL, and PostgreSQL for its JDBC URL. */
@@ -15,7 +20,7 @@ public final class Dialects {
       return new PostgresDialect(location);
     }
     String path = location.replaceFirst("^jdbc:sqlite:", "");
-    if (path.isEmpty() || path.startsWith("jdbc:") || path.contains("://")) {
+    if (path.isEmpty() || ADDRESS.matcher(path).find()) {
       throw new IllegalArgumentException(
           "the database must be a file's path or a URL like jdbc:postgresql://HOST/NAME");
     }

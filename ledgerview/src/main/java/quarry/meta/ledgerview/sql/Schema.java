@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import quarry.meta.ledgerview.billing.MeterState;
+import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
@@ -96,10 +97,14 @@ final class Schema {
             PRIMARY KEY (view_name, definition))
           """);
 
+  /** A migration cannot mend evidence that it has yet to create. */
   private final Sql sql;
 
+  private final Sql guarded;
+
   Schema(Sql sql) {
-    this.sql = sql;
+    this.sql = sql.unguarded();
+    this.guarded = sql;
   }
 
   boolean exists() throws SQLException {
@@ -115,6 +120,10 @@ final class Schema {
     if (!exists()) {
       create(FIRST_TABLES);
       sql.update("INSERT INTO ledgerview_meta VALUES (?, ?)", FORMAT, clusterId);
+    }
+    if (!clusterId().equals(clusterId) && hasDamagedEvidence()) {
+      // The id itself may be what is damaged.
+      new Evidence(sql).lockAndMend();
     }
     checkCluster(clusterId);
     migrate();
@@ -141,15 +150,16 @@ final class Schema {
     if (!hadBilling) {
       create(BillingSchema.STATEMENTS);
       create(sql.dialect().storeUncompressed("ledgerview_meter_pages", "accounts"));
-      if (isInFormat(FIRST_FORMAT)) {
-        // Its billing starts where its bucket_usage stands.
-        MeterRow.create(sql, MeterState.Phase.LOST);
-      }
     }
+    addColumn("ledgerview_periods", "withdrawn", 0);
     if (!hasTimeTables()) {
       create(BillingSchema.ADDITIONS);
       new TimeTables(sql).boundDoubtOfUnrecordedJumps();
       create(sql.dialect().replaceView("view_progress", BillingSchema.PROGRESS));
+    }
+    if (!hadBilling && isInFormat(FIRST_FORMAT)) {
+      // Its billing starts where its bucket_usage stands.
+      MeterRow.create(sql, MeterState.Phase.LOST);
     }
     if (isInFormat(SECOND_FORMAT)) {
       sql.update("UPDATE ledgerview_periods SET marks_checksum = " + BillingSchema.MARKS_CHECKSUM);
@@ -161,19 +171,39 @@ final class Schema {
       // Counting a write makes a mirror of an earlier format look again, and so stop.
       sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
     }
-    if (!sql.columns(BillingSchema.METER).contains("checked_periods")) {
-      create(BillingSchema.CHECKED_PERIODS);
-    }
+    // How many periods had closed when the meter last agreed with the cluster.
+    addColumn(BillingSchema.METER, "checked_periods", 0);
     if (hadOldMeter) {
       sql.update("UPDATE ledgerview_meter SET checked_periods = ?", BillingSchema.MAY_HAVE_SKIPPED);
     }
-    if (!sql.columns(BillingSchema.METER).contains("evidence_checksum")) {
-      create(List.of(Evidence.ADD_CHECKSUM));
+    for (String checksum : Evidence.CHECKSUMS) {
+      addColumn(BillingSchema.METER, checksum, -1);
     }
     create(List.of(Evidence.CREATE_COPY));
     new Evidence(sql).seal();
     shareNewTables(before);
     sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);
+  }
+
+  private void addColumn(String table, String column, long initial) throws SQLException {
+    if (!sql.columns(table).contains(column)) {
+      create(
+          List.of(
+              "ALTER TABLE %s ADD %s {number} NOT NULL DEFAULT %s"
+                  .formatted(table, column, initial)));
+    }
+  }
+
+  /** Ledgerview's own view may be left from a later format, and is replaced. */
+  private void requireOwnerViewIsOurs() throws SQLException {
+    String name = PeriodUsage.OWNER_VIEW;
+    for (String query : sql.query(sql.dialect().definitionQuery(), row -> row.getString(1), name)) {
+      if (!query.contains("ledgerview_period_owners")) {
+        throw new WrongDatabaseException(
+            "%s has a view or table called %s, and this version needs that name. Rename yours"
+                .formatted(sql.dialect(), name));
+      }
+    }
   }
 
   /** Whoever could bill before must not be stopped by the tables that a bill now reads too. */
@@ -191,6 +221,7 @@ final class Schema {
     boolean hasMeter = hadBilling && sql.update("UPDATE ledgerview_meter SET writes = writes") == 1;
     create(BillingSchema.DOUBT_TABLE);
     create(AdoptionTable.STATEMENTS);
+    requireOwnerViewIsOurs();
     create(BillingSchema.OWNER_TABLE);
     for (Map.Entry<String, String> view : BillingSchema.VIEWS.entrySet()) {
       create(
@@ -246,6 +277,10 @@ final class Schema {
     return isInFormat(FORMAT);
   }
 
+  boolean hasDamagedEvidence() throws SQLException {
+    return exists() && hasEvidence() && hasBilling() && !new Evidence(sql).isWhole();
+  }
+
   void requireNewest() throws SQLException {
     if (!isInFormat(FORMAT)) {
       throw new IllegalStateException(sql.dialect() + " has not been migrated");
@@ -263,13 +298,13 @@ final class Schema {
 
   /** Gives the database to a cluster, and notes the log that it mirrored before. */
   void setCluster(String clusterId) throws SQLException {
-    sql.update(
+    guarded.update(
         """
         INSERT INTO ledgerview_former_logs
         SELECT cluster_id, history_id FROM ledgerview_meta, ledgerview_meter WHERE true
         ON CONFLICT DO NOTHING
         """);
-    sql.update("UPDATE ledgerview_meta SET format = ?, cluster_id = ?", FORMAT, clusterId);
+    guarded.update("UPDATE ledgerview_meta SET format = ?, cluster_id = ?", FORMAT, clusterId);
   }
 
   void checkCluster(String clusterId) throws SQLException {

@@ -16,7 +16,6 @@ import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.jdbc.StatementSize;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
-import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.GapCodec;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
@@ -135,7 +134,8 @@ final class SqlGapStore implements GapStore {
             PeriodUsage proved = usage.servedSince(new AdoptionTable(sql).servedSinceMs());
             periods.improve(
                 proved,
-                proved.period().equals(period) ? checksum : StoredPeriod.checksumOf(proved));
+                proved.period().equals(period) ? checksum : StoredPeriod.checksumOf(proved),
+                stored.log());
             lastFilled = proved.period();
           }
           if (isLast || !fits) {
@@ -179,7 +179,7 @@ final class SqlGapStore implements GapStore {
             pages.clear(sql);
             pages.write(sql, meter.pages());
             MeterState state = new MeterState(row.state().length(), meter.state().phase(), own);
-            MeterRow.write(sql, index, row.history(), state, pages.checksum());
+            MeterRow.write(sql, index, row.history(), state, row.lastEntryMs(), pages.checksum());
             sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
           }
           forget(sql, gap.lastIndex());
@@ -215,9 +215,7 @@ final class SqlGapStore implements GapStore {
     connection.update(
         sql -> {
           MeterRow.lock(sql);
-          new Evidence(sql).mend();
           new TimeTables(sql).shortenJump(endMs, passedMs);
-          new Evidence(sql).seal();
         });
   }
 
@@ -246,7 +244,6 @@ final class SqlGapStore implements GapStore {
   /** Returns whether the gap is still to be filled, and from where this mirror has got to. */
   private boolean lock(Sql sql, Gap gap) throws SQLException {
     MeterRow.lock(sql);
-    new Evidence(sql).mend();
     TimeTables times = new TimeTables(sql);
     if (times.resetTimes().size() != gap.resets() && times.hasResetIn(gap.firstNumber())) {
       forget(sql, gap.lastIndex());

@@ -28,7 +28,6 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
-import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.HiddenResets;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
@@ -111,11 +110,10 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public Stored load() {
     mustDiscard = true;
-    own.update(sql -> new Evidence(sql).mend());
+    // First, since it mends the evidence for the reader too.
+    servedSinceMs = own.transact(sql -> new AdoptionTable(sql).servedSinceMs());
     Stored whole = readIfWhole();
-    Stored stored = whole != null ? whole : own.transact(sql -> load(sql, pages));
-    servedSinceMs = readEvidence(sql -> new AdoptionTable(sql).servedSinceMs());
-    return stored;
+    return whole != null ? whole : own.transact(sql -> load(sql, pages));
   }
 
   /**
@@ -143,9 +141,7 @@ final class SqlPeriodStore implements PeriodStore {
     if (damaged) {
       pages.clear(sql);
       restartOpenPeriod(sql, row);
-      sql.update(
-          "UPDATE ledgerview_meter"
-              + " SET writes = writes + 1, committed_at_ms = NULL, last_entry_ms = NULL");
+      sql.update("UPDATE ledgerview_meter SET writes = writes + 1, committed_at_ms = NULL");
       row = MeterRow.lock(sql);
     }
     return stored(sql, row, damaged ? Map.of() : accounts, damaged);
@@ -158,7 +154,7 @@ final class SqlPeriodStore implements PeriodStore {
         row.version(),
         row.history(),
         row.state(),
-        MeterRow.lastEntryMs(sql),
+        row.lastEntryMs(),
         accounts,
         new PeriodTables(sql).closedCount(),
         damaged);
@@ -179,13 +175,11 @@ final class SqlPeriodStore implements PeriodStore {
       // After a gap, entries before the one that closed a period may be of a later time.
       boolean mayBeExact = sameLog && last.complete();
       open = new OpenPeriod(last.endMs(), last.lastIndex() + 1, last.endMs(), 0, mayBeExact);
-      new Evidence(sql).mend();
       // The meter will meet them again, or else a gap that holds them.
       new TimeTables(sql).forgetJumpsAfter(periods.closedCount());
-      new Evidence(sql).seal();
     }
     MeterState lost = new MeterState(row.state().length(), MeterState.Phase.LOST, open);
-    MeterRow.write(sql, index, new History(row.history().id(), 0), lost, 0);
+    MeterRow.write(sql, index, new History(row.history().id(), 0), lost, Long.MAX_VALUE, 0);
   }
 
   /** See {@link Database#confirmClocks}. */
@@ -196,9 +190,7 @@ final class SqlPeriodStore implements PeriodStore {
           "the cluster's time is %s, but the old one's reached %s, so they cannot both be right"
               .formatted(Instant.ofEpochMilli(nowMs), Instant.ofEpochMilli(open.timeMs())));
     }
-    new Evidence(sql).lockAndMend();
     new DoubtTable(sql).liftOpen();
-    new Evidence(sql).seal();
   }
 
   /** Turns the meter to another log. It keeps what it has measured of the open period. */
@@ -206,7 +198,13 @@ final class SqlPeriodStore implements PeriodStore {
     if (MeterRow.read(sql) != null) {
       MeterPages pages = new MeterPages();
       Stored stored = load(sql, pages);
-      MeterRow.write(sql, 0, new History(historyId, 0), stored.state().lost(), pages.checksum());
+      MeterRow.write(
+          sql,
+          0,
+          new History(historyId, 0),
+          stored.state().lost(),
+          stored.lastEntryMs(),
+          pages.checksum());
       sql.update("UPDATE ledgerview_meter SET writes = writes + 1, committed_at_ms = NULL");
       sql.update("DELETE FROM ledgerview_gaps");
       new DoubtTable(sql).markProvisional();
@@ -222,12 +220,10 @@ final class SqlPeriodStore implements PeriodStore {
     if (!before.equals(now)) {
       return now != null && now.isExact();
     }
-    periods.improve(proved, StoredPeriod.checksumOf(proved));
-    sql.update(
-        "UPDATE ledgerview_periods SET cluster_id = ?, history_id = ? WHERE period = ?",
-        clusterId,
-        proved.period().historyId(),
-        proved.period().number());
+    periods.improve(
+        proved,
+        StoredPeriod.checksumOf(proved),
+        new AdoptionTable.Log(clusterId, proved.period().historyId()));
     return true;
   }
 
@@ -257,8 +253,9 @@ final class SqlPeriodStore implements PeriodStore {
           for (Part part : parts) {
             periods.stageRows(part.rows());
           }
+          String clusterId = new Schema(sql).clusterId();
           for (Map.Entry<ClosedPeriod, Long> period : finished.entrySet()) {
-            periods.stagePeriod(period.getKey(), period.getValue());
+            periods.stagePeriod(period.getKey(), clusterId, period.getValue());
           }
           return true;
         });
@@ -272,17 +269,20 @@ final class SqlPeriodStore implements PeriodStore {
           if (!claim(sql, expected)) {
             return false;
           }
-          new Evidence(sql).mend();
           pages.write(sql, commit.pages());
           MeterRow.write(
-              sql, progress.index(), progress.history(), commit.state(), pages.checksum());
+              sql,
+              progress.index(),
+              progress.history(),
+              commit.state(),
+              commit.lastEntryMs(),
+              pages.checksum());
           sql.update(
               "UPDATE ledgerview_meter"
                   + " SET source_index = ?, current_at_ms = ?, committed_at_ms = ?, problem = NULL",
               progress.freshness().sourceIndex(),
               progress.freshness().currentAtMs(),
               progress.freshness().committedAtMs());
-          MeterRow.writeLastEntryMs(sql, commit.lastEntryMs());
           long closedBefore = new PeriodTables(sql).closeStaged();
           if (commit.doubts() != null) {
             new DoubtTable(sql).replace(commit.doubts());
@@ -300,12 +300,6 @@ final class SqlPeriodStore implements PeriodStore {
           }
           if (commit.unwatched() != null) {
             new DoubtTable(sql).openFromFirstJumpIn(commit.unwatched());
-          }
-          if (commit.doubts() != null
-              || commit.unexplainedJumpMs() != null
-              || !commit.timeSteps().isEmpty()
-              || commit.unwatched() != null) {
-            new Evidence(sql).seal();
           }
           return true;
         });
@@ -335,25 +329,17 @@ final class SqlPeriodStore implements PeriodStore {
 
   @Override
   public Set<Long> resetTimes() {
-    return readEvidence(sql -> new TimeTables(sql).resetTimes());
+    return own.transact(sql -> new TimeTables(sql).resetTimes());
   }
 
   @Override
   public boolean mayLackDoubts() {
-    return readEvidence(sql -> new DoubtTable(sql).isUnknown());
+    return own.transact(sql -> new DoubtTable(sql).isUnknown());
   }
 
   @Override
   public boolean mayLackOldResets() {
-    return readEvidence(sql -> !new HiddenResets(sql).areJudged());
-  }
-
-  private <T> T readEvidence(WriterConnection.Work<T> read) {
-    return own.transact(
-        sql -> {
-          new Evidence(sql).mend();
-          return read.run(sql);
-        });
+    return own.transact(sql -> !new HiddenResets(sql).areJudged());
   }
 
   @Override
@@ -361,12 +347,10 @@ final class SqlPeriodStore implements PeriodStore {
     own.update(
         sql -> {
           MeterRow.lock(sql);
-          new Evidence(sql).mend();
           HiddenResets resets = new HiddenResets(sql);
           resets.mark(last, isInGap);
           if (isFinal) {
             resets.setJudged();
-            new Evidence(sql).seal();
           }
         });
   }
@@ -389,7 +373,6 @@ final class SqlPeriodStore implements PeriodStore {
 
   private static void distrustPeriods(Sql sql) throws SQLException {
     MeterRow.lock(sql);
-    new Evidence(sql).mend();
     new PeriodTables(sql).makeUncheckedIncomplete();
     // Each holds a copy of the meter.
     sql.update("DELETE FROM ledgerview_gaps");
@@ -412,6 +395,7 @@ final class SqlPeriodStore implements PeriodStore {
 
   @Override
   public void setProblem(String problem) {
-    own.update(sql -> sql.update("UPDATE ledgerview_meter SET problem = ?", problem));
+    // The problem may be that the evidence cannot be mended.
+    own.update(sql -> sql.unguarded().update("UPDATE ledgerview_meter SET problem = ?", problem));
   }
 }

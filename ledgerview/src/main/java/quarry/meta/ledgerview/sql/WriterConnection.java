@@ -10,6 +10,7 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseInUseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.periods.EvidenceGuard;
 
 /**
  * A writer's connection. It is opened on demand, and dropped at a failure that it does not survive.
@@ -139,7 +140,9 @@ final class WriterConnection implements AutoCloseable {
         closeReplaced();
       }
       link.begin();
-      T result = work.run(new Sql(link.jdbc(), dialect));
+      EvidenceGuard guard = new EvidenceGuard(new Sql(link.jdbc(), dialect));
+      T result = work.run(new Sql(link.jdbc(), dialect, guard));
+      guard.beforeCommit();
       link.jdbc().commit();
       link.afterCommit();
       isFit = true;

@@ -72,6 +72,9 @@ public interface Dialect {
    */
   String columnsQuery();
 
+  /** A query for the text that defines the view, or any text for the table, of a given name. */
+  String definitionQuery();
+
   /** The tables that have no primary key yet, as while a dump is loaded. */
   default List<String> tablesWithoutKeys(Connection connection) throws SQLException {
     return List.of();

@@ -10,7 +10,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs single statements on a connection that is inside a transaction. */
-public record Sql(Connection connection, Dialect dialect) {
+public record Sql(Connection connection, Dialect dialect, Guard guard) {
+  /** Is told of each update and query. */
+  @FunctionalInterface
+  public interface Guard {
+    void before(String statement) throws SQLException;
+  }
+
+  public Sql(Connection connection, Dialect dialect) {
+    this(connection, dialect, _ -> {});
+  }
+
+  /** In the same transaction. */
+  public Sql unguarded() {
+    return new Sql(connection, dialect);
+  }
+
   /** Reads the current row. */
   @FunctionalInterface
   public interface RowReader<T> {
@@ -19,6 +34,7 @@ public record Sql(Connection connection, Dialect dialect) {
 
   /** Returns the number of rows changed. */
   public int update(String sql, @Nullable Object... parameters) throws SQLException {
+    guard.before(sql);
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       bind(statement, parameters);
       return statement.executeUpdate();
@@ -27,6 +43,7 @@ public record Sql(Connection connection, Dialect dialect) {
 
   public <T> List<T> query(String sql, RowReader<T> reader, @Nullable Object... parameters)
       throws SQLException {
+    guard.before(sql);
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       bind(statement, parameters);
       try (ResultSet rows = statement.executeQuery()) {
@@ -36,6 +53,13 @@ public record Sql(Connection connection, Dialect dialect) {
         }
         return results;
       }
+    }
+  }
+
+  /** PostgreSQL's index still points into a lost page, at places that new rows will take. */
+  public void reindex(String table) throws SQLException {
+    if (dialect.canTruncate()) {
+      update("REINDEX TABLE " + table);
     }
   }
 

@@ -28,6 +28,14 @@ public final class AdoptionTable {
     }
   }
 
+  /**
+   * An operator's word on when a log alone took the writes.
+   *
+   * @param sinceMs counts if it is earlier than the log's adoption
+   * @param untilMs for a former log, whose successor only stood by until then
+   */
+  public record Served(long sinceMs, long untilMs) {}
+
   /** The former log had been measured for so long in the period that was open. */
   private record Adoption(Log former, long period, long measuredMs, long atMs) {}
 
@@ -59,18 +67,21 @@ public final class AdoptionTable {
         Math.min(servedSinceMs, sql.nowMs()));
   }
 
+  /** Whether a period closed after the last adoption. Formats before 4 noted none. */
+  boolean isKnownToFollowAll(long period) throws SQLException {
+    String query =
+        "SELECT period FROM ledgerview_adoptions WHERE adoption > 0 ORDER BY adoption DESC LIMIT 1";
+    return sql.query(query, row -> row.getLong(1)).stream().anyMatch(open -> open <= period);
+  }
+
   /** Since when the meter's log is known to be the only one that serves callers. */
   public long servedSinceMs() throws SQLException {
     String query = "SELECT at_ms FROM ledgerview_adoptions ORDER BY adoption DESC LIMIT 1";
     return sql.query(query, row -> row.getLong(1)).stream().findAny().orElse(Long.MIN_VALUE);
   }
 
-  /**
-   * Whether no part of a period is another log's. False if the database cannot tell.
-   *
-   * @param servedSinceMs an operator's word, which counts if it is earlier than the log's adoption
-   */
-  public boolean isWhollyOf(Log log, StoredPeriod stored, long servedSinceMs) throws SQLException {
+  /** Whether no part of a period is another log's. False if the database cannot tell. */
+  public boolean isWhollyOf(Log log, StoredPeriod stored, Served served) throws SQLException {
     MeterRow.lock(sql);
     ClosedPeriod period = stored.period();
     List<Adoption> adoptions =
@@ -89,7 +100,7 @@ public final class AdoptionTable {
     if (new Log(stored.clusterId(), period.historyId()).mayBe(log)) {
       return adoptions.stream().noneMatch(adoption -> adoption.period() == period.number())
           && (adoptions.isEmpty()
-              || !period.beginsBefore(Math.min(servedSinceMs, adoptions.getLast().atMs())))
+              || !period.beginsBefore(Math.min(served.sinceMs(), adoptions.getLast().atMs())))
           && followsNoOther(log, period);
     }
     Adoption previous = null;
@@ -97,7 +108,7 @@ public final class AdoptionTable {
       boolean beginsInLog =
           previous == null
               || (period.number() > previous.period() && period.startMs() >= previous.atMs());
-      if (beginsInLog && adoption.former().mayBe(log) && isLeftBy(adoption, log, period)) {
+      if (beginsInLog && adoption.former().mayBe(log) && isLeftBy(adoption, log, period, served)) {
         return true;
       }
       previous = adoption;
@@ -106,19 +117,22 @@ public final class AdoptionTable {
   }
 
   /**
-   * Whether a period ended before the adoption, and before any time of a later log was measured.
+   * Whether a period ended before the adoption, and before any time of a later log was measured in
+   * which that log may have served.
    */
-  private boolean isLeftBy(Adoption adoption, Log former, ClosedPeriod period) throws SQLException {
+  private boolean isLeftBy(Adoption adoption, Log former, ClosedPeriod period, Served served)
+      throws SQLException {
     if (period.endMs() > adoption.atMs()
         || (period.number() == adoption.period() && !followsNoOther(former, period))) {
       return false;
     }
-    return measured(adoption.period(), period.number()).stream()
-        .filter(each -> !each.log().mayBe(former))
-        .allMatch(
-            each ->
-                each.measuredMs()
-                    == (each.period() == adoption.period() ? adoption.measuredMs() : 0));
+    return period.endMs() <= served.untilMs()
+        || measured(adoption.period(), period.number()).stream()
+            .filter(each -> !each.log().mayBe(former))
+            .allMatch(
+                each ->
+                    each.measuredMs()
+                        == (each.period() == adoption.period() ? adoption.measuredMs() : 0));
   }
 
   /** An adoption by a mirror of an earlier format shows only in the period before. */

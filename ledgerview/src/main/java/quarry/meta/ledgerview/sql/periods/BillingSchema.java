@@ -140,12 +140,6 @@ public final class BillingSchema {
           """
               .formatted(PeriodUsage.OWNER_VIEW, COMPLETE));
 
-  /**
-   * What format 5 adds: how many periods had closed when the meter last agreed with the cluster.
-   */
-  public static final List<String> CHECKED_PERIODS =
-      List.of("ALTER TABLE ledgerview_meter ADD checked_periods {number} NOT NULL DEFAULT 0");
-
   /** In {@code checked_periods}: none, and the meter comes from a mirror of 0.3.0 or earlier. */
   public static final long MAY_HAVE_SKIPPED = -1;
 

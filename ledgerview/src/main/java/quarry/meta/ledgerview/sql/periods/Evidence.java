@@ -3,88 +3,136 @@ package quarry.meta.ledgerview.sql.periods;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import java.net.URLDecoder;
-import java.net.URLEncoder;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 
 /**
- * Guards the small tables that say why a period is not exact, where a missing row would mean that
- * all is well. Three tables hold their rows, a copy and a checksum, and nothing is believed unless
- * two of those agree. A transaction calls {@link #mend} before it reads or writes these tables, and
- * {@link #seal} after it has written them.
+ * Guards the few rows that say which periods are exact, and that cannot be measured again. They
+ * have a copy and a checksum, and nothing is believed unless two of the three agree. {@link
+ * EvidenceGuard} mends and seals them for every writer.
  */
 public final class Evidence {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
 
+  /** Each has its own copy and checksum, since the meter's row may be lost or old by itself. */
+  enum Part {
+    RECORDS(
+        1,
+        "evidence_checksum",
+        new EvidenceTable(BillingSchema.DOUBTS, true, false, List.of("doubt", "from_ms", "to_ms")),
+        new EvidenceTable(BillingSchema.RESETS, true, false, List.of("period", "from_ms", "to_ms")),
+        new EvidenceTable(
+            "ledgerview_time_jumps", true, false, List.of("period", "from_ms", "to_ms")),
+        new EvidenceTable(
+            "ledgerview_adoptions",
+            true,
+            true,
+            List.of("adoption", "history_id", "period", "measured_ms", "at_ms")),
+        new EvidenceTable("ledgerview_former_logs", true, true, List.of("history_id")),
+        new EvidenceTable("ledgerview_meta", false, true, List.of())),
+
+    /** What a damaged meter starts again from. */
+    METER(
+        2,
+        "basis_checksum",
+        new EvidenceTable(
+            BillingSchema.METER,
+            false,
+            false,
+            List.of("history_id", "period_ms", "closed_periods", "checked_periods")));
+
+    private final int copyRow;
+    private final String checksumColumn;
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    final List<EvidenceTable> tables;
+
+    Part(int copyRow, String checksumColumn, EvidenceTable... tables) {
+      this.copyRow = copyRow;
+      this.checksumColumn = checksumColumn;
+      this.tables = List.of(tables);
+    }
+
+    private Stream<String> selects() {
+      return Stream.concat(
+          tables.stream().map(EvidenceTable::select),
+          Stream.of(
+              "SELECT 'copy%1$s ', NULL, content FROM %2$s WHERE one = %1$s"
+                  .formatted(copyRow, COPY),
+              "SELECT '%1$s ', NULL, CAST(%1$s AS text) FROM ledgerview_meter WHERE %1$s <> -1"
+                  .formatted(checksumColumn)));
+    }
+  }
+
   public static final String COPY = "ledgerview_evidence";
 
+  /** The tables that are guarded whole. */
   public static final List<String> TABLES =
-      List.of(
-          BillingSchema.DOUBTS,
-          BillingSchema.RESETS,
-          "ledgerview_time_jumps",
-          "ledgerview_adoptions",
-          "ledgerview_former_logs");
+      Part.RECORDS.tables.stream().filter(EvidenceTable::isWhole).map(EvidenceTable::name).toList();
 
   /** Of format 5. A dump of an earlier format that is put back leaves the table behind. */
   public static final String CREATE_COPY =
       "CREATE TABLE IF NOT EXISTS " + COPY + " (one {number} PRIMARY KEY, content {text} NOT NULL)";
 
-  public static final String ADD_CHECKSUM =
-      "ALTER TABLE ledgerview_meter ADD evidence_checksum {number} NOT NULL DEFAULT -1";
+  /** Columns of the meter's row, which are -1 until it is first sealed. */
+  public static final List<String> CHECKSUMS =
+      Stream.of(Part.values()).map(part -> part.checksumColumn).toList();
 
-  private static final String NULL = "null";
-  private static final String TEXT_MARK = "'";
+  /** One statement, so that it sees one moment. */
+  private static final String SELECT_ALL =
+      Stream.of(Part.values()).flatMap(Part::selects).collect(joining(" UNION ALL "));
 
   /** The lists are empty if their row is lost. */
-  private record Found(String rows, List<String> copy, List<Long> checksum) {
+  private record Found(Part part, String rows, List<String> copy, List<String> checksum) {
     boolean isUnanimous() {
       return copy.contains(rows) && fitsChecksum(rows);
     }
 
     boolean vouchesForRows() {
-      return copy.contains(rows) || fitsChecksum(rows);
+      boolean isNewMeter = part == Part.METER && checksum.isEmpty();
+      return copy.contains(rows) || fitsChecksum(rows) || isNewMeter;
     }
 
     boolean fitsChecksum(String content) {
-      return checksum.contains(checksumOf(content));
+      return checksum.contains(Long.toString(checksumOf(content)));
     }
   }
 
   private final Sql sql;
 
   public Evidence(Sql sql) {
-    this.sql = sql;
+    this.sql = sql.unguarded();
   }
 
-  /** Whether the tables are as they were last sealed. It writes nothing. */
+  /** Whether the rows are as they were last sealed. It writes nothing. */
   public boolean isWhole() throws SQLException {
-    return find().vouchesForRows();
+    return find().stream().allMatch(Found::vouchesForRows);
   }
 
-  /** For a reader: throws unless the tables are whole, and says what to do. */
+  /** For a reader: throws unless the rows are whole, and says what to do. */
   public void requireWhole() throws SQLException {
-    Found found = find();
-    if (!found.vouchesForRows()) {
-      throw new IllegalStateException(
-          ("%s has lost or changed rows in %s; `ledgerview run` or `ledgerview repair` puts them"
-                  + " back")
-              .formatted(sql.dialect(), String.join(", ", damagedTables(found))));
+    for (Found found : find()) {
+      if (!found.vouchesForRows()) {
+        throw new IllegalStateException(
+            "%s has lost or changed rows in %s; `ledgerview run` or `ledgerview repair` puts them back"
+                .formatted(
+                    sql.dialect(),
+                    damagedTables(found).stream().map(EvidenceTable::name).collect(joining(", "))));
+      }
     }
   }
 
   /** Puts right whichever of the three differs from the others. Throws if no two agree. */
-  public void mend() throws SQLException {
-    if (!find().isUnanimous()) {
+  void mend() throws SQLException {
+    if (!find().stream().allMatch(Found::isUnanimous)) {
       lockAndMend();
     }
   }
@@ -92,39 +140,75 @@ public final class Evidence {
   /** The same, and leaves the caller with the lock on {@link MeterRow}, if that row exists. */
   public void lockAndMend() throws SQLException {
     sql.update("UPDATE ledgerview_meter SET writes = writes");
-    Found found = find();
-    if (!found.vouchesForRows()) {
-      for (String table : damagedTables(found)) {
-        LOG.error("{} has lost or changed rows, and is put back from its copy", table);
-        restore(table, soundCopy(found));
+    List<Found> all = find();
+    if (!all.stream().allMatch(Found::vouchesForRows)) {
+      for (Found found : all) {
+        for (EvidenceTable table : damagedTables(found)) {
+          LOG.error("{} has lost or changed rows, and is put back from its copy", table.name());
+          table.restore(sql, soundCopy(found));
+        }
       }
       requireWhole();
+      all = find();
     }
-    if (found.vouchesForRows() && !found.copy.contains(found.rows)) {
-      empty(COPY);
+    boolean isCopyWrong = all.stream().anyMatch(found -> !found.copy.contains(found.rows));
+    if (isCopyWrong) {
+      EvidenceTable.empty(sql, COPY);
     }
-    if (!found.isUnanimous()) {
-      seal();
+    for (Found found : all) {
+      if (isCopyWrong || !found.isUnanimous()) {
+        store(found);
+      }
     }
   }
 
-  /** Takes the tables' rows for the truth. The caller must hold the lock on {@link MeterRow}. */
+  /** Takes all rows for the truth. The caller must hold the lock on {@link MeterRow}. */
   public void seal() throws SQLException {
-    String rows = rows();
+    seal(EnumSet.allOf(Part.class));
+  }
+
+  void seal(Set<Part> parts) throws SQLException {
+    for (Found found : find()) {
+      if (parts.contains(found.part) && !found.isUnanimous()) {
+        store(found);
+      }
+    }
+  }
+
+  private void store(Found found) throws SQLException {
     sql.update(
         """
-        INSERT INTO ledgerview_evidence AS stored VALUES (1, ?) ON CONFLICT (one)
+        INSERT INTO ledgerview_evidence AS stored VALUES (?, ?) ON CONFLICT (one)
         DO UPDATE SET content = excluded.content WHERE stored.content <> excluded.content
         """,
-        rows);
-    sql.update("UPDATE ledgerview_meter SET evidence_checksum = ?", checksumOf(rows));
+        found.part.copyRow,
+        found.rows);
+    sql.update(
+        "UPDATE ledgerview_meter SET " + found.part.checksumColumn + " = ?",
+        checksumOf(found.rows));
   }
 
-  private Found find() throws SQLException {
-    return new Found(
-        rows(),
-        sql.query("SELECT content FROM " + COPY + " WHERE one = 1", row -> row.getString(1)),
-        sql.query("SELECT evidence_checksum FROM ledgerview_meter", row -> row.getLong(1)));
+  private List<Found> find() throws SQLException {
+    List<String> lines = sql.query(SELECT_ALL, EvidenceTable::lineOf);
+    List<Found> all = new ArrayList<>();
+    for (Part part : Part.values()) {
+      String rows =
+          lines.stream()
+              .filter(line -> part.tables.stream().anyMatch(table -> table.owns(line)))
+              .sorted()
+              .collect(joining("\n", "evidence\n", ""));
+      all.add(
+          new Found(
+              part, rows, after("copy" + part.copyRow, lines), after(part.checksumColumn, lines)));
+    }
+    return all;
+  }
+
+  private static List<String> after(String label, List<String> lines) {
+    return lines.stream()
+        .filter(line -> line.startsWith(label + " "))
+        .map(line -> line.substring(label.length() + 1))
+        .toList();
   }
 
   private String soundCopy(Found found) {
@@ -139,58 +223,11 @@ public final class Evidence {
             + " copy and their checksum all differ. Restore the database from a backup");
   }
 
-  private List<String> damagedTables(Found found) {
-    String copy = soundCopy(found);
-    return TABLES.stream()
-        .filter(table -> !linesOf(table, copy).equals(linesOf(table, found.rows)))
+  private List<EvidenceTable> damagedTables(Found found) {
+    String sound = found.vouchesForRows() ? found.rows : soundCopy(found);
+    return found.part.tables.stream()
+        .filter(table -> !table.linesIn(sound).equals(table.linesIn(found.rows)))
         .toList();
-  }
-
-  private void restore(String table, String copy) throws SQLException {
-    empty(table);
-    for (String line : linesOf(table, copy)) {
-      Object[] cells = Arrays.stream(line.split(" ")).skip(1).map(Evidence::decode).toArray();
-      sql.update(
-          "INSERT INTO %s VALUES (%s)".formatted(table, Sql.parameters(cells.length)), cells);
-    }
-  }
-
-  private void empty(String table) throws SQLException {
-    sql.update("DELETE FROM " + table);
-    if (sql.dialect().canTruncate()) {
-      // PostgreSQL's index still points into a lost page, at places that new rows will take.
-      sql.update("REINDEX TABLE " + table);
-    }
-  }
-
-  /** A line for each row: its table's name and its cells, with spaces between them. */
-  private String rows() throws SQLException {
-    List<String> lines = new ArrayList<>();
-    for (String table : TABLES) {
-      lines.addAll(sql.query("SELECT * FROM " + table, row -> encode(table, row)));
-    }
-    return lines.stream().sorted().collect(joining("\n", "evidence\n", ""));
-  }
-
-  private static List<String> linesOf(String table, String content) {
-    return content.lines().filter(line -> line.startsWith(table + " ")).toList();
-  }
-
-  private static String encode(String table, ResultSet row) throws SQLException {
-    StringBuilder line = new StringBuilder(table);
-    for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
-      Object cell = row.getObject(column);
-      line.append(' ')
-          .append(cell instanceof String text ? TEXT_MARK + URLEncoder.encode(text, UTF_8) : cell);
-    }
-    return line.toString();
-  }
-
-  private static @Nullable Object decode(String cell) {
-    if (cell.startsWith(TEXT_MARK)) {
-      return URLDecoder.decode(cell.substring(1), UTF_8);
-    }
-    return cell.equals(NULL) ? null : Long.valueOf(cell);
   }
 
   private static long checksumOf(String content) {

@@ -4,6 +4,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
 import quarry.meta.ledgerview.billing.MeterState;
@@ -22,6 +23,7 @@ import quarry.meta.ledgerview.sql.views.StoredGeneration;
  * updates this row, which locks it.
  *
  * @param published null until the first commit
+ * @param lastEntryMs the open period's time, or the last entry's if that is earlier
  * @param checksum of the position, the state and every page
  */
 public record MeterRow(
@@ -30,6 +32,7 @@ public record MeterRow(
     MeterState state,
     @Nullable Generation published,
     @Nullable String problem,
+    long lastEntryMs,
     long checksum) {
 
   public static @Nullable MeterRow read(Sql sql) throws SQLException {
@@ -40,7 +43,7 @@ public record MeterRow(
 
   public static void create(Sql sql, MeterState.Phase phase) throws SQLException {
     sql.update("INSERT INTO ledgerview_meter (one, period_ms, phase) VALUES (1, 0, '')");
-    write(sql, 0, History.UNKNOWN, new MeterState(PeriodLength.DAY, phase, null), 0);
+    write(sql, 0, History.UNKNOWN, new MeterState(PeriodLength.DAY, phase, null), 0, 0);
   }
 
   public static MeterRow lock(Sql sql) throws SQLException {
@@ -60,39 +63,28 @@ public record MeterRow(
 
   /** The caller must hold the lock. */
   public static void write(
-      Sql sql, long index, History history, MeterState state, long pagesChecksum)
+      Sql sql, long index, History history, MeterState state, long lastEntryMs, long pagesChecksum)
       throws SQLException {
     OpenPeriod open = state.open();
+    long entryMs = open == null ? 0 : Math.min(lastEntryMs, open.timeMs());
     sql.update(
         """
         UPDATE ledgerview_meter SET applied_index = ?, history_id = ?, log_hash = ?, period_ms = ?,
           phase = ?, checksum = ?, start_ms = ?, first_index = ?, time_ms = ?, missing_ms = ?,
-          complete = ?
+          complete = ?, last_entry_ms = ?
         """,
         index,
         history.id(),
         history.hash(),
         state.length().millis(),
         state.phase().name(),
-        checksum(index, state, pagesChecksum).value(),
+        withLastEntry(checksum(index, state, pagesChecksum), history, entryMs).value(),
         open == null ? null : open.startMs(),
         open == null ? null : open.firstIndex(),
         open == null ? null : open.timeMs(),
         open == null ? null : open.missingMs(),
-        open == null ? null : open.complete() ? 1 : 0);
-  }
-
-  /** Kept only while it is below the open period's time. */
-  public static void writeLastEntryMs(Sql sql, long timeMs) throws SQLException {
-    sql.update(
-        "UPDATE ledgerview_meter SET last_entry_ms = CASE WHEN time_ms > ? THEN ? END",
-        timeMs,
-        timeMs);
-  }
-
-  public static long lastEntryMs(Sql sql) throws SQLException {
-    String query = "SELECT coalesce(last_entry_ms, time_ms, 0) FROM ledgerview_meter";
-    return sql.query(query, row -> row.getLong(1)).getFirst();
+        open == null ? null : open.complete() ? 1 : 0,
+        open == null || entryMs == open.timeMs() ? null : entryMs);
   }
 
   public ViewState view(long nowMs) {
@@ -100,7 +92,15 @@ public record MeterRow(
   }
 
   public boolean isWhole(long pagesChecksum) {
-    return checksum(version.index(), state, pagesChecksum).matches(checksum);
+    Checksum sum = checksum(version.index(), state, pagesChecksum);
+    return (Checksum.isOutdated(checksum) ? sum : withLastEntry(sum, history, lastEntryMs))
+        .matches(checksum);
+  }
+
+  /** What format 5 adds to the sum. {@link Evidence} has the other columns that bills depend on. */
+  private static Checksum withLastEntry(Checksum sum, History history, long lastEntryMs) {
+    sum.add(new ViewRow(List.of("last entry"), List.of(history.hash(), lastEntryMs)));
+    return sum;
   }
 
   private static Checksum checksum(long index, MeterState state, long pagesChecksum) {
@@ -114,6 +114,14 @@ public record MeterRow(
               List.of(open.startMs(), open.firstIndex(), open.timeMs(), open.missingMs())));
     }
     return sum;
+  }
+
+  /** A name that is damaged is left for the checksum to show. */
+  private static MeterState.Phase phaseOf(String name) {
+    return Stream.of(MeterState.Phase.values())
+        .filter(phase -> phase.name().equals(name))
+        .findAny()
+        .orElse(MeterState.Phase.LOST);
   }
 
   private static MeterRow of(ResultSet row) throws SQLException {
@@ -132,13 +140,12 @@ public record MeterRow(
         new PeriodStore.Version(row.getLong("writes"), index),
         history,
         new MeterState(
-            new PeriodLength(row.getLong("period_ms")),
-            MeterState.Phase.valueOf(row.getString("phase")),
-            open),
+            new PeriodLength(row.getLong("period_ms")), phaseOf(row.getString("phase")), open),
         row.getObject("committed_at_ms") == null
             ? null
             : new Generation(1, true, "", index, history, null, StoredGeneration.freshness(row)),
         row.getString("problem"),
+        row.getLong(row.getObject("last_entry_ms") == null ? "time_ms" : "last_entry_ms"),
         row.getLong("checksum"));
   }
 }

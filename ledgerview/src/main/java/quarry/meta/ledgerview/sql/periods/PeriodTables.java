@@ -3,6 +3,7 @@ package quarry.meta.ledgerview.sql.periods;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
@@ -11,7 +12,6 @@ import quarry.meta.ledgerview.sql.jdbc.Cells;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.RowBatch;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
-import quarry.meta.ledgerview.sql.views.Checksum;
 import quarry.meta.ledgerview.view.Column;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.protocol.TimeStep;
@@ -40,16 +40,16 @@ public final class PeriodTables {
   private final String selectClosed;
 
   public PeriodTables(Sql sql) {
-    this(sql, true, true);
+    this(sql, true, true, true);
   }
 
   /** Doubts and owners are both of format 4. */
-  public PeriodTables(Sql sql, boolean checksumsMarks, boolean hasDoubts) {
+  public PeriodTables(Sql sql, boolean checksumsMarks, boolean hasDoubts, boolean withdraws) {
     this.hasOwners = hasDoubts;
     this.sql = sql;
     this.selectClosed =
-        "SELECT *, %s AS provisional FROM ledgerview_periods WHERE closed = 1"
-            .formatted(hasDoubts ? BillingSchema.PROVISIONAL : "0");
+        "SELECT *, %s AS provisional, %s AS is_withdrawn FROM ledgerview_periods WHERE closed = 1"
+            .formatted(hasDoubts ? BillingSchema.PROVISIONAL : "0", withdraws ? "withdrawn" : "0");
     this.checksumsMarks = checksumsMarks;
   }
 
@@ -75,16 +75,14 @@ public final class PeriodTables {
         && !read("SELECT 1 FROM ledgerview_time_doubts WHERE to_ms IS NULL", _ -> true).isEmpty();
   }
 
-  /** The closed periods whose checksum is outdated, the newest first. */
-  public List<StoredPeriod> outdated() {
-    return read(
-        selectClosed + " AND checksum < ? ORDER BY period DESC",
-        row -> StoredPeriod.read(row, checksumsMarks),
-        Checksum.BASE);
+  /**
+   * Replaces an outdated checksum, unless the period's amounts have changed since they were read.
+   */
+  public void renewChecksum(StoredPeriod read, long checksum) throws SQLException {
+    replaceChecksum(read, StoredPeriod.withLog(checksum, read.log()));
   }
 
-  /** Replaces a period's checksum, unless its amounts have changed since they were read. */
-  public void renewChecksum(StoredPeriod read, long checksum) throws SQLException {
+  private void replaceChecksum(StoredPeriod read, long checksum) throws SQLException {
     sql.update(
         """
         UPDATE ledgerview_periods SET checksum = ?, marks_checksum = marks_checksum - checksum + ?
@@ -126,6 +124,17 @@ public final class PeriodTables {
             period.lastIndex(),
             period.number())
         .isEmpty();
+  }
+
+  /** For a period that was read in an earlier snapshot. */
+  public Optional<PeriodUsage> rowsIfUnchanged(StoredPeriod stored) {
+    try {
+      return Optional.ofNullable(closed(stored.period().number()))
+          .filter(stored::equals)
+          .map(same -> rows(same.period()));
+    } catch (SQLException e) {
+      throw new DatabaseException(sql.dialect(), e);
+    }
   }
 
   /** A period's rows, unchecked. */
@@ -175,7 +184,9 @@ public final class PeriodTables {
           AND (cluster_id NOT IN (SELECT cluster_id FROM ledgerview_meta)
             OR (cluster_id, history_id) IN (SELECT * FROM ledgerview_former_logs))
         """;
-    return !sql.query(query, _ -> 1, period.number()).isEmpty();
+    // A log from old disks has the ids of the one that it replaced.
+    return !new AdoptionTable(sql).isKnownToFollowAll(period.number())
+        && !sql.query(query, _ -> 1, period.number()).isEmpty();
   }
 
   /** The highest number that has been closed, even if that period is not here. */
@@ -207,14 +218,16 @@ public final class PeriodTables {
   }
 
   /** Gives a period that was closed incomplete better amounts. Any other stays as it is. */
-  public void improve(PeriodUsage usage, long checksum) throws SQLException {
+  public void improve(PeriodUsage usage, long ofUsage, AdoptionTable.Log log) throws SQLException {
+    long checksum = StoredPeriod.withLog(ofUsage, log);
     ClosedPeriod period = usage.period();
     int updated =
         sql.update(
             """
             UPDATE ledgerview_periods
             SET complete = ?, missing_ms = ?, first_index = ?, last_index = ?, checksum = ?,
-              marks_checksum = marks_checksum - checksum + ?
+              marks_checksum = marks_checksum - checksum + ?, cluster_id = ?, history_id = ?,
+              withdrawn = 0
             WHERE period = ? AND complete = 0
             """,
             period.complete() ? 1 : 0,
@@ -223,6 +236,8 @@ public final class PeriodTables {
             period.lastIndex(),
             checksum,
             checksum,
+            log.clusterId(),
+            log.historyId(),
             period.number());
     if (updated == 1) {
       sql.update("DELETE FROM ledgerview_period_rows WHERE period = ?", period.number());
@@ -236,11 +251,14 @@ public final class PeriodTables {
    * keep their amounts, until an archive gives better ones.
    */
   public void makeUncheckedIncomplete() throws SQLException {
-    String query =
-        "%s AND complete = 1 AND period > %s AND period > (SELECT checked_periods FROM ledgerview_meter)"
-            .formatted(selectClosed, DoubtTable.LAST_FORMER_PERIOD);
+    String unchecked =
+        "period > %s AND period > (SELECT checked_periods FROM ledgerview_meter)"
+            .formatted(DoubtTable.LAST_FORMER_PERIOD);
+    // Otherwise the return of its rows would make one complete.
+    sql.update(DamagedPeriods.REINSTATE + unchecked);
+    String query = selectClosed + " AND complete = 1 AND " + unchecked;
     for (StoredPeriod stored : sql.query(query, row -> StoredPeriod.read(row, checksumsMarks))) {
-      renewChecksum(stored, stored.checksumIfIncomplete());
+      replaceChecksum(stored, stored.checksumIfIncomplete());
       sql.update(
           "UPDATE ledgerview_periods SET complete = 0 WHERE period = ?", stored.period().number());
     }
@@ -268,7 +286,8 @@ public final class PeriodTables {
   }
 
   /** A period that overlaps one of {@code usage_periods} is a repeat, and is kept out of that. */
-  public void stagePeriod(ClosedPeriod period, long checksum) throws SQLException {
+  public void stagePeriod(ClosedPeriod period, String clusterId, long checksum)
+      throws SQLException {
     boolean repeated =
         sql
             .query(
@@ -282,7 +301,7 @@ public final class PeriodTables {
         """
         INSERT INTO ledgerview_periods (period, start_ms, end_ms, first_index, last_index,
           missing_ms, complete, history_id, checksum, repeated, cluster_id)
-        SELECT ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, cluster_id FROM ledgerview_meta
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
         """,
         period.number(),
         period.startMs(),
@@ -292,8 +311,9 @@ public final class PeriodTables {
         period.missingMs(),
         period.complete() ? 1 : 0,
         period.historyId(),
-        checksum,
-        repeated ? 1 : 0);
+        StoredPeriod.withLog(checksum, new AdoptionTable.Log(clusterId, period.historyId())),
+        repeated ? 1 : 0,
+        clusterId);
   }
 
   /** Returns the {@link #closedCount} from before. */

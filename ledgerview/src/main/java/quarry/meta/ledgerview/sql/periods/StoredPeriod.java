@@ -16,8 +16,9 @@ import quarry.meta.ledgerview.sql.views.Checksum;
  * @param clusterId of the cluster that its indexes belong to
  * @param closedEarly whether the log's time may have been wrong in it
  * @param provisional whether it follows a step of the clocks that nobody has confirmed yet
- * @param checksum of the period and its rows
+ * @param checksum of the period, its log and its rows
  * @param marksFit whether {@code closed_early} and {@code repeated} are as a mirror left them
+ * @param withdrawn see {@link DamagedPeriods}
  */
 public record StoredPeriod(
     ClosedPeriod period,
@@ -25,7 +26,8 @@ public record StoredPeriod(
     boolean closedEarly,
     boolean provisional,
     long checksum,
-    boolean marksFit) {
+    boolean marksFit,
+    boolean withdrawn) {
 
   /** What SQL readers see as {@code complete}. */
   public boolean isExact() {
@@ -39,15 +41,42 @@ public record StoredPeriod(
 
   /** Whether these are the rows that it was closed with. */
   public boolean matches(PeriodUsage usage) {
+    return wasClosedWith(usage, clusterId);
+  }
+
+  /** Whether it was withdrawn, and these are the rows that it was complete with. */
+  public boolean isWholeAgain(PeriodUsage usage) {
+    return withdrawn
+        && matches(new PeriodUsage(period.completed(), usage.rows(), usage.ownerRows()));
+  }
+
+  public AdoptionTable.Log log() {
+    return new AdoptionTable.Log(clusterId, period.historyId());
+  }
+
+  boolean wasClosedWith(PeriodUsage usage, String cluster) {
+    Checksum sum = sumOf(usage);
+    long expected =
+        Checksum.isOutdated(checksum)
+            ? sum.outdatedValue()
+            : withLog(sum.value(), new AdoptionTable.Log(cluster, usage.period().historyId()));
     // An outdated checksum misses a flipped sign.
     return marksFit
-        && sumOf(usage).matches(checksum)
+        && checksum == expected
         && Stream.concat(usage.rows().stream(), usage.ownerRows().stream())
             .allMatch(
                 row ->
                     row.values().getFirst() instanceof Number amount && amount.doubleValue() >= 0);
   }
 
+  /** Makes the stored checksum from {@link #checksumOf}. */
+  static long withLog(long checksum, AdoptionTable.Log log) {
+    Checksum change = new Checksum(0);
+    change.add(new ViewRow(List.of(log.clusterId()), List.of(1L, log.historyId())));
+    return change.addedTo(checksum);
+  }
+
+  /** Of all but the log, which {@link PeriodTables} adds. */
   public static long checksumOf(PeriodUsage usage) {
     return sumOf(usage).value();
   }
@@ -99,6 +128,7 @@ public record StoredPeriod(
         row.getLong("checksum"),
         !checksumsMarks
             || row.getObject("marks_checksum") == null
-            || row.getLong("marks_checksum") == marks);
+            || row.getLong("marks_checksum") == marks,
+        row.getLong("is_withdrawn") == 1);
   }
 }

@@ -100,6 +100,15 @@ public final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public String definitionQuery() {
+    return """
+    SELECT coalesce(pg_get_viewdef(c.oid), '')
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE nspname = current_schema() AND relname = ?
+    """;
+  }
+
+  @Override
   public String columnsQuery() {
     return """
     SELECT attname, format_type(atttypid, NULL), coalesce(attnum = ANY (indkey), false)

@@ -16,6 +16,10 @@ final class PostgresUrl {
   private static final Pattern SHAPE =
       Pattern.compile("jdbc:postgresql:(//[^/?@]*/)?[^/?&@]*(\\?.*)?");
 
+  /** A password that is no option of its own would be printed as part of a name. */
+  private static final Pattern STRAY_PASSWORD =
+      Pattern.compile("(?i)(^[^?]*|\\?(.*&)?(?!(ssl)?password=)[^&=]*=[^&]*)(password|pwd)\\s*=");
+
   private static final int CONNECT_TIMEOUT_S = 5;
 
   private final String address;
@@ -25,7 +29,8 @@ final class PostgresUrl {
     Properties defaults = new Properties();
     PGProperty.APPLICATION_NAME.set(defaults, "ledgerview");
     PGProperty.CONNECT_TIMEOUT.set(defaults, CONNECT_TIMEOUT_S);
-    Properties parsed = SHAPE.matcher(url).matches() ? Driver.parseURL(url, defaults) : null;
+    boolean isWellFormed = SHAPE.matcher(url).matches() && !STRAY_PASSWORD.matcher(url).find();
+    Properties parsed = isWellFormed ? Driver.parseURL(url, defaults) : null;
     if (parsed == null) {
       throw new IllegalArgumentException(
           "the URL must look like jdbc:postgresql://HOST:PORT/NAME?user=USER");

@@ -112,6 +112,11 @@ public final class SqliteDialect implements Dialect {
   }
 
   @Override
+  public String definitionQuery() {
+    return "SELECT sql FROM sqlite_master WHERE type IN ('view', 'table') AND lower(name) = ?";
+  }
+
+  @Override
   public String columnsQuery() {
     return "SELECT name, type, pk > 0 FROM pragma_table_info(?)";
   }
