@@ -71,12 +71,16 @@ public record Sql(Connection connection, Dialect dialect, Guard guard) {
   public List<String> columns(String table) throws SQLException {
     try (var statement = connection().createStatement();
         var none = statement.executeQuery("SELECT * FROM " + table + " WHERE 1 = 0")) {
-      List<String> names = new ArrayList<>();
-      for (int column = 1; column <= none.getMetaData().getColumnCount(); column++) {
-        names.add(none.getMetaData().getColumnName(column));
-      }
-      return names;
+      return columns(none);
     }
+  }
+
+  public static List<String> columns(ResultSet rows) throws SQLException {
+    List<String> names = new ArrayList<>();
+    for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+      names.add(rows.getMetaData().getColumnName(column));
+    }
+    return names;
   }
 
   public long nowMs() throws SQLException {

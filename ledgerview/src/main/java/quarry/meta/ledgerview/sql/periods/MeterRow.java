@@ -124,6 +124,13 @@ public record MeterRow(
         .orElse(MeterState.Phase.LOST);
   }
 
+  /** Format 2 lacks the column. */
+  private static long lastEntryMs(ResultSet row) throws SQLException {
+    String column = "last_entry_ms";
+    boolean isKept = Sql.columns(row).contains(column) && row.getObject(column) != null;
+    return row.getLong(isKept ? column : "time_ms");
+  }
+
   private static MeterRow of(ResultSet row) throws SQLException {
     long index = row.getLong("applied_index");
     History history = new History(row.getLong("history_id"), row.getLong("log_hash"));
@@ -145,7 +152,7 @@ public record MeterRow(
             ? null
             : new Generation(1, true, "", index, history, null, StoredGeneration.freshness(row)),
         row.getString("problem"),
-        row.getLong(row.getObject("last_entry_ms") == null ? "time_ms" : "last_entry_ms"),
+        lastEntryMs(row),
         row.getLong("checksum"));
   }
 }
