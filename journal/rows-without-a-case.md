@@ -8,6 +8,7 @@ These are the rest, and those whose entry does not say how they ended. None has 
 | Fault | What is known |
 |---|---|
 | [The `engines` workload has a p99 of 89 to 146 ms](ten-minutes-and-the-peer.md#engines), and [peak writes fell by a third](ten-minutes-and-the-peer.md#the-peer), at `9f3dcef1` | Unexplained. Neither was timed beside 0.3.0 |
+| In `OldNodesTest`, a new mirror once stayed at index 4 beside nodes of 0.3.0 | No log was kept. It did not show in 38 runs on a busy machine, nor in 39 takeovers from a mirror of 0.3.0 that was stopped just after its start. A reading of the mirror's loop found no cause |
 | A lone voter became unreachable twice during a bulk load, at `8668255` | It did not show on 0.2.0: a lone voter that loaded 40 million shuffled keys answered every probe within 0.2 s |
 | [Three of 200 listeners that joined at once](fifty-million-on-machines.md) stood at 48% of their copy | It did not show on 0.2.0 with 14 listeners, under writes, kills and pauses: all filled in 37 to 47 s, three times. [A crawling source](bugs/copy-crawls-behind-delays.md) would fit, but was not shown to be the cause |
 | Stalls of [some generators' writes for half a second](slow-reads.md#the-stalls-of-450-to-510-ms-on-separate-machines), of [generators for up to 15 s](separate-machines.md), and of [a listener's reads for 2.4 s](sick-voters.md) | Unexplained. All three were of 0.1.0 |

@@ -125,10 +125,10 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kW8, ledger | An adopted log bills time that it did not serve, or reopens a confirmed doubt | fixed | [Its entry](bugs/adopted-log-bills-time-it-did-not-serve.md). Some such periods [can now never be billed](bugs/sound-periods-cannot-be-billed.md) |
 | kT25, leads | A filled gap counts as a jump, or a restored cluster is not billed from its start | fixed | [Its entry](bugs/sound-periods-cannot-be-billed.md) |
 | kL25 | Time stays unbilled, and is marked so, although its entries exist | open † | No fix: [gaps](bugs/billing-gap-is-never-filled.md#what-cannot-be-billed), [a corrupt page of them](bugs/corrupt-index-stops-billing.md#cost) |
-| kL27 | After `adopt` of old disks, each damage to the meter leaves a period incomplete | open † | [Its entry](bugs/damage-after-adopt-drops-periods.md). By reading, `PeriodTables.isOfFormerLog` still matches the present log |
+| kL27 | After `adopt` of old disks, each damage to the meter leaves a period incomplete | fixed | [Its entry](bugs/damage-after-adopt-drops-periods.md) |
 | kT3 | Two adoptions with no mirror between spoil bills | refuted | [It held](../testing/cases/operator/FINDS.md#what-held) |
-| kT8, kT9 | A detached log of another branch is summed into a bill | not tried | [Its entry](bugs/billing-gap-is-never-filled.md). No real cluster has billed from a detached log |
-| kW6 | A view that was edited, or restored to exactly its index, goes on as `following` | narrowed † | [Its entry](bugs/ledgerview-misjudges-damage.md). Totals are audited about every 10 s, but a table of objects only daily |
+| kT8, kT9 | A detached log of another branch is summed into a bill | open | [Shown on the model's log](bugs/lost-branch-fills-a-gap.md). No real cluster has billed from a detached log |
+| kW6 | A view that was edited, or restored to exactly its index, goes on as `following` | narrowed † | [Its entry](bugs/ledgerview-misjudges-damage.md). Every view is audited about every 10 s, or in a hundredth of the time |
 | kW7 | SQL readers of a replaced file see wrong rows until a mirror starts, and totals from 0.1.0 pass their checksum | open † | No fix: [its entry](bugs/wrong-rows-were-moved-on.md) |
 | disks | A flipped bit in a field that the meter's checksum omits gives a wrong bill | refuted | [Each stalled or ended the mirror](leads.md#the-operators-tools), and no amount was wrong |
 | kT6, disks | Disk faults under the database give wrong bills | narrowed | Failed syncs under SQLite and [failed writes under PostgreSQL](../testing/cases/operator/FINDS.md#what-held) held. [A zeroed page](bugs/lost-page-makes-periods-exact.md) no longer gives a wrong `bill`, but [still misleads SQL readers](bugs/sql-readers-see-damaged-periods.md). Lost writes were not run |
@@ -136,7 +136,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kL18 | Another writer corrupts the SQLite file on a failing disk | assumption | [Its entry](bugs/sqlite-log-trusted-after-failed-sync.md) |
 | kW16 | The database does not keep transactions atomic | assumption | [The guarantees](../docs/concepts/guarantees.md#other-software) |
 | kW18 | A user's own `sum` in SQLite rounds past 2⁶³ | assumption | [Its entry](bugs/sqlite-sum-rounds.md) |
-| upgrade | A migration silently drops a user's view named `owner_usage_periods` | open † | Seen twice on 0.4.0. By reading, `BillingSchema.OWNER_TABLE` still drops it |
+| upgrade | A migration silently drops a user's view named `owner_usage_periods` | fixed | [Its entry](bugs/migration-drops-a-users-view.md) |
 | | **The proxy and the connector** | | |
 | kL12 | The proxy gives 404 for an unrecorded object in a bucket that is marked complete | assumption | [Its entry](bugs/proxy-answers-for-incomplete-bucket.md) |
 | kW13, kJ26, engines | A HEAD through the proxy lacks the store's headers or class, so a rename erases them | fixed | [Its entry](bugs/rename-erases-unknown-headers.md), `ProxiedAnswersTest`. Listings [still say `STANDARD`](bugs/proxy-differs-from-the-store.md) for an unrecorded class |
@@ -146,7 +146,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kJ13 | A Parquet commit misses a folder while the listeners are paused | refuted | By [a reading of the store's log](engines-under-faults.md), SeaweedFS itself listed the emptied folder |
 | kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | [Leads](leads.md#clients-and-connectors) |
 | | **Monitoring** | | |
-| kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | open † | No fix: [the lag](bugs/alerts-miss-failures.md#what-remains), [the disk](bugs/voter-with-hung-disk-counts.md#what-remains) |
+| kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | open † | [The lag](bugs/alerts-miss-failures.md) is fixed. No fix: [the disk](bugs/voter-with-hung-disk-counts.md#what-remains) |
 | operator | In a partial partition, `spare_voters` or `status` misjudges the quorum. A refused listener is shown nowhere | not tried | Only reasoned |
 
 ## Security
@@ -174,7 +174,8 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | security | One tenant's refused batch holds up a node's HTTP writes | fixed | [Its entry](bugs/refused-call-stops-other-writes.md) |
 | security | A revoked token keeps its connections, or counts anew in each spelling | fixed | [Its entry](bugs/one-token-takes-every-connection.md) |
 | security | Unread pages take all of the proxy's connections for listings | open | [Its entry](bugs/tenants-share-pools-and-queues.md) |
-| security | `ledgerview status` prints the password of a malformed address, and log files follow the umask | open | Both were seen on 0.4.0. `PostgresUrl` is unchanged, and the launcher sets no umask |
+| security | `ledgerview status` prints the password of a malformed address | fixed | [Its entry](bugs/malformed-address-shows-its-password.md) |
+| security | Log files follow the umask | open | Seen on 0.4.0. The launcher sets no umask |
 | security | A second restore from read-only folders forgets revocations | not tried | Only reasoned |
 
 ## Crashes and hangs

@@ -25,7 +25,7 @@ Two options were rejected. Trusting the new log from its first write is a guess,
 ## Cost
 
 Periods between a restore and its `adopt` keep their amounts, but are incomplete without `--served-since`. Periods that 0.4.0 completed wrongly stay as they are.
-Once the mirror has measured a standby's days, the old archive cannot complete them.
+Once the mirror has measured a standby's days, the old archive completes them only with `--served-until`.
 
 ## Tests
 

@@ -1,7 +1,7 @@
 # Gauges and alerts miss four failures
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the manual's steps
 - **Cases:** user/archive-lag-reads-low-while-far-behind, user/crash-looping-mirror-raises-no-alert, user/incomplete-period-raises-no-alert, user/dead-second-archiver-raises-no-alert
 
@@ -31,7 +31,7 @@ The rules went by absence over all targets, and by increases. `Archiver.read` mi
 A mirror makes one more read of its database every 10 s. While an archiver catches up after a stop, its lag does not fall until it has reached
 the index that it first saw.
 
-## What remains
+## A mirror that starts behind
 
-If the database's clock is behind the log's time, a mirror that starts behind counts its lag from that start, and so too low by at most the
-difference between the clocks.
+If the database's clock was behind the log's time, such a mirror still counted its lag from its own start. It now dates its first entry no later than the time that it had stored, and shifts later entries alike until it has caught up.
+Meanwhile the lag can read too high, by as long as the log was idle after the mirror stopped. `ViewLagTest.norDoesItForAMirrorThatStartsBehind` shows it.

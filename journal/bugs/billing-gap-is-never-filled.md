@@ -79,6 +79,7 @@ It costs one more reading of the stretch, and one more small request to each nod
 ## What cannot be billed
 
 - Entries that neither a log nor one archive holds, or that a wrong clock dated.
+- Without an archive, a gap whose record is lost, or is not among the last 16. `DetachedLogTest.aGapWhoseRecordIsLostIsFilledWithoutAnArchive` is expected to fail, and no fix was tried.
 - A stretch that reaches neither end of its gap. Entries hold changes, so without totals at one of its ends it gives no amounts, and no hash ties it to this history.
 - The time from a stretch's first entry to its second. The first one supplies the hash with which the rest is read.
 - A stretch before an adopted log's first measured entry, if no hash is known there and the other logs have moved on. That kind of gap stores no later hash.
@@ -87,4 +88,4 @@ It costs one more reading of the stretch, and one more small request to each nod
 
 A model-labelled review of the search through detached logs found no way to sum uncommitted entries, or those of a log that never joined this one.
 But `Rewind` and the replay read the proved stretch again, checking only forward from a proved cursor. A second detached log that shares that cursor, and then has other committed entries under the same history id,
-could answer those reads. Nobody has shown how such a fork would arise, and it has no test.
+could answer those reads. [A test now shows a simpler form](lost-branch-fills-a-gap.md).

@@ -1,7 +1,7 @@
 # A meter that is damaged soon after `adopt` drops whole periods
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of billing
 - **Cases:** bills15/adopt-and-damage-drop-whole-periods, bills15/damage-after-same-history-adopt
 
@@ -28,7 +28,7 @@ It goes on from there as after a gap, so its first period is incomplete.
 
 The mirror reads the new log twice.
 
-## What remains
+## After a return to old disks
 
-After a log with the same cluster id and history id is adopted, as from old disks, every later damage leaves its open period incomplete, though the log has all its entries.
-`PeriodTables.isOfFormerLog` matches the current log too. No wrong sum is marked complete.
+The adopted log then has the same ids, so `PeriodTables.isOfFormerLog` matched it too, and every later damage left its open period incomplete. A period that closed after the last recorded adoption now counts as the present log's.
+`DamageAfterAdoptionTest.damageLongAfterAReturnToOldDisksCostsNoPeriod` shows it. Releases before 0.4.0 recorded no adoption, so after theirs such a period needs the archive.

@@ -41,4 +41,4 @@ Release 0.4.0 refuses the migrated database. The first start reads every closed 
 ## What remains
 
 A bit from 62 up that flipped in a period before the migration passes, unless it made the amount negative: nothing recorded it. `verify --archive` shows it. A view with such a large amount is rebuilt instead.
-SQL readers see an edited row until the next audit, which for a table with a row per object is up to a day.
+SQL readers see an edited row until the next audit, which comes after 10 s, or 100 times as long as the last one took. That now holds for a table with a row per object too.

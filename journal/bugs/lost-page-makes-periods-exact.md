@@ -27,11 +27,14 @@ Their rows are copied to `ledgerview_evidence`, and the meter's row has their ch
 A checksum alone was rejected: nothing else remembers an adoption, so one lost page would have stopped billing.
 
 The first version missed two writers: `adopt --old-clocks-were-right`, and a damaged meter that forgets its jumps. Neither sealed its change, so the change passed for damage and was undone.
-`WrongClocksTest` and `DamagedMeterTest` showed both. Every writer must still remember to seal, which is the design's weak point. The fix has been read by a second model, but no tester has tried to break it.
+`WrongClocksTest` and `DamagedMeterTest` showed both. So no writer mends or seals any more: `EvidenceGuard` sees each statement of a transaction, mends before the first that names these tables, and seals before the commit. `SealingTest` shows it.
+Sealing at every commit was rejected on paper, since it would accept damage that came during the transaction.
+
+The cluster's id is guarded likewise. So are the meter's `history_id`, `period_ms`, `closed_periods` and `checked_periods`, with a copy and checksum of their own. A damaged meter starts again from those, so finding the damage would not be enough.
 
 ## Cost
 
-Each commit of the meter makes seven more queries, which read these tables whole. That was not measured. Version 5 gains a table and a column, and the migration trusts the rows that it finds.
+Each commit of the meter makes three more statements, where the first version made seven. Version 5 gains a table and two columns, and the migration trusts the rows that it finds.
 
 ## Test
 
@@ -40,4 +43,4 @@ Five older tests in `WrongClocksTest` and `PeriodRepairTest` edit these tables t
 
 ## What remains
 
-SQL readers check nothing, so they see damaged tables until a mirror's next commit. For a period's own rows, see [the open bug](sql-readers-see-damaged-periods.md).
+SQL readers check nothing, so they see damaged tables until a mirror's next commit. For a period's own rows, see [their entry](sql-readers-see-damaged-periods.md).

@@ -1,7 +1,7 @@
 # Some sound periods can never be billed
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of bills
 - **Cases:** ledger/loaded-cluster-is-not-billed-from-its-start, ledger/restart-spoils-confirmed-jump-for-good
 
@@ -24,4 +24,7 @@ A restart of the processes [is now measured](clocks-that-nobody-watched.md), and
 
 A meter's gap was also stored as a jump, so a later reset marked periods back to it even after it was filled. A replay now takes off the time that it finds. `WrongClocksTest.aFilledGapCountsAsAJumpOnlyIfItHeldOne` shows it.
 
-The standby's days remain open.
+No log says which cluster took the writes, so `repair --served-until` takes the operator's word, and the old archive then completes the standby's days. `PeriodRepairTest.theOldArchiveCompletesAStandbysPeriodsOnTheOperatorsWord` shows it.
+
+A plain `adopt` marked provisional periods for good. It now changes nothing, and asks whether the old clocks were right or wrong, so a script that adopts may need a flag. `--old-clocks-were-ahead` could not serve for "wrong", since it also lets a slow clock in.
+`WrongClocksTest.anAdoptionWithoutAWordOnProvisionalPeriodsChangesNothing` shows it.

@@ -40,5 +40,6 @@ and from 0.1.0 every view, which needs room for a second copy.
 
 ## What remains
 
-Rows that are edited under a running mirror are found only by the hourly or daily check. SQL readers of a replaced file see wrong rows until a mirror starts.
+Rows that are edited under a running mirror are found only by its next check. SQL readers of a replaced file see wrong rows until a mirror starts.
+No code of Ledgerview runs in such a reader, and SQLite has no function with which a view could hash its rows. `EveryTableTest.sqlReadersSeeNoEditedRowBeforeAMirrorHasLooked` is expected to fail.
 Totals that 0.2.0 took over from 0.1.0 have a valid checksum, so only `verify` can tell whether they were right.

@@ -232,7 +232,8 @@ public final class Database implements AutoCloseable {
   }
 
   private void updatePeriods(WriterConnection.Update update) {
-    main.update(
+    update(
+        main,
         sql -> {
           MeterRow.lock(sql);
           new Schema(sql).requireNewest();

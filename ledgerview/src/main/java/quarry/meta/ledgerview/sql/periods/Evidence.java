@@ -51,6 +51,7 @@ public final class Evidence {
 
     private final int copyRow;
     private final String checksumColumn;
+    private final String query;
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     final List<EvidenceTable> tables;
@@ -59,6 +60,7 @@ public final class Evidence {
       this.copyRow = copyRow;
       this.checksumColumn = checksumColumn;
       this.tables = List.of(tables);
+      this.query = selects().collect(joining(" UNION ALL "));
     }
 
     private Stream<String> selects() {
@@ -85,10 +87,6 @@ public final class Evidence {
   /** Columns of the meter's row, which are -1 until it is first sealed. */
   public static final List<String> CHECKSUMS =
       Stream.of(Part.values()).map(part -> part.checksumColumn).toList();
-
-  /** One statement, so that it sees one moment. */
-  private static final String SELECT_ALL =
-      Stream.of(Part.values()).flatMap(Part::selects).collect(joining(" UNION ALL "));
 
   /** The lists are empty if their row is lost. */
   private record Found(Part part, String rows, List<String> copy, List<String> checksum) {
@@ -168,8 +166,8 @@ public final class Evidence {
   }
 
   void seal(Set<Part> parts) throws SQLException {
-    for (Found found : find()) {
-      if (parts.contains(found.part) && !found.isUnanimous()) {
+    for (Found found : find(parts)) {
+      if (!found.isUnanimous()) {
         store(found);
       }
     }
@@ -189,9 +187,15 @@ public final class Evidence {
   }
 
   private List<Found> find() throws SQLException {
-    List<String> lines = sql.query(SELECT_ALL, EvidenceTable::lineOf);
+    return find(EnumSet.allOf(Part.class));
+  }
+
+  /** In one statement, so that it sees one moment. */
+  private List<Found> find(Set<Part> parts) throws SQLException {
+    String query = parts.stream().map(part -> part.query).collect(joining(" UNION ALL "));
+    List<String> lines = sql.query(query, EvidenceTable::lineOf);
     List<Found> all = new ArrayList<>();
-    for (Part part : Part.values()) {
+    for (Part part : parts) {
       String rows =
           lines.stream()
               .filter(line -> part.tables.stream().anyMatch(table -> table.owns(line)))
