@@ -25,9 +25,10 @@ final class PostgresLink implements DatabaseLink {
      * it sends and while it receives. The first runs only while the server waits for a new query.
      * In the simple protocol that is every wait; in the extended one, not those inside a batch.
      *
-     * <p>Every statement goes by primary key, whatever the table's statistics say. The driver
-     * writes bytes into statements in a form that needs standard strings. The names of types are
-     * compared as the server prints them, here and in {@link #READ}.
+     * <p>Every statement goes by primary key, whatever the table's statistics say, and none is
+     * worth the parallel workers that a union of small tables would get. The driver writes bytes
+     * into statements in a form that needs standard strings. The names of types are compared as the
+     * server prints them, here and in {@link #READ}.
      */
     WRITE(
         PreferQueryMode.SIMPLE,
@@ -40,6 +41,7 @@ final class PostgresLink implements DatabaseLink {
         SET LOCAL enable_seqscan = off;
         SET LOCAL enable_bitmapscan = off;
         SET LOCAL jit = off;
+        SET LOCAL max_parallel_workers_per_gather = 0;
         SET LOCAL standard_conforming_strings = on;
         SET LOCAL quote_all_identifiers = off;
         """),
