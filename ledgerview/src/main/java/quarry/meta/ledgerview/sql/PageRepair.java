@@ -46,7 +46,8 @@ final class PageRepair {
   private final Sql sql;
 
   PageRepair(Sql sql) {
-    this.sql = sql;
+    // The evidence may be on the corrupt page.
+    this.sql = sql.unguarded();
   }
 
   /**
