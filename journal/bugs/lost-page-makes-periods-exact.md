@@ -36,6 +36,9 @@ The cluster's id is guarded likewise. So are the meter's `history_id`, `period_m
 
 Each commit of the meter makes three more statements, where the first version made seven. Version 5 gains a table and two columns, and the migration trusts the rows that it finds.
 
+Joining the seven queries into one first made some tests several times slower, because PostgreSQL started parallel workers for the union. A writer now turns those off.
+The module's tests took 738 s before this change, about three quarters of it on PostgreSQL. In a sample afterwards, a third of that server's work was syncing commits, and a quarter was the evidence. Eleven long classes are tagged slow.
+
 ## Test
 
 `EveryTableTest` lists the database's tables, and fails for one that nothing guards. It empties each of the five, and changes each of their columns.
