@@ -22,9 +22,12 @@ public final class ClusterIdentity {
   /** Whether there is more to go by than a first greeting. See {@link SeedComparison}. */
   private volatile boolean isConfirmed;
 
+  private volatile boolean hasComparedHistories;
+
   /** For a network that has only one cluster when the client starts. */
   public ClusterIdentity() {
     this("", false);
+    hasComparedHistories = true;
     isConfirmed = true;
   }
 
@@ -73,6 +76,15 @@ public final class ClusterIdentity {
 
   void confirm() {
     isConfirmed = true;
+  }
+
+  /** Whether the first reply would tie the client to a history that other seeds may not have. */
+  boolean isHistoryInDoubt() {
+    return !hasComparedHistories && historyId() == 0;
+  }
+
+  void onHistoriesCompared() {
+    hasComparedHistories = true;
   }
 
   /** The cluster whose nodes are admitted, or empty for any. */

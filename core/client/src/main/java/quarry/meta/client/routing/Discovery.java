@@ -140,6 +140,10 @@ final class Discovery {
     return answers == 0 || topologies.leaders().size() > 1;
   }
 
+  List<String> liveLeaders() {
+    return topologies.liveLeaders();
+  }
+
   /** Whether even an idle client should {@link #refresh}. */
   boolean isStale(long now) {
     return answers > 0

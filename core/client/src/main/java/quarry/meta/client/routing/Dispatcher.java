@@ -386,6 +386,7 @@ public final class Dispatcher {
         return;
       }
       foreign.remove(link.remote.address);
+      router.seeds.onGreeting(link.historyId());
       link.heard(now);
       link.remote.onOpen(link.sinceProbeNanos(now), now);
       if (link.remote.owedReads() == 0) {

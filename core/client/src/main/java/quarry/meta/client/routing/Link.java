@@ -179,6 +179,11 @@ final class Link implements Network.Events {
     }
   }
 
+  /** As of the greeting, or 0 if that named none. */
+  long historyId() {
+    return historyId;
+  }
+
   @Override
   public void onGrowth(long historyId, int votersAdded) {
     this.historyId = historyId;

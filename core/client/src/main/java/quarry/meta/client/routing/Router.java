@@ -62,13 +62,13 @@ final class Router {
     this.inFlight = inFlight;
     this.now = now;
     this.hedging = hedging;
-    this.seeds = new SeedComparison(options.seeds(), identity, remotes);
     this.shedding = new LoadShedding(now);
     this.deadlines = new Deadlines(now);
     this.session = new WriteSession(this::start, this::failWaitingWrites);
     LongSupplier boundHistory =
         () -> identity.historyId() != 0 ? identity.historyId() : session.historyId();
     this.discovery = new Discovery(options.seeds(), boundHistory, random, this::start, remotes);
+    this.seeds = new SeedComparison(options.seeds(), identity, remotes, discovery);
     this.balancer = new Balancer(options, remotes, discovery, hedging, random, now);
     OwnerLinks owners = new OwnerLinks(options.connectionsPerNode(), remotes, hedging, random);
     this.ranges = new RangeRouter(options, discovery, owners, random, this::start, now);

@@ -2,8 +2,10 @@ package quarry.meta.client.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -13,6 +15,9 @@ import quarry.meta.protocol.wire.ErrorCode;
  * them. Its first calls wait for every seed's greeting, and are refused if two differ: nothing
  * shows which of them the caller meant. Asking for the directory is always allowed, so that a tool
  * can go on to name its cluster.
+ *
+ * <p>The same goes for two histories of one cluster that both have a leader, as when the old voters
+ * run on after a restore. Neither TLS nor the cluster's id tells those apart.
  */
 final class SeedComparison {
   /** How long a silent seed is awaited after the first greeting. */
@@ -24,10 +29,14 @@ final class SeedComparison {
   private final List<String> seeds;
   private final ClusterIdentity identity;
   private final Remotes remotes;
+  private final Discovery discovery;
+  private final Set<Long> histories = new HashSet<>();
   private OptionalLong firstGreetingAt = OptionalLong.empty();
   private @Nullable String disagreement;
 
-  SeedComparison(List<String> seeds, ClusterIdentity identity, Remotes remotes) {
+  SeedComparison(
+      List<String> seeds, ClusterIdentity identity, Remotes remotes, Discovery discovery) {
+    this.discovery = discovery;
     this.seeds = seeds;
     this.identity = identity;
     this.remotes = remotes;
@@ -42,18 +51,62 @@ final class SeedComparison {
     }
   }
 
+  /** Takes the history that a node of this cluster has named, or 0. */
+  void onGreeting(long historyId) {
+    if (historyId != 0 && identity.isHistoryInDoubt()) {
+      histories.add(historyId);
+    }
+  }
+
   /** Returns false if the call must wait, or has been refused. */
   boolean admits(Call call, long now) {
-    if (identity.isConfirmed()
+    boolean comparesClusters = !identity.isConfirmed() && call.request.getClusterId().isEmpty();
+    boolean comparesHistories =
+        identity.isHistoryInDoubt()
+            && call.request.getHistoryId() == 0
+            // A new writer dials every seed anyway. A crowd of new readers must not.
+            && (comparesClusters || !call.isRead() || histories.size() > 1);
+    if (!(comparesClusters || comparesHistories)
         || seeds.size() == 1
         || call.node != null
-        || call.request.hasDiscover()
-        || !call.request.getClusterId().isEmpty()) {
+        || call.request.hasDiscover()) {
       return true;
-    } else if (disagreement != null) {
-      call.finish(Replies.error(ErrorCode.INVALID_ARGUMENT, disagreement), "");
+    } else if (comparesClusters && disagreement != null) {
+      return refuse(call, disagreement);
+    } else if (!haveSeedsGreeted(call, now)) {
+      return false;
+    } else if (comparesHistories && !hasOneLiveHistory(call, now)) {
       return false;
     }
+    if (comparesClusters) {
+      identity.confirm();
+    }
+    return true;
+  }
+
+  /**
+   * A node that is left over from an earlier history serves nothing, and is no reason to refuse.
+   */
+  private boolean hasOneLiveHistory(Call call, long now) {
+    List<String> leaders = discovery.liveLeaders();
+    if (leaders.size() > 1) {
+      return refuse(
+          call,
+          "The seeds belong to two histories of this cluster, led by %s. Stop the old voters or correct the seeds, and connect again"
+              .formatted(String.join(" and ", leaders)));
+    } else if (histories.size() > 1 && !hasWaited(PATIENCE_NANOS, call, now)) {
+      return false;
+    }
+    identity.onHistoriesCompared();
+    return true;
+  }
+
+  private static boolean refuse(Call call, String why) {
+    call.finish(Replies.error(ErrorCode.INVALID_ARGUMENT, why), "");
+    return false;
+  }
+
+  private boolean haveSeedsGreeted(Call call, long now) {
     int agreeing = 0;
     int silent = 0;
     for (String address : seeds) {
@@ -67,10 +120,10 @@ final class SeedComparison {
     }
     firstGreetingAt = OptionalLong.of(firstGreetingAt.orElse(now));
     long patience = 2 * agreeing > seeds.size() ? SHORT_PATIENCE_NANOS : PATIENCE_NANOS;
-    if (silent == 0
-        || now - firstGreetingAt.getAsLong() >= Math.min(patience, call.timeoutNanos / 4)) {
-      identity.confirm();
-    }
-    return identity.isConfirmed();
+    return silent == 0 || hasWaited(patience, call, now);
+  }
+
+  private boolean hasWaited(long nanos, Call call, long now) {
+    return now - firstGreetingAt.orElse(now) >= Math.min(nanos, call.timeoutNanos / 4);
   }
 }

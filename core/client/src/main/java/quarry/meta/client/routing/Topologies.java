@@ -56,6 +56,15 @@ final class Topologies {
     return byHistory.values().stream().map(Topology::leader).filter(Objects::nonNull).toList();
   }
 
+  /** The nodes that have themselves said that they lead, one for each history. */
+  List<String> liveLeaders() {
+    return byHistory.values().stream()
+        .filter(Topology::hasLiveLeader)
+        .map(Topology::leader)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   void onDirectory(String address, Directory directory) {
     long history = directory.getHistoryId();
     onSilent(address); // What it said before no longer holds.

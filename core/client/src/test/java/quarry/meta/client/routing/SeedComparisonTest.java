@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.protocol.wire.ErrorCode.INVALID_ARGUMENT;
 import static quarry.meta.protocol.wire.ErrorCode.OK;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
@@ -34,6 +37,47 @@ class SeedComparisonTest {
 
     assertThat(cluster.nodes.values())
         .allMatch(node -> node.writes.isEmpty() && node.reads.isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingIsSentWhileTheSeedsAreOfTwoHistoriesThatHaveLeaders(boolean tls) {
+    for (Request first : List.of(WRITE, READ)) {
+      ScriptedCluster restored = besideOldCluster(tls, "old", "v2");
+
+      assertThat(restored.call(first).code()).isEqualTo(INVALID_ARGUMENT);
+      assertThat(restored.nodes.values())
+          .allMatch(node -> node.writes.isEmpty() && node.reads.isEmpty());
+    }
+  }
+
+  @Test
+  void aSeedThatIsLeftOverFromAnEarlierHistoryIsNoReasonToRefuse() {
+    ScriptedCluster restored = besideOldCluster(true, "old", "v2");
+    restored.node("old").staleDirectory = Directory.newBuilder().setHistoryId(7).build();
+
+    assertThat(restored.call(WRITE).code()).isEqualTo(OK);
+    assertThat(restored.node("v1").writes).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/old-cluster-among-the-seeds.md")
+  void aReaderWithTlsComparesMoreThanTwoSeeds() {
+    for (int place = 0; place < 4; place++) {
+      List<String> seeds = new ArrayList<>(List.of("v1", "v2", "v3"));
+      seeds.add(place, "old");
+
+      assertThat(besideOldCluster(true, seeds.toArray(String[]::new)).call(READ).code())
+          .isEqualTo(INVALID_ARGUMENT);
+    }
+  }
+
+  private static ScriptedCluster besideOldCluster(boolean tls, String... seeds) {
+    var restored =
+        new ScriptedCluster(0, RoutingOptions.of(List.of(seeds)), new ClusterIdentity("", tls));
+    restored.restore("v1");
+    restored.addLeaderOf(7, "old", 5);
+    return restored;
   }
 
   @Test
