@@ -14,8 +14,8 @@ import quarry.meta.protocol.Limits;
  *     differ between nodes and between restarts
  * @param maxReplyBytes past which a read is refused. Building a reply takes twice its size
  * @param maxPins how many pins it holds at once
- * @param firstVersion a new log's versions lie above this. It must differ between clusters, since
- *     one may import the export of another, whose versions callers still hold
+ * @param firstVersion how many versions this process skips when it first leads. It must differ
+ *     between starts, since callers may hold versions of an earlier cluster, or of lost writes
  */
 public record NamespaceOptions(
     String clusterId,

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.write.Epoch;
 import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.PipelineHost;
+import quarry.meta.namespace.write.VersionGaps;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.namespace.write.WriteReplies;
 import quarry.meta.namespace.write.op.WriteOps;
@@ -22,12 +23,14 @@ public final class WritePipeline {
   private final Namespace namespace;
   private final PipelineHost host;
   private final WriteLimits limits;
+  private final VersionGaps gaps;
   private @Nullable Epoch epoch;
 
   public WritePipeline(Namespace namespace, PipelineHost host, WriteLimits limits) {
     this.namespace = namespace;
     this.host = host;
     this.limits = limits;
+    this.gaps = new VersionGaps(namespace.firstVersion());
   }
 
   /**
@@ -36,14 +39,7 @@ public final class WritePipeline {
    */
   public void lead(long epochNumber) {
     stepDown();
-    epoch =
-        new Epoch(
-            epochNumber,
-            namespace.state(),
-            host,
-            limits,
-            namespace.random(),
-            namespace.firstVersion());
+    epoch = new Epoch(epochNumber, namespace.state(), host, limits, namespace.random(), gaps);
   }
 
   /** Answers every waiting write with OUTCOME_UNKNOWN if it was proposed, and else NOT_LEADER. */

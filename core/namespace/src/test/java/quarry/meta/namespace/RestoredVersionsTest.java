@@ -61,6 +61,34 @@ class RestoredVersionsTest {
     assertThat(Math.max(first, second)).isLessThan(1L << 42);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void versionsDifferThoughTheClocksWentBackWithTheDisks(boolean firstTermLogsNothing) {
+    int kept = imageTheDisk();
+    node.wallMillis += 7000;
+    node.drawFirstVersion(1_000_000);
+    long lost = putOnImage(kept);
+
+    node.drawFirstVersion(3_000_000);
+    node.log.subList(kept, node.log.size()).clear();
+    node.crashAndLead(0);
+    if (firstTermLogsNothing) {
+      node.leadAgain();
+    }
+
+    assertThat(put()).isEqualTo(lost + 2_000_000);
+  }
+
+  @Test
+  void aProcessSkipsItsOwnGapOnlyOnce() {
+    int kept = imageTheDisk();
+    node.drawFirstVersion(1_000_000);
+    long first = putOnImage(kept);
+    node.leadAgain();
+
+    assertThat(put()).isEqualTo(first + 1);
+  }
+
   /** Returns how many entries the image holds. */
   private int imageTheDisk() {
     node.write(Requests.createBucket());

@@ -54,7 +54,7 @@ final class TestNode implements PipelineHost {
 
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final WriteLimits limits;
-  private final NamespaceOptions options;
+  private NamespaceOptions options;
   private long epoch;
 
   TestNode(WriteLimits limits, long cacheBytes) {
@@ -188,6 +188,23 @@ final class TestNode implements PipelineHost {
     int to = Math.min(log.size(), from + entries);
     namespace.apply(log.subList(from, to), to, ("basis " + to).getBytes(UTF_8));
     pipeline.poll();
+  }
+
+  void leadAgain() {
+    pipeline.lead(++epoch);
+  }
+
+  /** Takes effect at the next restart. */
+  void drawFirstVersion(long drawn) {
+    options =
+        new NamespaceOptions(
+            options.clusterId(),
+            options.cacheBytes(),
+            options.nanoClock(),
+            options.random(),
+            options.maxReplyBytes(),
+            options.maxPins(),
+            drawn);
   }
 
   /** Restarts from what was flushed, and leads again. Some proposals commit without its knowing. */

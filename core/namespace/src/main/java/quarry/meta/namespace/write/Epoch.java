@@ -48,14 +48,12 @@ public final class Epoch {
       PipelineHost host,
       WriteLimits limits,
       LongSupplier random,
-      long firstVersion) {
+      VersionGaps gaps) {
     this.state = state;
     this.host = host;
     this.limits = limits;
     EpochStart start = state.epochStart();
-    Totals totals =
-        VersionGaps.skip(
-            start.totals(), host.logMillis(start.totals().timeMs()), random, firstVersion);
+    Totals totals = gaps.skip(start.totals(), host.logMillis(start.totals().timeMs()), random);
     LeaderSessions sessions = new LeaderSessions(start.sessions(), limits, random, host.nanoTime());
     LeaderSettings settings = new LeaderSettings(start.settings());
     this.scans = new RangeScans(state, host, pending, limits.oldRecordBytes());

@@ -13,7 +13,7 @@ import quarry.meta.protocol.Feature;
  * caller may still hold versions of that log, and its {@code ifVersion} must not match a new
  * record.
  */
-final class VersionGaps {
+public final class VersionGaps {
   /** Several times as many as a leader can give out, so time outruns any lost log. */
   private static final long VERSIONS_PER_MS = 2048;
 
@@ -31,12 +31,30 @@ final class VersionGaps {
   /** Some hundreds of restores in a row stay below 2^53. */
   private static final long MAX_RESTORE_GAP = 1L << 44;
 
-  private VersionGaps() {}
+  private final long drawnGap;
+
+  /** How many payloads the log had when this process first led, or -1 before that. */
+  private long firstLedAt = -1;
+
+  /**
+   * Takes a gap that this process has drawn at random. Clocks can go back along with the disks, and
+   * then measure the same time again. But a process cannot outlive its disk, so the first versions
+   * that it gives out also skip this gap.
+   */
+  public VersionGaps(long drawnGap) {
+    this.drawnGap = drawnGap;
+  }
 
   /** Returns the totals that a leader goes on from. */
-  static Totals skip(Totals last, long nowMs, LongSupplier random, long firstVersion) {
+  Totals skip(Totals last, long nowMs, LongSupplier random) {
+    if (firstLedAt < 0) {
+      firstLedAt = last.payloads();
+    }
     boolean isNewLog = last.payloads() == 0 && last.serial() == 0;
-    long serial = isNewLog ? firstVersion : last.serial() + gap(last, nowMs, random);
+    long serial =
+        last.serial()
+            + (isNewLog ? 0 : gap(last, nowMs, random))
+            + (last.payloads() == firstLedAt ? drawnGap : 0);
     return new Totals(last.payloads(), last.timeMs(), serial, last.objects(), last.digest());
   }
 
