@@ -3,12 +3,14 @@ package quarry.meta.cli;
 import static java.util.stream.Collectors.toCollection;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +27,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
+import quarry.meta.security.Authority;
 
 /** {@code quarry-meta bootstrap}. journal/bootstrap.md has the reasons for its rules. */
 @Command(
@@ -36,6 +39,9 @@ final class BootstrapCommand extends ClientCommand {
   private static final Duration RETRY_GAP = Duration.ofMillis(100);
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Time to hand out the files of {@code init}, over a weekend. */
+  private static final Duration NEW_FOR = Duration.ofDays(3);
+
   @Option(
       names = "--record",
       paramLabel = "DIR",
@@ -43,6 +49,12 @@ final class BootstrapCommand extends ClientCommand {
           "Where the founding is recorded. Default: the --credentials folder, or with none,"
               + " ~/.local/state/quarry-meta.")
   private @Nullable Path recordFolder;
+
+  @Option(
+      names = "--never-served",
+      description =
+          "Found it although its files are over three days old. Only if no writes were ever made.")
+  private boolean neverServed;
 
   private long deadline;
 
@@ -131,24 +143,45 @@ final class BootstrapCommand extends ClientCommand {
   }
 
   private void record(String clusterId, Set<Long> tickets) throws IOException {
-    Path usual =
-        Objects.requireNonNullElse(
-            cluster.credentials(),
-            Path.of(System.getProperty("user.home"), ".local/state/quarry-meta"));
-    Path file = FoundingRecord.fileIn(Objects.requireNonNullElse(recordFolder, usual), clusterId);
     Path credentials = cluster.credentials();
-    // Other commands keep their record there, whatever --record says.
-    if (credentials != null) {
-      requireNoOtherFounding(FoundingRecord.fileIn(credentials, clusterId), tickets);
+    Path usual = Objects.requireNonNullElse(credentials, FoundingRecord.usersFolder());
+    Path file = FoundingRecord.fileIn(Objects.requireNonNullElse(recordFolder, usual), clusterId);
+    Path usersFile = FoundingRecord.fileIn(FoundingRecord.usersFolder(), clusterId);
+    boolean resumes = false;
+    // Other commands keep their records in the usual places, whatever --record says.
+    for (Path each : List.of(FoundingRecord.fileIn(usual, clusterId), file)) {
+      resumes |= holdsThisFounding(each, tickets);
     }
-    requireNoOtherFounding(file, tickets);
-    new FoundingRecord(FoundingRecord.VERSION, Instant.now().toString(), tickets).write(file);
+    // A service's user may have no home that it can enter.
+    resumes = resumes || (Files.exists(usersFile) && holdsThisFounding(usersFile, tickets));
+    if (credentials != null && !resumes && !neverServed) {
+      requireNewFiles(Authority.madeAt(credentials));
+    }
+    var founding = new FoundingRecord(FoundingRecord.VERSION, Instant.now().toString(), tickets);
+    founding.write(file);
+    founding.writeIfPossible(usersFile);
   }
 
-  private static void requireNoOtherFounding(Path file, Set<Long> tickets) throws IOException {
+  /** Returns false if there is no such file, and throws if it records another founding. */
+  private static boolean holdsThisFounding(Path file, Set<Long> tickets) throws IOException {
     FoundingRecord earlier = FoundingRecord.read(file);
     if (earlier != null && Collections.disjoint(earlier.tickets(), tickets)) {
       throw notNew("it was founded at %s, as %s records".formatted(earlier.time(), file));
+    }
+    return earlier != null;
+  }
+
+  /** A copy of the credential on another machine has no record, however long the cluster served. */
+  private static void requireNewFiles(Instant madeAt) {
+    if (madeAt.plus(NEW_FOR).isBefore(Instant.now())) {
+      throw QuarryException.of(
+          Replies.error(
+              ErrorCode.PRECONDITION_FAILED,
+              "This may not be a new cluster: its files were made at "
+                  + madeAt
+                  + ". Nothing was done. If its voters have lost their data, bring back their"
+                  + " disks, or restore a backup. If it has never taken a write, add"
+                  + " --never-served"));
     }
   }
 

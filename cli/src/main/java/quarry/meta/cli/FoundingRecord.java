@@ -37,20 +37,28 @@ record FoundingRecord(int version, String time, Set<Long> tickets) {
     return folder.resolve(clusterId.replaceAll("[^\\w.-]", "_") + ".founded");
   }
 
+  /** It serves every credential that this user has, including read-only ones. */
+  static Path usersFolder() {
+    return Path.of(System.getProperty("user.home"), ".local/state/quarry-meta");
+  }
+
   /**
-   * Records, in an admin's credential folder, a cluster that {@code bootstrap} did not found from
-   * there. It asks the seeds only while there is no record. The command has done its work by then,
-   * so a failure is left to the next.
+   * Records, in an admin's credential folder and the user's own, a cluster that {@code bootstrap}
+   * did not found from there. It asks the seeds only while a record is missing. The command has
+   * done its work by then, so a failure is left to the next.
    */
   static void noteIfServing(Path credentials, ClusterAdmin admin, List<String> seeds) {
     try {
       Holder holder = Holder.of(new CredentialFolder(credentials).certificate());
-      Path file = fileIn(credentials, holder.clusterId());
+      Path usersFile = fileIn(usersFolder(), holder.clusterId());
+      Path file =
+          Files.isWritable(credentials) ? fileIn(credentials, holder.clusterId()) : usersFile;
       if (holder.role() == Role.ADMIN
-          && Files.isWritable(credentials)
           && Files.notExists(file)
           && seeds.stream().anyMatch(seed -> holdsData(admin, seed))) {
-        new FoundingRecord(VERSION, "some time before " + Instant.now(), Set.of()).write(file);
+        var founding = new FoundingRecord(VERSION, "some time before " + Instant.now(), Set.of());
+        founding.writeIfPossible(usersFile);
+        founding.write(file);
       }
     } catch (IOException | IllegalArgumentException e) {
       LOG.debug("Cannot record the founding in {}", credentials, e);
@@ -73,6 +81,15 @@ record FoundingRecord(int version, String time, Set<Long> tickets) {
       return null;
     } catch (JsonProcessingException e) {
       throw new IOException(file + " shows an earlier founding, but is damaged", e);
+    }
+  }
+
+  /** For a spare copy. */
+  void writeIfPossible(Path file) {
+    try {
+      write(file);
+    } catch (IOException e) {
+      LOG.debug("Cannot record the founding in {}", file, e);
     }
   }
 

@@ -90,6 +90,15 @@ public final class Authority {
     Certificates.hostName(host);
   }
 
+  /** When the oldest authority that a credential trusts was made. Its cluster is no younger. */
+  public static Instant madeAt(Path credentials) throws IOException {
+    return new CredentialFolder(credentials)
+        .authorities().stream()
+            .map(each -> each.getNotBefore().toInstant().plus(Certificates.BACKDATE))
+            .min(Instant::compareTo)
+            .orElseThrow();
+  }
+
   public String clusterId() {
     return clusterId;
   }

@@ -55,7 +55,7 @@ final class Certificates {
   private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(20 * 365);
 
   /** A machine whose clock is somewhat behind should accept a new certificate. */
-  private static final Duration BACKDATE = Duration.ofDays(1);
+  static final Duration BACKDATE = Duration.ofDays(1);
 
   private static final SecureRandom RANDOM = new SecureRandom();
 

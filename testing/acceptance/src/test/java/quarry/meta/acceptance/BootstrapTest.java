@@ -53,6 +53,9 @@ class BootstrapTest {
     for (int node : List.copyOf(processes.keySet())) {
       powerOff(node);
     }
+    Files.deleteIfExists(
+        Path.of(
+            System.getProperty("user.home"), ".local/state/quarry-meta", clusterId + ".founded"));
   }
 
   @Test
@@ -116,6 +119,19 @@ class BootstrapTest {
       assertThat(run.err()).contains("was founded at", "Nothing was done");
       assertThat(run.code()).isEqualTo(CONFLICT);
     }
+  }
+
+  @Test
+  void anAdminFolderThatWasNeverUsedDoesNotFoundItAgain() throws IOException {
+    Cli.PLAIN.ok("credentials", "add", folder(""), "deputy", "--role", "admin");
+    start(1, 2, 3);
+    foundAndWrite();
+
+    loseVotersDisks(true);
+
+    Cli.Run run = bootstrap("deputy", "--record=" + temp.resolve("elsewhere"));
+    assertThat(run.err()).contains("was founded at", "Nothing was done");
+    assertThat(run.code()).isEqualTo(CONFLICT);
   }
 
   @Test
