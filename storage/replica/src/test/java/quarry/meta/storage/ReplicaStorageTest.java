@@ -254,6 +254,30 @@ class ReplicaStorageTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, UNPROVEN, 0", "281474976710655, LOST, 1"})
+  void aMarkThatNamesNoLogVouchesForNone(long counter, VoterStore.Disk verdict, int watermarks)
+      throws IOException {
+    StorageOptions options = options("c", "v1").withWatermarkIn(temp);
+    try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
+      Calls.finish(done -> storage.voterStore().save(VERIFIED, done));
+      Calls.finish(done -> storage.voterStore().keep(new Watermark(1, 999, 1), done));
+    }
+    Mark.Builder unsalted = Mark.newBuilder().setStartId(VERIFIED.getStartId());
+    ByteBuffer earlier =
+        new StoredFile<>("QMRK", Mark.parser()).encode(unsalted.setLogCounter(counter).build());
+    Files.write(
+        temp.resolve("marks").resolve(StorageOptions.markName("c", "v1")),
+        ByteBuffer.allocate(128).put((byte) earlier.limit()).put(earlier).array());
+
+    for (int start = 0; start < 2; start++) {
+      try (var storage = new ReplicaStorage(options, HOST, CrashDisk.withoutSyncs())) {
+        assertThat(storage.voterStore().disk()).isEqualTo(verdict);
+        assertThat(storage.voterStore().watermarks()).hasSize(watermarks);
+      }
+    }
+  }
+
   @Test
   void aLogOlderThanItsMarkIsLostWhereverItsOpeningIsInterrupted() throws IOException {
     Calls.copyTree(data().resolve("log"), temp.resolve("old-log"));

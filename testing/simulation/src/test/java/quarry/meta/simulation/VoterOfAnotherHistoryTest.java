@@ -84,12 +84,21 @@ class VoterOfAnotherHistoryTest {
             voter -> assertThat(status(voter).obstacle()).contains("created or restored again"));
   }
 
-  /** With --trust-disk, a first commit does not wait for every founder to store it. */
+  /**
+   * With --trust-disk, a first commit does not wait for every founder to store it. A disk on which
+   * release 0.2.0 was killed knows of no commit, whatever it has acknowledged.
+   */
   @ParameterizedTest
-  @CsvSource({"'', true", "' created again', false"})
-  void aBlankVoterCountsAsLostOnlyIfItIsNotTheDiskThatWasNamed(String suffix, boolean elected) {
+  @CsvSource({
+    "'', 1, true",
+    "' created again', 1, false",
+    "'', 0, true",
+    "' created again', 0, false"
+  })
+  void aBlankVoterCountsAsLostOnlyIfItIsNotTheDiskThatWasNamed(
+      String suffix, long commit, boolean elected) {
     LoneVoter voter = new LoneVoter();
-    voter.append(1, voter.log.last(), 1, founding(voter, HISTORY));
+    voter.append(1, voter.log.last(), commit, founding(voter, HISTORY));
     // A roll call first waits a second for listeners.
     voter.runFor(1400);
     for (int round = 0; round < 2; round++) {

@@ -242,20 +242,12 @@ final class Campaign {
     return answer == null || answer.granted() ? answering(id) : null;
   }
 
-  /**
-   * A blank disk that never ran under the start id that a committed history names has been created
-   * or restored again. It has lost that history's data, though its folder is whole.
-   */
   private @Nullable Incarnation answering(String id) {
     Incarnation heard = heard(id);
     Member member = Memberships.find(membership(), id);
-    if (heard == null || member == null || !isBlank(heard) || voter.record().history() == null) {
-      return heard;
-    }
-    boolean replaced =
-        !member.getStartId().isEmpty()
-            && !heard.getBlankStartIdsList().contains(member.getStartId());
-    return replaced ? heard.toBuilder().setLost(true).build() : heard;
+    return heard != null && member != null && RollCall.wasCreatedAgain(member, heard)
+        ? heard.toBuilder().setLost(true).build()
+        : heard;
   }
 
   private static boolean isBlank(Incarnation incarnation) {

@@ -63,6 +63,27 @@ public final class Recovery {
    */
   public static VoterStore.Disk judge(
       Stamp folder, Function<LogPoint, Evidence> log, @Nullable Mark mark) {
+    VoterStore.Disk verdict = compare(folder, log, mark);
+    return verdict == VoterStore.Disk.CURRENT && mark != null && fitsOtherLogs(mark.latest().log())
+        ? VoterStore.Disk.UNPROVEN
+        : verdict;
+  }
+
+  /** Whether a release up to 0.2.0 was the last to run on this folder, as far as its mark shows. */
+  public static boolean wasLeftByEarlierRelease(
+      Stamp folder, Function<LogPoint, Evidence> log, @Nullable Mark mark) {
+    return mark != null
+        && mark.latest().log().salt() == UNKNOWN_SALT
+        && compare(folder, log, mark) == VoterStore.Disk.CURRENT;
+  }
+
+  /** A new folder's mark has no salt either, but it has counted nothing that a log could lack. */
+  private static boolean fitsOtherLogs(LogPoint point) {
+    return point.salt() == UNKNOWN_SALT && point.counter() > 0;
+  }
+
+  private static VoterStore.Disk compare(
+      Stamp folder, Function<LogPoint, Evidence> log, @Nullable Mark mark) {
     if (mark == null) {
       return VoterStore.Disk.UNPROVEN;
     }

@@ -102,6 +102,17 @@ final class RollCall {
     return harmless ? membership.toBuilder().clearChangeAnnounced().build() : membership;
   }
 
+  /**
+   * A blank disk that never ran under the start id that a log names has been created or restored
+   * again. It has lost that log's data, though its folder is whole. The naming need not be known to
+   * be committed, since a disk of release 0.2.0 may know of no commit at all.
+   */
+  static boolean wasCreatedAgain(Member member, Incarnation incarnation) {
+    return incarnation.getBlankStartIdsCount() > 0
+        && !member.getStartId().isEmpty()
+        && !incarnation.getBlankStartIdsList().contains(member.getStartId());
+  }
+
   /** A process that finds its start superseded draws a new start id, and keeps its run id. */
   static boolean isSameRun(Incarnation one, Incarnation other) {
     return one.getRunId() == other.getRunId() && one.getStartId().equals(other.getStartId());

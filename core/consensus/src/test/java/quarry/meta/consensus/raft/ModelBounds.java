@@ -20,6 +20,7 @@ import quarry.meta.consensus.raft.ModelState.Event;
  *     removes a voter in one step or two. The leader of any later term raises the level
  * @param stale configurations keep listing the founders; otherwise they are always current
  * @param early a wipe puts back an image of the disk from before the first election
+ * @param recreated a wipe leaves a newly created or restored folder, and no watermark
  * @param oddBackup with {@code odd_backup}: a new cluster, whose node 0 has another origin
  * @param listener a listener that every voter hears has each commit, and any disk may be trusted
  * @param anyHarm with {@code any_harm}: the assumptions about disks are lifted
@@ -36,6 +37,7 @@ record ModelBounds(
     int oldTerms,
     boolean stale,
     boolean early,
+    boolean recreated,
     boolean oddBackup,
     boolean listener,
     boolean anyHarm,
@@ -53,6 +55,7 @@ record ModelBounds(
           "level1",
           "stale",
           "early",
+          "recreated",
           "odd_backup",
           "listener",
           "any_harm",
@@ -80,6 +83,7 @@ record ModelBounds(
         settings.getOrDefault("level1", 0),
         settings.containsKey("stale"),
         settings.containsKey("early"),
+        settings.containsKey("recreated"),
         settings.containsKey("odd_backup"),
         settings.containsKey("listener"),
         settings.containsKey("any_harm"),

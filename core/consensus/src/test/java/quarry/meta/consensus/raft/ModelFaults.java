@@ -85,7 +85,11 @@ final class ModelFaults {
       if (state.may(Event.RETURN) && node.former == null) {
         after.nodes[n].former = node.folder();
       }
-      rollBack(after, n, 0, !bounds.early() || rules.noticesEarlyImage(node.log.upTo(0)));
+      boolean noticed =
+          bounds.recreated()
+              ? rules.noticesNewFolder(state.committed, n)
+              : !bounds.early() || rules.noticesEarlyImage(node.log.upTo(0));
+      rollBack(after, n, 0, noticed);
       next.accept(after);
     }
     if (state.may(Event.RETURN) && node.former != null) {

@@ -129,6 +129,12 @@ enum ModelRules {
       return false;
     }
   },
+  EXCUSES_A_NEW_FOLDER {
+    @Override
+    boolean noticesNewFolder(ModelLog log, int node) {
+      return false;
+    }
+  },
   ELECTS_A_BLANK_LOG_BESIDE_A_LOST_ONE {
     @Override
     boolean barsBlankLog(ModelLog blank, Answers votes) {
@@ -377,6 +383,13 @@ enum ModelRules {
             .setFirstStart(FirstStart.getDefaultInstance())
             .build();
     return WatermarkKeeper.speaksOf(foundersWatermark(blank), blank.membership, true, started);
+  }
+
+  /** For a folder whose only start id is new. */
+  boolean noticesNewFolder(ModelLog log, int node) {
+    Member member = log.member(node);
+    Incarnation blank = Incarnation.newBuilder().addBlankStartIds(ModelNode.startId(-1)).build();
+    return member != null && RollCall.wasCreatedAgain(member, blank);
   }
 
   /** Whether some founder's watermark keeps a roll call from electing an empty log. */

@@ -175,7 +175,9 @@ public final class FileVoterStore implements VoterStore, FileLog.Counters, AutoC
           "This data folder lacks what this voter wrote before: all or part of it is a copy. It"
               + " counts as lost until it has caught up");
     }
-    if (verdict == Disk.CURRENT && initial.getVerified() && mark.isOfEarlierRelease()) {
+    if (verdict != Disk.LOST
+        && initial.getVerified()
+        && mark.isOfEarlierRelease(initial.getStartId(), stored.getCounter(), log)) {
       // That release has run since any watermark was kept, perhaps on copies from before it.
       watermarks = List.of();
       watermarkFile.delete();

@@ -137,9 +137,10 @@ public final class StartMark implements AutoCloseable {
     return hasRun;
   }
 
-  /** Whether the one found was written by a release that keeps no watermark. */
-  boolean isOfEarlierRelease() {
-    return found != null && found.latest().log().salt() == Recovery.UNKNOWN_SALT;
+  /** Whether the folder was last used by a release that keeps no watermark. */
+  boolean isOfEarlierRelease(ByteString startId, long counter, FoundLog foundLog) {
+    var folder = new Recovery.Stamp(place, startId, counter, foundLog.end());
+    return Recovery.wasLeftByEarlierRelease(folder, foundLog::evidenceOf, found);
   }
 
   /** Judges what this process found in its data folder by what an earlier one left here. */
