@@ -82,7 +82,9 @@ public final class Assumptions {
     return hold(rest, harmed(), oldCopies(), oldConfigurations);
   }
 
-  /** Whether a committed removal has left too many disks harmed. The cluster may then stop. */
+  /**
+   * Whether a committed change of voters has left too many disks harmed. It may stop the cluster.
+   */
   public boolean wereLeft() {
     return left;
   }
@@ -125,10 +127,11 @@ public final class Assumptions {
         promotions.add(new Promotion(voters, witnessed, next.getVotersAdded()));
       }
       boolean fewer = cluster.voters().size() < voters.size();
+      boolean changed = cluster.voters().size() != voters.size();
       shrankAtFirstLevel |= fewer && FormatLevel.of(next.getFormatLevel()) == FormatLevel.FIRST;
       membership = next;
       voters = cluster.voters();
-      if (fewer && !hold(voters, harmed(), oldCopies(), oldConfigurations)) {
+      if (changed && !hold(voters, harmed(), oldCopies(), oldConfigurations)) {
         cluster.world().hit(Probe.ASSUMPTIONS_LEFT, "cluster");
         left = true;
       }
