@@ -16,6 +16,11 @@ public interface LocalProgress {
   /** Whether the log starts after the state ends, so that only a checkpoint can join the two. */
   boolean needsCheckpoint();
 
+  /** Whether a parent feeds its log. Otherwise Raft does. */
+  default boolean needsParent() {
+    return !isVoter() || needsCheckpoint();
+  }
+
   /** The history that it knows to be committed. It is asked only while it has applied none. */
   @Nullable History committedHistory();
 

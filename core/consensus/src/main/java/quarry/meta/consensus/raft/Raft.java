@@ -118,6 +118,9 @@ public final class Raft {
     }
     log.sync();
     record.keepHistory();
+    if (log.lacksState()) {
+      return voter.clock().wakeAt(role.deadline());
+    }
     record.noteChangeOfVoters();
     ByteString startId = record.startId();
     record.review(
@@ -211,8 +214,7 @@ public final class Raft {
 
   /**
    * Gives the log up to the owner, who may reset it and spool committed entries into it, and who
-   * calls nothing else here until {@link #resume}. So the voter neither votes nor acknowledges
-   * while it lacks the state behind its log.
+   * calls nothing else here until {@link #resume} or {@link #attend}.
    */
   public void suspend() {
     role = new Follower(voter);
@@ -225,6 +227,20 @@ public final class Raft {
     voter.evidence().waitAgain();
     role = new Follower(voter);
     observeTerm(log.last().getTerm());
+  }
+
+  /**
+   * Takes the log back without the state behind it, and so without knowing the members. The voter,
+   * which must be unverified, votes and stores entries, but neither campaigns nor becomes verified.
+   */
+  public void attend(StateMetadata atBase) {
+    resume(atBase);
+    log.noteLackOfState();
+  }
+
+  /** Unlike {@link #incarnation}, this does not wait for the save. */
+  public boolean isVerified() {
+    return record.isVerified();
   }
 
   /** Takes word from elsewhere that an entry is committed. Ignored unless the log holds it. */

@@ -22,6 +22,7 @@ final class RaftLog {
 
   private long commitIndex;
   private long durableIndex;
+  private boolean lacksState;
 
   /** What the running sync will make durable, or -1 if none is running. */
   private long syncingIndex = -1;
@@ -39,6 +40,7 @@ final class RaftLog {
       throw new IllegalArgumentException("the log does not hold the state at index " + index);
     }
     commitIndex = index;
+    lacksState = false;
     memberships.clear();
     boolean named = stateMetadata.getMembership().getMembersCount() > 0;
     memberships.put(index, named ? stateMetadata.getMembership() : startupMembership);
@@ -47,6 +49,15 @@ final class RaftLog {
         memberships.put(entry.getIndex(), HashChain.membershipOf(entry));
       }
     }
+  }
+
+  /** Until the next {@link #rebase}, its memberships may be out of date. */
+  void noteLackOfState() {
+    lacksState = true;
+  }
+
+  boolean lacksState() {
+    return lacksState;
   }
 
   /** Someone else will change the log, so nothing is known to be durable until the next sync. */

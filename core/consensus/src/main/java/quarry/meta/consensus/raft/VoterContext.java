@@ -29,6 +29,7 @@ record VoterContext(
   /** Whether this voter may ask for votes. One that is waiting for its disk would lead badly. */
   boolean mayCampaign() {
     return MembershipRules.mayCampaign(log.membership(), id())
+        && !log.lacksState()
         && record.isSaved()
         && log.isSynced();
   }

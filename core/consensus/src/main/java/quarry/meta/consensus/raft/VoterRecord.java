@@ -276,6 +276,10 @@ final class VoterRecord {
     }
   }
 
+  boolean isVerified() {
+    return state.getVerified();
+  }
+
   boolean isSaved() {
     return unsavedPromises == 0;
   }

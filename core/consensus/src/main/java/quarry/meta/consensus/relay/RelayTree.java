@@ -216,7 +216,7 @@ public final class RelayTree {
   /** Returns when to poll again. */
   public long poll(long now) {
     long rank = node.progress().isVoter() ? Rank.OF_VOTER : uplink.raiseRank(children.neededRank());
-    long uplinkAt = needsParent() ? uplink.poll(now) : Long.MAX_VALUE;
+    long uplinkAt = node.progress().needsParent() ? uplink.poll(now) : Long.MAX_VALUE;
     long childrenAt = children.poll(now, path(), rank, delayNanos(), uplink.isDigesting());
     return Math.min(Math.min(uplinkAt, childrenAt), directory.poll(now, parent()));
   }
@@ -245,10 +245,6 @@ public final class RelayTree {
   private long delayNanos() {
     ParentLink link = uplink.parent();
     return link == null ? node.progress().distanceNanos() : link.delayNanos();
-  }
-
-  private boolean needsParent() {
-    return !node.progress().isVoter() || node.progress().needsCheckpoint();
   }
 
   /** From a voter down to this node, or empty if nobody should join below it now. */

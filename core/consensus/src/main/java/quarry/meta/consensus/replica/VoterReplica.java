@@ -32,6 +32,7 @@ import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.RaftMessage;
 import quarry.meta.consensus.wire.RelayMessage;
 import quarry.meta.consensus.wire.StateMetadata;
 
@@ -40,6 +41,7 @@ import quarry.meta.consensus.wire.StateMetadata;
  *
  * <p>While it needs a checkpoint its part in Raft is suspended: it spools committed entries from
  * another voter, and neither votes, acknowledges nor answers checks until the checkpoint is in.
+ * Only a roll call gets its {@link Attendance}.
  */
 public final class VoterReplica extends AbstractReplica {
   private static final AdminResult CATCHING_UP =
@@ -55,6 +57,7 @@ public final class VoterReplica extends AbstractReplica {
   private final ReplicaParts parts;
   private final LatencyMonitor latencyMonitor;
   private final VoterClocks clocks;
+  private final Attendance attendance;
   private BooleanSupplier writesWaiting = () -> false;
   private OldRecordWaits writeReads = new OldRecordWaits();
 
@@ -80,6 +83,7 @@ public final class VoterReplica extends AbstractReplica {
     this.proposals = new Proposals(host.events());
     this.parts =
         new ReplicaParts(settings, host, applier, voters, new VoterProgress(), this::probeState);
+    this.attendance = new Attendance(host, store, options, applier, parts.tree());
     this.latencyMonitor =
         new LatencyMonitor(
             options, host.clock(), clocks.stamping(parts.fence()), parts.backgroundRate());
@@ -209,12 +213,12 @@ public final class VoterReplica extends AbstractReplica {
         // Without a leader, the voter that is catching up may be alone in knowing of this commit.
         learnCommitted(raft, message.getCatchUp().getRequest().getAtLeast());
       }
-    } else if (fromVoter
-        && (message.getRaft().hasHeartbeat() || message.getRaft().hasVoteRequest())) {
-      voters.setCaller(from);
+    } else if (fromVoter && message.hasRaft()) {
+      onCalledWhileCopying(from, message.getRaft());
     }
-    if (raft != null && message.hasRelay()) {
-      reportListeners(raft, from, fromVoter, message);
+    Raft hearing = raft != null ? raft : attendance.raft();
+    if (hearing != null && message.hasRelay()) {
+      reportListeners(hearing, from, fromVoter, message);
     }
     parts.onMessage(from, fromVoter, message);
   }
@@ -257,7 +261,7 @@ public final class VoterReplica extends AbstractReplica {
 
   @Override
   public long poll() {
-    long raftAt = raft == null ? Long.MAX_VALUE : pollRaft(raft);
+    long raftAt = raft == null ? attendance.poll() : pollRaft(raft);
     if (raft == null && !syncingToJoin && !applier.needsCheckpoint()) {
       syncingToJoin = true;
       host.log().sync(this::joinRaft);
@@ -320,20 +324,36 @@ public final class VoterReplica extends AbstractReplica {
     unapplied.allowForSpool();
     StateMetadata stateMetadata = applier.applied();
     if (suspended == null) {
-      raft =
-          new Raft(
-              options,
-              host.clock(),
-              host.random(),
-              clocks.stamping(parts.fence()),
-              host.log(),
-              store,
-              stateMetadata);
+      raft = newRaft(stateMetadata);
     } else {
       suspended.resume(stateMetadata);
       raft = suspended;
       suspended = null;
     }
+  }
+
+  private Raft newRaft(StateMetadata stateMetadata) {
+    return new Raft(
+        options,
+        host.clock(),
+        host.random(),
+        clocks.stamping(parts.fence()),
+        host.log(),
+        store,
+        stateMetadata);
+  }
+
+  private void onCalledWhileCopying(Peer from, RaftMessage message) {
+    if (message.hasHeartbeat() || message.hasVoteRequest()) {
+      voters.setCaller(from);
+    }
+    if (!syncingToJoin && attendance.isCalledBy(message, suspended)) {
+      if (suspended == null) {
+        suspended = newRaft(attendance.stateAtBase());
+      }
+      attendance.begin(suspended);
+    }
+    attendance.onMessage(from, message);
   }
 
   /** A listener tells where its log ends when it asks to be fed, and in the directory. */
@@ -401,6 +421,11 @@ public final class VoterReplica extends AbstractReplica {
     @Override
     public long distanceNanos() {
       return latencyMonitor.distanceNanos();
+    }
+
+    @Override
+    public boolean needsParent() {
+      return needsCheckpoint() && !attendance.isOn();
     }
 
     @Override
