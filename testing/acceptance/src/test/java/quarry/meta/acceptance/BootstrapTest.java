@@ -122,6 +122,44 @@ class BootstrapTest {
   }
 
   @Test
+  void oldFilesFoundAClusterOnlyOnTheOperatorsWord() throws Exception {
+    client.close();
+    Disk.deleteTree(folder(""));
+    ProcessBuilder init =
+        new ProcessBuilder(Commands.small("init", folder("").toString(), "--voters", address(1)));
+    init.environment()
+        .putAll(
+            Map.of(
+                "LD_PRELOAD",
+                "/usr/$LIB/faketime/libfaketimeMT.so.1",
+                "FAKETIME",
+                "-4d",
+                "FAKETIME_DONT_FAKE_MONOTONIC",
+                "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX",
+                "0"));
+    assertThat(init.start().waitFor()).isZero();
+    clusterId = new Authority(folder("")).clusterId();
+    client =
+        QuarryClient.builder(List.of(address(1)))
+            .credentials(folder("admin"))
+            .timeout(PATIENCE)
+            .build();
+    start(1);
+
+    assertRefused("its files were made at", "--json");
+    Cli.PLAIN.ok(
+        "bootstrap",
+        "--seeds",
+        address(1),
+        "--credentials",
+        folder("admin"),
+        "--never-served",
+        "--timeout=120");
+    client.createBucket("photos");
+  }
+
+  @Test
   void anAdminFolderThatWasNeverUsedDoesNotFoundItAgain() throws IOException {
     Cli.PLAIN.ok("credentials", "add", folder(""), "deputy", "--role", "admin");
     start(1, 2, 3);
