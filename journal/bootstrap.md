@@ -36,7 +36,7 @@ still says "begun". The tickets need no such state. The first election needs eve
 ## Limits
 
 A second founding goes through only if every voter's data and watermark are gone, no listener with data is in reach, and the command runs with a copy of the credential
-that lacks the record. It then makes another history, which the old listeners, cursors and views refuse.
+that lacks the record, [on another machine and within three days of `init`](bugs/bootstrap-founds-a-lost-cluster.md). It then makes another history, which the old listeners, cursors and views refuse.
 
 Two operators who run it together get the same tickets, and found the same cluster.
 

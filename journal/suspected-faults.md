@@ -30,11 +30,11 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kL19, kJ3 | A voter whose memory is restored from a snapshot still counts | assumption | [No fix was built](rows-without-a-case.md#limits-that-the-manual-states), and it has no test |
 | kL15 | A volume that is mounted on a running voter's subfolder loses writes | refuted | With empty or stale volumes on `log` or `state`, a sole voter gave no wrong answer, and refused after its restart. Every key was recovered |
 | kL15 | A mount during a store's opening lets the node change the mounted store | not tried | [Its entry](bugs/could-not-tell-taken-for-absent.md) |
-| kL30 | A folder of 0.2.0 passes for current at the start that upgrades it, or leads restored voters astray | open † | No fix: [old logs](bugs/old-log-passes-for-current.md#what-remains), [lost histories](bugs/voter-forgets-its-history.md#what-remains) |
-| kJ88 | `bootstrap` founds an empty cluster after every disk is lost | narrowed † | [Its entry](bugs/voters-ignore-evidence-of-later-writes.md), `BootstrapTest`. It remains with an admin's folder that is read-only or was never used |
+| kL30 | A folder of 0.2.0 passes for current at the start that upgrades it, or leads restored voters astray | fixed | [Old logs](bugs/old-log-passes-for-current.md), [lost histories](bugs/voter-forgets-its-history.md) |
+| kJ88 | `bootstrap` founds an empty cluster after every disk is lost | narrowed | [Its entry](bugs/bootstrap-founds-a-lost-cluster.md), `BootstrapTest` |
 | consensus | `bootstrap` misses a running listener that has data | refuted | None of 23 tries founded a cluster. The voter checks again |
 | operator | A retired machine reboots, and takes a moved voter's place | fixed | [Its entry](bugs/voters-addresses-go-stale.md), `AddressesTest` |
-| kT17 | Voters that were restored from different backups serve the wrong one | not tried | [It held](../testing/cases/operator/FINDS.md#what-held) with one started late, but [a newer backup once won silently](leads.md#the-latest-fixes). A grown `votersAdded` was not run |
+| kT17 | Voters that were restored from different backups serve the wrong one | refuted | [A case](../testing/cases/operator/voters-restored-from-different-backups) held with one newer or older backup, a late start, `--trust-disk`, restarts and a grown `votersAdded`. `MixedRestoreTest` |
 | kT1, upgrade | A power cut late in a listener's conversion loses keys | refuted | It held on 0.4.0. Not run: a store of 0.1.0, and a voter's conversion for listeners |
 | kT5 | A bad sector under a checkpoint's source spoils the copy | refuted | It held on 0.4.0 |
 | kT5 | A bad sector under a compaction spoils the store | refuted | `sectors/bad-sector-under-a-compaction` holds. The voter stops twice, sets its store aside, and then lists every key |
@@ -54,9 +54,9 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kL20, kJ18 | An HTTP retry is a new write after 15 to 30 minutes, or after a restore | narrowed | After a restore an SDK's retry destroys no object. Expiry has no fix: [its entry](bugs/sdk-retry-is-a-new-write.md). [The manual](../docs/concepts/retries.md#retries-over-http) states it |
 | kL20, http | Some SDKs send no invocation id, so each retry is a new write | open † | Seen with s5cmd 2.3, and with [AWS's JavaScript SDK 2](../testing/cases/clients/FINDS.md#seen-once-with-no-script). The manual names no such SDK |
 | kL16 | Without TLS, a client or mirror takes another cluster at a reused seed for its own | narrowed | [Its entry](bugs/write-reaches-another-cluster.md), `SeedComparisonTest` |
-| kJ23, kT3 | An old cluster runs on among the seeds of its restored one, and a new client keeps to it | not tried | Without TLS, seeds of two clusters [are now refused](bugs/write-reaches-another-cluster.md). Two histories under one cluster id were not run |
+| kJ23, kT3 | An old cluster runs on among the seeds of its restored one, and a new client keeps to it | narrowed | [Its entry](bugs/old-cluster-among-the-seeds.md), `SeedComparisonTest` |
 | kL22 | Versions repeat in a cluster that is made again, so a stale `ifVersion` matches | fixed | [Its entry](bugs/write-reaches-another-cluster.md), `ClusterMadeAgainTest` |
-| kL22 | Versions repeat after disks and clocks both go back, or under a leader of 0.3.0 | open † | No fix: [its entry](bugs/versions-repeat-after-old-disks.md) |
+| kL22 | Versions repeat after disks and clocks both go back, or under a leader of 0.3.0 | narrowed | [Its entry](bugs/versions-repeat-after-old-disks.md). It remains under leaders of earlier releases |
 | kW9 | A delayed administrative request over JSON undoes a later one | open | [No node can tell it from a new one](bugs/delayed-admin-request-undoes-a-later-one.md#why-no-node-can-fix-the-rest) |
 | kW10, kJ21 | After old disks, a reader with a bare index goes on in the other log | assumption | [Its entry](bugs/bare-index-goes-on-in-another-log.md) |
 | kW11, kJ22 | A frozen machine gives a bounded-stale answer past its bound | assumption | [Its entry](bugs/frozen-machine-answers-past-its-bound.md) |
@@ -184,7 +184,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 |---|---|---|---|
 | kC1 | A client's queued reads shut out its writes | fixed | [Its entry](bugs/queued-reads-shut-out-writes.md) |
 | kC2 | Lost disks during a change of voters stop the cluster | open | [Its entry](bugs/lost-disk-during-a-change-stops-the-cluster.md) |
-| kC3 | After a power cut, voters wait for a dead newcomer | open | [Its entry](bugs/newcomer-blocks-power-cut-recovery.md) |
+| kC3 | After a power cut, voters wait for a dead newcomer | narrowed | [Its entry](bugs/newcomer-blocks-power-cut-recovery.md) |
 | kC4 | After most voters reboot, all must return | assumption | [The roll call](roll-call.md) |
 | kC5 | Many small clients use up the connections in an overload | narrowed | [Its entry](bugs/client-stays-with-a-failed-listener.md) |
 | kC6, kC13 | Reads fail while all listeners restart, and perhaps after a long surge | open | [Restarts](bugs/small-listeners-do-not-recover-from-a-surge.md), [the surge](bugs/reads-fail-after-a-long-surge.md) |

@@ -1,7 +1,7 @@
 # An old log with higher file numbers passed for current
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the safety promises
 - **Cases:** safety/old-log-put-back-passes-for-current, safety/old-copy-of-peers-log-passes-for-current
 
@@ -32,6 +32,7 @@ A folder that is behind its own start's mark is now lost at any path. It used to
 
 Nine bytes in the mark, which earlier releases ignore.
 
-## What remains
+## Marks of 0.1.0 and 0.2.0
 
-A mark that 0.1.0 or 0.2.0 wrote has no salt, so the one start that upgrades a voter still goes by the counter.
+These have no salt, so the start that upgraded a voter still went by the counter. Such a mark can now condemn a log, but vouches for none, and the voter starts as after a reboot.
+Those releases stop to upgrade, so the cost is one roll call. `ReplicaStorageTest.aMarkThatNamesNoLogVouchesForNone` failed before.

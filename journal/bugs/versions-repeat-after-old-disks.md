@@ -37,7 +37,15 @@ clock ends JSON's exact numbers for good. A random gap at every election needs n
 
 An election of one second skips two million versions. A day's stop skips 1.8 × 10^11, which makes versions 6 bytes long.
 
+## When the clocks go back too
+
+Both logs' leaders can then measure the same number of milliseconds, and give a record the same version. But no process outlives its disk. So each also skips a number below 2^32,
+drawn at its start, before the first version that it gives out. Later elections of that process skip only the time.
+
+The lost log may hold such gaps too, and each is worth up to 35 minutes. So within that time of a restart, "above all the lost versions" becomes a chance of 2^-32 for each write to the record, even with true clocks.
+That is the chance that a new cluster already has. A gap of 2^40 would pass 2^53 after 16,000 restarts, where this one takes four million.
+The test is `RestoredVersionsTest.versionsDifferThoughTheClocksWentBackWithTheDisks`.
+
 ## What remains
 
-If the clocks went back along with the disks, the two logs' ranges can overlap. A given record then gets its lost version again only if both leaders measured the
-same number of milliseconds, or by a like chance. A leader of 0.3.0 skips nothing.
+A leader of 0.4.0 skips only the time, and one of 0.3.0 nothing.

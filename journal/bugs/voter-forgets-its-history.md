@@ -22,7 +22,7 @@ admitted all. A voter that has just been restored has none either, and counted a
    `upgrade` logs the history among writes, so there the leader commits nothing past it until a quorum has reported that commit. A listener takes it from its log.
 2. Every Raft message says which history its sender's log holds, committed or not. A voter that has kept another gives it no vote, takes no entries from it, and
    ignores the term of its requests. Such a log lacks a committed entry, so this refuses only what Raft would within one history.
-3. A voter with no membership at all, whose disk never ran under the start id that the log names for it, was created again. A candidate that has kept a history counts it as lost.
+3. A voter with no membership at all, whose disk never ran under the start id that the log names for it, was created again. A candidate counts it as lost.
    One such voter is healed; a majority stops the cluster, and `status` names the voter that was left out.
 
 ## Wrong guesses
@@ -44,5 +44,6 @@ One small sync in a voter's life. Writes pause once for up to three heartbeats a
 ## What remains
 
 A disk on which 0.2.0 was killed before its first flush has kept no history. Voters that have kept one refuse it, though its higher term costs one election, and its
-log is then replaced. Voters that have just been restored cannot tell it from a first election that was cut short, and would follow it. A voter that still
-runs 0.2.0 lacks all three rules.
+log is then replaced. Voters that had just been restored would follow it, because rule 3 at first applied only to a candidate that had kept a history.
+We had thought that such a disk could not be told from a first election that was cut short. It can: there, the blank voters still have the start ids that the log names (`RollCall.wasCreatedAgain`).
+`VoterOfAnotherHistoryTest` has both cases, and `QuorumModelTest` forks with `EXCUSES_A_NEW_FOLDER`. A voter that still runs 0.2.0 lacks all three rules.
