@@ -122,6 +122,7 @@ class BootstrapTest {
   }
 
   @Test
+  @Tag("slow")
   void oldFilesFoundAClusterOnlyOnTheOperatorsWord() throws Exception {
     client.close();
     Disk.deleteTree(folder(""));
@@ -160,6 +161,7 @@ class BootstrapTest {
   }
 
   @Test
+  @Tag("slow")
   void anAdminFolderThatWasNeverUsedDoesNotFoundItAgain() throws IOException {
     Cli.PLAIN.ok("credentials", "add", folder(""), "deputy", "--role", "admin");
     start(1, 2, 3);
