@@ -3,7 +3,6 @@ package quarry.meta.cli;
 import static java.util.stream.Collectors.toCollection;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -149,11 +148,9 @@ final class BootstrapCommand extends ClientCommand {
     Path usersFile = FoundingRecord.fileIn(FoundingRecord.usersFolder(), clusterId);
     boolean resumes = false;
     // Other commands keep their records in the usual places, whatever --record says.
-    for (Path each : List.of(FoundingRecord.fileIn(usual, clusterId), file)) {
+    for (Path each : List.of(FoundingRecord.fileIn(usual, clusterId), file, usersFile)) {
       resumes |= holdsThisFounding(each, tickets);
     }
-    // A service's user may have no home that it can enter.
-    resumes = resumes || (Files.exists(usersFile) && holdsThisFounding(usersFile, tickets));
     if (credentials != null && !resumes && !neverServed) {
       requireNewFiles(Authority.madeAt(credentials));
     }
