@@ -78,6 +78,24 @@ The host was crowded in the first pair, which flatters the new build's medians. 
 The S3 tail of 249 ms came on a quiet host, and is unexplained. Reads under an overload of writes were slower in every pair.
 No answer was wrong, and nothing failed in the first two steps. This load has no counted blobs, tenants or S3 writes, where these fixes do most of their extra work.
 
+## With the fixes to deferred frees, rescues and sealed evidence
+
+| Step | | 0.4.0 | `08f19b25` | Ratio of medians |
+|---|---|---|---|---|
+| Native | Read p50, ms | 1.45, 1.32, 1.17 | 1.39, 1.25, 1.26 | 0.95 |
+| | Read p99, ms | 4.54, 4.00, 3.76 | 5.34, 4.38, 4.51 | 1.13 |
+| | Write p99, ms | 14.1, 12.7, 11.8 | 14.1, 12.2, 15.2 | 1.11 |
+| | Ledgerview's lag, p99, ms | 64, 53, 52 | 217, 72, 103 | 1.95 |
+| S3 | Read p50, ms | 2.46, 2.34, 2.26 | 2.32, 2.43, 2.34 | 1.00 |
+| | Read p99, ms | 68.6, 6.8, 5.5 | 5.0, 164, 6.6 | 0.97 |
+| Overload | Thousands of writes/s done | 174, 175, 192 | 169, 170, 158 | 0.97 |
+| | Read p99, ms | 24.3, 24.4, 22.9 | 24.3, 25.1, 23.0 | 1.00 |
+| The whole run | Processor time, s | 1,193, 1,071, 989 | 1,095, 1,069, 1,051 | 1.00 |
+| | Waits for the host's processors, s | 2.2, 0.4, 0.4 | 0.9, 0.4, 0.7 | |
+
+The host was quiet. The native read p99 and Ledgerview's lag were higher in every pair. We guess that the lag comes from checking the evidence at each commit, but did not time that alone.
+The S3 tail has now had a second outlier, and 0.4.0 had a smaller one. No answer was wrong, and nothing failed in the first two steps. The load still has no counted blobs or long hexadecimal keys.
+
 ## Not timed
 
 JSON calls, among them writes with an idempotency key, which now do more work. TLS, the proxy, batches, the Hadoop connector, and data larger than memory.
