@@ -70,15 +70,18 @@ public final class BadSectors {
       return false;
     }
     scan(part(DataFolder.IDENTITY));
-    if (!found.isEmpty()) {
-      // Nothing shows whose the other parts are, so the next opening sets them aside.
-      return true;
+    // Without an identity, the next opening sets every part aside. So the others count here too.
+    if (found.isEmpty()) {
+      folder.claim();
     }
-    folder.claim();
     Part state = part(DataFolder.STATE);
     scanFile(state, StateFolder.pointerIn(state.path()));
     if (found.isEmpty() && Presence.exists(state.path())) {
       scan(state, StateFolder.namedIn(state.path()));
+    } else {
+      for (Path store : StateFolder.storesIn(state.path())) {
+        scan(state, store);
+      }
     }
     for (Path conversion : StateFolder.conversionsIn(state.path())) {
       for (Path child : Disk.list(conversion)) {

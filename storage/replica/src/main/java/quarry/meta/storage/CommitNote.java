@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.storage.format.CommittedEntry;
 
@@ -16,6 +18,7 @@ import quarry.meta.storage.format.CommittedEntry;
  * note is still true, and without one the store's own position serves.
  */
 final class CommitNote {
+  private static final Logger LOG = LoggerFactory.getLogger(CommitNote.class);
   private static final String NAME = "quarry-meta.committed";
   private static final StoredFile<CommittedEntry> FORMAT =
       new StoredFile<>("QCOM", CommittedEntry.parser());
@@ -34,11 +37,14 @@ final class CommitNote {
     }
   }
 
-  /** Empty if the note is missing or damaged. */
-  static Optional<CommittedEntry> read(Path dataFolder) throws IOException {
+  /** Empty if the note is missing, damaged or unreadable. Neither a node nor a rescue needs it. */
+  static Optional<CommittedEntry> read(Path dataFolder) {
     try {
       return Optional.of(FORMAT.read(dataFolder.resolve(NAME)));
     } catch (DamagedDataException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      LOG.warn("Cannot read how far the log was committed: {}", e.toString());
       return Optional.empty();
     }
   }

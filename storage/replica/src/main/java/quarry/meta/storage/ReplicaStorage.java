@@ -11,8 +11,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Checkpoints;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Position;
@@ -37,8 +35,6 @@ import quarry.meta.storage.state.WatermarkFile;
  * consensus fetches the rest from peers. After a failure, close this and open it again.
  */
 public final class ReplicaStorage implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
-
   /** With less free, a listener gives up its unfinished download so that its folder can open. */
   private static final long OPENING_BYTES = 64 << 10;
 
@@ -109,7 +105,8 @@ public final class ReplicaStorage implements AutoCloseable {
       this.checkpoints =
           keep(new FileCheckpoints(disk, state.folder(), state, host.core(), host.onFailure()));
       this.log = openLog(disk, options, host);
-      tellLogOfCommitNote(options);
+      CommitNote.read(options.folder())
+          .ifPresent(note -> log.noteCommitted(note.getIndex(), note.getHash()));
     } catch (IOException | RuntimeException e) {
       try {
         close();
@@ -265,16 +262,6 @@ public final class ReplicaStorage implements AutoCloseable {
             ReplacedLogNote.write(disk, path, lossCounter);
           }
         });
-  }
-
-  /** The note only adds to what the cold log may keep, so the node starts without it. */
-  private void tellLogOfCommitNote(StorageOptions options) {
-    try {
-      CommitNote.read(options.folder())
-          .ifPresent(note -> log.noteCommitted(note.getIndex(), note.getHash()));
-    } catch (IOException e) {
-      LOG.warn("Cannot read how far the log was committed: {}", e.toString());
-    }
   }
 
   private <T extends AutoCloseable> T openPart(

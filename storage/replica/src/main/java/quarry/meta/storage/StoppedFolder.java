@@ -51,7 +51,8 @@ public final class StoppedFolder implements AutoCloseable {
     try {
       return DataFolder.FORMAT.readForRescue(file);
     } catch (DamagedDataException e) {
-      if (!Presence.exists(file)
+      Path aside = root.resolve(DamagedParts.FOLDER).resolve(DataFolder.IDENTITY);
+      if (!(Presence.exists(file) || Presence.exists(aside))
           || StateFolder.storesIn(root.resolve(DataFolder.STATE)).isEmpty()) {
         throw new IOException(
             root + " is not a node's data folder: it has no readable 'identity'", e);
@@ -89,7 +90,7 @@ public final class StoppedFolder implements AutoCloseable {
    * Tells the entries that are known to be committed, and so all before them. Every entry of a
    * listener's log is. A voter's may end in some that a later leader has replaced.
    */
-  public Predicate<Entry> knownCommitted() throws IOException {
+  public Predicate<Entry> knownCommitted() {
     if (!identity.getVoter()) {
       return _ -> true;
     }

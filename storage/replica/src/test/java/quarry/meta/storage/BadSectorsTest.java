@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Properties;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,6 +153,23 @@ class BadSectorsTest {
     search(new Spoiled(file -> file.toString().endsWith(".log")));
 
     assertThat(damaged()).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/identity$|/log/", "/identity$|/state/", "/state/", "/"})
+  void aSmallFileAmongManyUnreadableOnesIsNoDamage(String unreadable) throws IOException {
+    search(new Spoiled(file -> Pattern.compile(unreadable).matcher(file.toString()).find()));
+
+    assertThat(damaged()).doesNotExist();
+  }
+
+  @Test
+  void aFolderCanBeRescuedJustAfterItsIdentityWasSetAside() throws IOException {
+    search(new Spoiled(file -> file.endsWith("identity")));
+
+    try (StoppedFolder folder = new StoppedFolder(options.folder())) {
+      assertThat(folder.problems()).singleElement().asString().contains("identity is missing");
+    }
   }
 
   @Test

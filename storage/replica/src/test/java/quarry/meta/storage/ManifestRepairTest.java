@@ -237,6 +237,20 @@ class ManifestRepairTest {
     }
   }
 
+  /** A folder opens and then fails each read, as a file with a bad sector does. */
+  @Test
+  void aRescueDoesWithoutSmallFilesThatCannotBeRead() throws IOException {
+    trimWholeLog();
+    Files.delete(storeIn(data()).resolve("CURRENT"));
+    Files.createDirectory(storeIn(data()).resolve("CURRENT"));
+    Files.createDirectory(data().resolve("quarry-meta.committed"));
+
+    assertRescuesEveryKey();
+    try (StoppedFolder folder = new StoppedFolder(data())) {
+      assertThat(folder.knownCommitted()).rejects(Entry.newBuilder().setIndex(LAST).build());
+    }
+  }
+
   @Test
   void aRescueFindsTheOnlyManifestWithoutItsName() throws IOException {
     trimWholeLog();

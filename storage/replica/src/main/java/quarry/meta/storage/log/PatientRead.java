@@ -52,6 +52,10 @@ record PatientRead(ByteBuffer bytes, List<Integer> unreadable) {
     return new PatientRead(ByteBuffer.wrap(bytes), left);
   }
 
+  boolean isWholeFrom(int offset) {
+    return unreadable.stream().allMatch(page -> page + PAGE_BYTES <= offset);
+  }
+
   private static @Nullable ByteBuffer tryRead(Source file, int offset, int length)
       throws IOException {
     try {

@@ -56,6 +56,10 @@ final class SegmentScan {
   @Nullable SegmentStart start() throws IOException {
     Frame frame = format.get(bytes, end, end);
     if (frame == null) {
+      if (format.frameMask() != 0) {
+        // A torn write leaves the header alone.
+        throw file.damagedAt(end);
+      }
       requireTear();
       return null;
     }

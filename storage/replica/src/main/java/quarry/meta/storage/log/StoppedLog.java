@@ -26,6 +26,12 @@ public final class StoppedLog {
   /** A segment, and the index after which its entries follow, or those that can be read do. */
   private record Part(SegmentFile file, long baseIndex) {}
 
+  /** Reads a whole segment. */
+  interface Reader {
+    PatientRead read(SegmentFile file) throws IOException;
+  }
+
+  private final Reader reader;
   private final List<Part> parts = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
   private Position reached;
@@ -35,7 +41,12 @@ public final class StoppedLog {
   /** Hands on, in order, every entry that leads on from a position without a gap. */
   public static StoppedLog replay(Path folder, Position from, Consumer<Entry> each)
       throws IOException {
-    StoppedLog log = new StoppedLog(from);
+    return replay(folder, from, each, StoppedLog::read);
+  }
+
+  static StoppedLog replay(Path folder, Position from, Consumer<Entry> each, Reader reader)
+      throws IOException {
+    StoppedLog log = new StoppedLog(from, reader);
     log.findParts(folder);
     for (int part = 0; part < log.parts.size(); part++) {
       log.replay(part, each);
@@ -48,7 +59,8 @@ public final class StoppedLog {
     return log;
   }
 
-  private StoppedLog(Position from) {
+  private StoppedLog(Position from, Reader reader) {
+    this.reader = reader;
     this.reached = from;
   }
 
@@ -87,7 +99,7 @@ public final class StoppedLog {
   }
 
   private void addPart(SegmentFile file) throws IOException {
-    SegmentScan scan = SegmentScan.forRescue(file, read(file).bytes());
+    SegmentScan scan = SegmentScan.forRescue(file, reader.read(file).bytes());
     try {
       SegmentStart start = scan.start();
       if (start != null) {
@@ -113,16 +125,21 @@ public final class StoppedLog {
       return;
     }
     try {
-      PatientRead read = read(part.file());
+      PatientRead read = reader.read(part.file());
       try {
+        SegmentScan scan = SegmentScan.forRescue(part.file(), read.bytes());
         replayPastDamage(
-            SegmentScan.forRescue(part.file(), read.bytes()),
+            scan,
             part.baseIndex() + 1,
             (entry, _) -> {
               if (entry.getIndex() <= lastLive) {
                 offer(entry, each);
               }
             });
+        // Callers' zeros make a record look torn, even if it only has a bad sector.
+        if (!read.isWholeFrom(scan.end())) {
+          throw part.file().damagedAt(scan.end());
+        }
       } catch (DamagedDataException damage) {
         if (lastLive > reached.getIndex()) {
           read.unreadable().stream()

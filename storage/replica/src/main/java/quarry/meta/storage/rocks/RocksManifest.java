@@ -54,7 +54,7 @@ public final class RocksManifest {
     boolean isMended = false;
     try {
       manifest = new RocksManifest(store);
-    } catch (DamagedDataException unnamed) {
+    } catch (IOException unnamed) {
       String[] names = store.toFile().list((_, name) -> name.matches(NAME));
       if (names == null || names.length != 1) {
         return Optional.empty();

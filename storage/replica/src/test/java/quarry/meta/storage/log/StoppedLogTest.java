@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.consensus.HashChain;
@@ -79,7 +81,48 @@ class StoppedLogTest {
     assertThat(found).isEqualTo(log.stream().map(Written::entry).toList());
   }
 
+  @Test
+  void aLostFirstSectorIsNoTearThoughNoRecordVouchesForIt() throws IOException {
+    writeSegment(1, 1);
+    writeSegment(2, 1, _ -> SegmentFormat.HEADER_BYTES);
+    Path file = log.getLast().file();
+    Files.write(file, ByteBuffer.wrap(Files.readAllBytes(file)).put(new byte[512]).array());
+
+    assertThat(StoppedLog.replay(folder, positionAt(0), _ -> {}).problems())
+        .anyMatch(problem -> problem.contains(file + " is damaged"))
+        .contains("the log goes on to index 24, but not from index 12");
+  }
+
+  @Test
+  void aBadSectorInALastEntryOfZerosIsReported() throws IOException {
+    writeSegment(1, 1);
+    Written last = log.getLast();
+    ByteBuffer bytes = ByteBuffer.allocate(16_384).put(Files.readAllBytes(last.file()));
+    Entry zeros =
+        HashChain.next(
+            positionAt(log.size()), 1, Entry.Kind.DATA, ByteString.copyFrom(new byte[10_000]));
+    SegmentFormat.fromHeader(bytes, 1, last.file())
+        .put(bytes.position(last.to()), zeros, last.to(), last.to());
+    PatientRead.Source spoiled =
+        (at, length) -> {
+          if (at <= 5000 && 5000 < at + length) {
+            throw new IOException("Input/output error");
+          }
+          return bytes.slice(at, length);
+        };
+    PatientRead read = PatientRead.of(spoiled, bytes.capacity(), Duration.ZERO);
+
+    StoppedLog rescue = StoppedLog.replay(folder, positionAt(0), _ -> {}, _ -> read);
+
+    assertThat(rescue.reached()).isEqualTo(positionAt(log.size()));
+    assertThat(rescue.problems()).contains(last.file() + " cannot be read at byte 4096");
+  }
+
   private void writeSegment(int sequence, int term) throws IOException {
+    writeSegment(sequence, term, at -> at);
+  }
+
+  private void writeSegment(int sequence, int term, IntUnaryOperator durable) throws IOException {
     SegmentFormat format = new SegmentFormat(random.nextLong());
     Path file = SegmentFile.in(folder, sequence).path();
     ByteBuffer bytes = ByteBuffer.allocate(4096).put(format.header(sequence));
@@ -99,7 +142,7 @@ class StoppedLogTest {
           HashChain.next(
               positionAt(log.size()), term, Entry.Kind.DATA, ByteString.copyFrom(payload));
       int from = bytes.position();
-      format.put(bytes, entry, from, from);
+      format.put(bytes, entry, from, durable.applyAsInt(from));
       log.add(new Written(entry, file, from, bytes.position()));
     }
     Files.write(file, bytes.array());
