@@ -48,6 +48,14 @@ An independent model-run review read these changes, and did not run them. No lim
 
 A second model-run review read the change to `SeededPeriodsTest`. Each seed is checked more strictly, since gaps must now explain every unbilled owner. Four seeds must still bill every owner, but up to six may be played to find them.
 
+Another model-run review read the tests that changed with the fixes to rescues and conversions. None was eased.
+
+| Test | Verdict |
+|---|---|
+| `OldFormatTest` | As strict. Its expected failure keeps its rows and its limit of 5%, now as a ratio. The limit of 20% is in an added test, which fails without the fix |
+| `FileLogTest` | Stricter. It has two more tests, and `FullDisk` still shows the earlier ones 1,000 free bytes |
+| The port counts in `BackupTest`, `LedgerviewProcessTest`, `ObjectModelCopiesTest`, `SurvivorsTest` and `TwoHistoriesTest` | As strict. Only the search for free ports changed. `restore` needs three for each voter and each of its three default listeners, so 12 or 15 |
+
 ## Not done
 
 - Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, and the fault rig's undo without moved locations.
