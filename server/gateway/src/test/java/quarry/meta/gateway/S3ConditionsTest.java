@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Delete;
@@ -109,6 +110,17 @@ class S3ConditionsTest extends S3Fixture {
     delete.run();
     assertThat(node.requests.getLast().getWrite().getDelete())
         .isEqualTo(ScriptedNode.proto(Delete.class, "key: 'k' if_match: 'a'"));
+  }
+
+  @Test
+  void etagsThatNoRecordCanHaveGetTheAnswerThatAnOldLeaderRemembers() {
+    String tooLong = "\"" + "z".repeat(Limits.ETAG_BYTES + 1) + "\"";
+    answerWrites(write -> asOldLeader(write, Replies.error(ErrorCode.NO_SUCH_KEY, "")));
+    for (String etags : List.of("W/\"e\"", tooLong + ", \"a\"", tooLong + ", W/\"e\"")) {
+      assertError(
+          () -> s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch(etags)), 404, "NoSuchKey");
+      assertThat(node.requests.getLast().getWrite().getDelete().getIfMatch()).isIn("", "a");
+    }
   }
 
   @Test

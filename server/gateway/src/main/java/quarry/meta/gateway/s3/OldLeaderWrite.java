@@ -1,8 +1,11 @@
 package quarry.meta.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.RecordTests;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -103,7 +106,7 @@ final class OldLeaderWrite {
       refuseForTarget();
     } else if (!RecordTests.meetsConditions(test, found)) {
       if (needsLeadersVerdict()) {
-        call.write(requiring(firstListedEtag()), asked.getIdempotency(), then);
+        call.write(requiringListedEtag(), asked.getIdempotency(), then);
       } else {
         refuse(Refusal.preconditionFailed());
       }
@@ -133,7 +136,7 @@ final class OldLeaderWrite {
       return false;
     }
     if (needsLeadersVerdict()) {
-      tryWrite(requiring(firstListedEtag()), then);
+      tryWrite(requiringListedEtag(), then);
     } else {
       refuse(ReplyErrors.toRefusal(refusal));
     }
@@ -147,11 +150,25 @@ final class OldLeaderWrite {
   private boolean needsLeadersVerdict() {
     return asked.hasIdempotency()
         && !asked.getWrite().hasCopy()
-        && asked.getWrite().getTest().getEtagIn().getEtagsCount() > 0;
+        && asked.getWrite().getTest().hasEtagIn();
   }
 
-  private String firstListedEtag() {
-    return asked.getWrite().getTest().getEtagIn().getEtags(0);
+  private Write.Builder requiringListedEtag() {
+    return asked.getWrite().getTest().getEtagIn().getEtagsList().stream()
+        .filter(etag -> etag.getBytes(UTF_8).length <= Limits.ETAG_BYTES)
+        .findFirst()
+        .map(this::requiring)
+        .orElseGet(this::impossibleWrite);
+  }
+
+  private Write.Builder impossibleWrite() {
+    Write.Builder write = asked.getWrite().toBuilder().clearTest();
+    switch (write.getKindCase()) {
+      case PUT -> write.getPutBuilder().clearIfExists().setIfVersion(IMPOSSIBLE_VERSION);
+      case DELETE -> write.getDeleteBuilder().clearIfExists().setIfVersion(IMPOSSIBLE_VERSION);
+      default -> write.getCopyBuilder().setIfVersion(IMPOSSIBLE_VERSION);
+    }
+    return write;
   }
 
   /** For a put or a delete. */
@@ -198,14 +215,8 @@ final class OldLeaderWrite {
     if (!asked.hasIdempotency()) {
       throw verdict;
     }
-    Write.Builder write = asked.getWrite().toBuilder().clearTest();
-    switch (write.getKindCase()) {
-      case PUT -> write.getPutBuilder().clearIfExists().setIfVersion(IMPOSSIBLE_VERSION);
-      case DELETE -> write.getDeleteBuilder().clearIfExists().setIfVersion(IMPOSSIBLE_VERSION);
-      default -> write.getCopyBuilder().setIfVersion(IMPOSSIBLE_VERSION);
-    }
     call.confirm(
-        asked.toBuilder().setWrite(write),
+        asked.toBuilder().setWrite(impossibleWrite()),
         _ -> {
           throw ReplyErrors.outcomeUnknown();
         },
