@@ -124,8 +124,9 @@ final class CopyCommand extends ClientCommand {
         && one.etag().equals(other.etag())
         && (!one.etag().isEmpty()
             || one.size() == 0
-            || (!one.location().isEmpty() && one.location().equals(other.location()))
-            || (one.body().isPresent() && one.body().equals(other.body())));
+            || (one.body().isPresent() && other.body().isPresent()
+                ? one.body().equals(other.body())
+                : !one.location().isEmpty() && one.location().equals(other.location())));
   }
 
   private CopyOp copy(String fromBucket, String key, String to) {

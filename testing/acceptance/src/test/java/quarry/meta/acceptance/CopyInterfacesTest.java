@@ -186,6 +186,15 @@ class CopyInterfacesTest {
   }
 
   @Test
+  void aTargetWithTheSourcesLocationAndAnotherBodyIsNoCopy() {
+    ByteString one = ByteString.copyFromUtf8("1");
+    client.put(from, PutOp.of("d/both", 1, "").location(one).body(one));
+    client.put(to, PutOp.of("e/both", 1, "").location(one).body(ByteString.copyFromUtf8("2")));
+
+    assertThat(cli.run("cp", "-r", "--if-absent", from + "/d", to + "/e").code()).isEqualTo(4);
+  }
+
+  @Test
   void aFolderWithAMarkerGoesToABucketsRoot() {
     client.batch(from, List.of(PutOp.of("d/", 0, "e"), CopyOp.of("a", "d/x")));
 
