@@ -56,6 +56,14 @@ Another model-run review read the tests that changed with the fixes to rescues a
 | `FileLogTest` | Stricter. It has two more tests, and `FullDisk` still shows the earlier ones 1,000 free bytes |
 | The port counts in `BackupTest`, `LedgerviewProcessTest`, `ObjectModelCopiesTest`, `SurvivorsTest` and `TwoHistoriesTest` | As strict. Only the search for free ports changed. `restore` needs three for each voter and each of its three default listeners, so 12 or 15 |
 
+Another model-run review read three tests that changed with the fixes to S3 retries and the connector, and ran the tests with parts of those fixes undone.
+
+| Test | Verdict |
+|---|---|
+| `SharedSdkIdsTest` | As strict for a retry: it demands the whole first reply, as the manual does. The old bound also gave a forked worker an index after the other caller's put. That is now [an open bug](bugs/forked-workers-equal-write-is-skipped.md), with its own case |
+| `S3ConditionsTest` | As strict only together with `WriteRoutingTest`. Its scripted node now hands it the 504 for another call's success. The two new routing tests show that the node asks whose success it is, and both fail if it does not |
+| `ViewTest` | Eased. It lost the only deterministic check of the two reads' indexes. Without that comparison, only a race in `ConnectorFaultTest` failed. It checks an earlier, an equal and a later index again |
+
 ## Not done
 
 - Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, and the fault rig's undo without moved locations.

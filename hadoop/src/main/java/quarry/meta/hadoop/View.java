@@ -60,9 +60,14 @@ interface View {
                 ? completedFuture(found.object().map(statuses()::file))
                 : listing.thenCompose(
                     page ->
-                        page.objects().isEmpty() && page.index() != found.index()
-                            ? statusInOnePage(key)
-                            : completedFuture(directoryOf(key, page))));
+                        settlesPath(page, found.index())
+                            ? completedFuture(directoryOf(key, page))
+                            : statusInOnePage(key)));
+  }
+
+  /** Whether a directory's first page tells what a path is, given an index with no such file. */
+  static boolean settlesPath(ListPage first, long indexWithNoFile) {
+    return !first.objects().isEmpty() || first.index() == indexWithNoFile;
   }
 
   private CompletableFuture<Optional<S3AFileStatus>> statusInOnePage(String key) {

@@ -9,6 +9,13 @@ import quarry.meta.client.ListPage;
 
 class ViewTest {
   @ParameterizedTest
+  @CsvSource({"4, false", "5, true", "6, false"})
+  void anEmptyDirectoryCountsOnlyAtTheIndexAtWhichTheFileWasAbsent(long listed, boolean settles) {
+    assertThat(View.settlesPath(new ListPage(listed, List.of(), List.of(), ""), 5))
+        .isEqualTo(settles);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "a-1/, more, false",
     "a.1/, more, false",
