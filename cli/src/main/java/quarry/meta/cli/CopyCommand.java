@@ -124,7 +124,7 @@ final class CopyCommand extends ClientCommand {
         && one.etag().equals(other.etag())
         && (!one.etag().isEmpty()
             || one.size() == 0
-            || (one.body().isPresent() && other.body().isPresent()
+            || ((one.body().isPresent() && other.body().isPresent())
                 ? one.body().equals(other.body())
                 : !one.location().isEmpty() && one.location().equals(other.location())));
   }
