@@ -9,7 +9,6 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -146,11 +145,12 @@ final class BootstrapCommand extends ClientCommand {
     Path usual = Objects.requireNonNullElse(credentials, FoundingRecord.usersFolder());
     Path file = FoundingRecord.fileIn(Objects.requireNonNullElse(recordFolder, usual), clusterId);
     Path usersFile = FoundingRecord.fileIn(FoundingRecord.usersFolder(), clusterId);
-    boolean resumes = false;
     // Other commands keep their records in the usual places, whatever --record says.
-    for (Path each : List.of(FoundingRecord.fileIn(usual, clusterId), file, usersFile)) {
-      resumes |= holdsThisFounding(each, tickets);
-    }
+    boolean resumes =
+        credentials != null
+            && holdsThisFounding(FoundingRecord.fileIn(credentials, clusterId), tickets);
+    resumes |= holdsThisFounding(file, tickets);
+    resumes |= FoundingRecord.userHasHome() && holdsThisFounding(usersFile, tickets);
     if (credentials != null && !resumes && !neverServed) {
       requireNewFiles(Authority.madeAt(credentials));
     }

@@ -3,6 +3,7 @@ package quarry.meta.cli;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryException;
+import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
 import quarry.meta.security.Holder;
 import quarry.meta.security.Role;
@@ -39,7 +41,23 @@ record FoundingRecord(int version, String time, Set<Long> tickets) {
 
   /** It serves every credential that this user has, including read-only ones. */
   static Path usersFolder() {
-    return Path.of(System.getProperty("user.home"), ".local/state/quarry-meta");
+    return home().resolve(".local/state/quarry-meta");
+  }
+
+  /**
+   * A service's or a container's user may have no home, or be denied it, and so keeps no records
+   * there. Any other failure is thrown.
+   */
+  static boolean userHasHome() throws IOException {
+    try {
+      return Presence.isDirectory(home().resolve("."));
+    } catch (AccessDeniedException closed) {
+      return false;
+    }
+  }
+
+  private static Path home() {
+    return Path.of(System.getProperty("user.home"));
   }
 
   /**

@@ -1,21 +1,27 @@
 package quarry.meta.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.Commands;
@@ -191,6 +197,49 @@ class BootstrapTest {
     start(2);
 
     foundAndWrite();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/dev/null", "closed", "closed/user"})
+  @Tag("slow")
+  void aUserWithoutAHomeFoundsIt(String home) throws Exception {
+    closedFolder(temp.resolve("closed"));
+    start(1, 2, 3);
+
+    assertThat(bootstrapWithHome(temp.resolve(home))).contains("Founded cluster " + clusterId);
+    client.createBucket("photos");
+  }
+
+  @Test
+  @Tag("slow")
+  void aClosedFolderInAnOpenHomeMayHoldARecord() throws Exception {
+    closedFolder(temp.resolve("home/.local/state/quarry-meta"));
+    start(1, 2, 3);
+
+    assertThat(bootstrapWithHome(temp.resolve("home"))).contains(".founded: permission denied");
+    assertThat(ticketOf(1)).isNotZero();
+  }
+
+  private static Path closedFolder(Path path) throws IOException {
+    return Files.setPosixFilePermissions(Files.createDirectories(path), Set.of());
+  }
+
+  /** Returns all that it prints. Root gives up its right to enter any folder. */
+  private String bootstrapWithHome(Path home) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    if (Files.getAttribute(temp, "unix:uid").equals(0)) {
+      command.addAll(List.of("env", "setpriv", "--inh-caps=-all", "--bounding-set=-all"));
+      List<String> probe = new ArrayList<>(command);
+      probe.addAll(List.of("test", "!", "-x", closedFolder(temp.resolve("probe")).toString()));
+      assumeTrue(new ProcessBuilder(probe).start().waitFor() == 0, "no folder is closed to root");
+    }
+    command.addAll(Commands.build(null, "small", List.of("-Duser.home=" + home), "bootstrap"));
+    command.addAll(
+        List.of("--seeds=" + address(1), "--credentials=" + folder("admin"), "--timeout=120"));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
+    process.waitFor();
+    return printed;
   }
 
   private void foundAndWrite() {
