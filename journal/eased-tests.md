@@ -64,6 +64,10 @@ Another model-run review read three tests that changed with the fixes to S3 retr
 | `S3ConditionsTest` | As strict only together with `WriteRoutingTest`. Its scripted node now hands it the 504 for another call's success. The two new routing tests show that the node asks whose success it is, and both fail if it does not |
 | `ViewTest` | Eased. It lost the only deterministic check of the two reads' indexes. Without that comparison, only a race in `ConnectorFaultTest` failed. It checks an earlier, an equal and a later index again |
 
+A model-run review also read the simulator's `Assumptions`, which now counts the harmed disks after a promotion too. It is as strict as the guarantees allow. The same faults are injected and every safety checker runs.
+A run is newly excused from progress only if the committed voters break an assumption about disks, after which nothing is promised. The excuse lasts for the rest of that run, as it does after a removal.
+Of 400 seeds of `--voters` from 900000, one left the assumptions by a promotion and five by a removal, and none used the excuse. A leader that promoted an unverified newcomer might now be excused, but that mutant fails scripted tests such as `NewcomersTest`.
+
 ## Not done
 
 - Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, and the fault rig's undo without moved locations.
