@@ -227,6 +227,18 @@ class PeriodRepairTest extends OnEachEngine {
   }
 
   @Test
+  void theOldArchiveCompletesNothingAfterTheCallersLeft() throws Exception {
+    Archive old = adoptAnEmptyCluster();
+
+    try (Database database = new Database(rig.dialect())) {
+      new PeriodRepair(database, new Served(Long.MAX_VALUE, FakeCluster.START_MS + 4500))
+          .run(old, _ -> {});
+    }
+
+    assertThat(incomplete()).containsExactly("5", "6", "7", "8", "9");
+  }
+
+  @Test
   void theOldArchiveStillCompletesItsPeriodsAfterTheNewOneHasCompletedLaterOnes() throws Exception {
     rig.stopCheckingPeriods();
     missEntries(0);

@@ -32,9 +32,14 @@ public final class AdoptionTable {
    * An operator's word on when a log alone took the writes.
    *
    * @param sinceMs counts if it is earlier than the log's adoption
-   * @param untilMs for a former log, whose successor only stood by until then
+   * @param untilMs for a former log, whose successor only stood by until then; the earliest of all
+   *     times if nobody has said
    */
-  public record Served(long sinceMs, long untilMs) {}
+  public record Served(long sinceMs, long untilMs) {
+    boolean endedBefore(long timeMs) {
+      return untilMs != Long.MIN_VALUE && untilMs < timeMs;
+    }
+  }
 
   /** The former log had been measured for so long in the period that was open. */
   private record Adoption(Log former, long period, long measuredMs, long atMs) {}
@@ -84,6 +89,9 @@ public final class AdoptionTable {
   public boolean isWhollyOf(Log log, StoredPeriod stored, Served served) throws SQLException {
     MeterRow.lock(sql);
     ClosedPeriod period = stored.period();
+    if (served.endedBefore(period.endMs())) {
+      return false;
+    }
     List<Adoption> adoptions =
         sql.query(
             """
