@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -18,18 +19,22 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.host.ChecksumAudit;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialects;
+import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.View;
 
@@ -301,6 +306,93 @@ class CorruptPagesTest {
     assertThat(query(url, periods)).containsExactly("300000", "300000");
   }
 
+  static Stream<String> evidence() {
+    return Stream.concat(
+        Evidence.TABLES.stream(), Stream.of(Evidence.COPY, String.join(" ", Evidence.TABLES)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("evidence")
+  void aMirrorPutsBackEvidenceWithACorruptPage(String tables) throws Exception {
+    List<String> sound = corruptEvidence(tables);
+    cluster.write(Op.put("later", 1));
+    try (MirrorProcess mirror = start()) {
+      run(mirror, 600);
+    }
+
+    assertThat(evidenceRows()).isEqualTo(sound);
+    assertThat(query(url, "SELECT applied_index FROM view_progress"))
+        .containsExactly("" + cluster.head(), "" + cluster.head());
+  }
+
+  /** As {@code repair} and {@code adopt} begin. */
+  @ParameterizedTest
+  @MethodSource("evidence")
+  void soDoesACommandAtItsFirstTry(String tables) throws Exception {
+    List<String> sound = corruptEvidence(tables);
+    mendEvidence();
+
+    assertThat(evidenceRows()).isEqualTo(sound);
+  }
+
+  @Test
+  void aBillDoesNotNeedTheCopyOfSoundEvidence() throws Exception {
+    corruptEvidence(Evidence.COPY);
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(Dialects.of(url))) {
+      assertThat(snapshot.periods().hasOpenDoubt()).isTrue();
+    }
+  }
+
+  @Test
+  void aSnapshotFromBeforeTheDoubtsWerePutBackStillSeesThem() throws Exception {
+    corruptEvidence("ledgerview_time_doubts");
+    try (Connection reader = snapshot()) {
+      assertThat(query(reader, INDEX)).hasSize(1);
+      mendEvidence();
+
+      assertThat(query(reader, "SELECT from_ms FROM ledgerview_time_doubts WHERE to_ms IS NULL"))
+          .containsExactly("5");
+    }
+  }
+
+  @Test
+  void corruptEvidenceIsNotReplacedByACopyThatFailsItsChecksum() throws Exception {
+    corruptEvidence("ledgerview_time_doubts");
+    query(url, "UPDATE ledgerview_evidence SET content = 'evidence'");
+
+    assertThatThrownBy(this::mendEvidence).hasMessageContaining("from a backup");
+    assertThatThrownBy(this::evidenceRows).hasMessageContaining("invalid page");
+  }
+
+  /** Returns the rows from before. */
+  private List<String> corruptEvidence(String tables) throws SQLException {
+    buildOnPostgres();
+    Engine.executeAsMirror(
+        url,
+        "INSERT INTO ledgerview_time_doubts VALUES (-2, 5, NULL)",
+        "INSERT INTO ledgerview_time_jumps VALUES (0, 1, 2)",
+        "INSERT INTO ledgerview_time_resets VALUES (0, 4, 3)",
+        "INSERT INTO ledgerview_adoptions VALUES (1, 'a ''b'', \"c\" \\N', -7, 1, 0, 0)",
+        "INSERT INTO ledgerview_former_logs VALUES ('', 0), ('null', 7)");
+    List<String> rows = evidenceRows();
+    corruptACopy(tables);
+    return rows;
+  }
+
+  private List<String> evidenceRows() throws SQLException {
+    return query(
+        url,
+        Stream.concat(Evidence.TABLES.stream(), Stream.of(Evidence.COPY))
+            .map("SELECT '%1$s' || t::text FROM %1$s t"::formatted)
+            .collect(joining(" UNION ALL ", "", " ORDER BY 1")));
+  }
+
+  private void mendEvidence() {
+    try (Database database = new Database(Dialects.of(url))) {
+      database.mendEvidence();
+    }
+  }
+
   /** A trigger stands in for a table of over a gigabyte, and fails until that has new files. */
   @ParameterizedTest
   @ValueSource(strings = {ROWS, "ledgerview_meter_pages"})
@@ -363,12 +455,16 @@ class CorruptPagesTest {
         .anyMatch(problem -> problem.contains("malformed") || problem.contains("corrupt"));
   }
 
-  /** In a copy of the database, since none of that one's pages are in the server's memory yet. */
   private void corruptOnPostgres(String relations, String... preparation) throws SQLException {
     buildOnPostgres();
     for (String statement : preparation) {
       query(url, statement);
     }
+    corruptACopy(relations);
+  }
+
+  /** In a copy of the database, since none of that one's pages are in the server's memory yet. */
+  private void corruptACopy(String relations) throws SQLException {
     String filesOf =
         "SELECT pg_relation_filenode(r::regclass) FROM regexp_split_to_table('%s', ' ') r"
             .formatted(relations);

@@ -147,7 +147,8 @@ final class MirrorProcess implements MeterEvents, AutoCloseable {
               return switch (result) {
                 case Dialect inventory -> hooked(Dialect.class, inventory);
                 case DatabaseLink link -> hooked(DatabaseLink.class, link);
-                case Connection connection -> hooked(Connection.class, connection);
+                case Connection connection when !method.getName().equals("unwrap") ->
+                    hooked(Connection.class, connection);
                 case PreparedStatement statement -> hooked(PreparedStatement.class, statement);
                 case null, default -> result;
               };

@@ -176,8 +176,27 @@ public final class Database implements AutoCloseable {
 
   /** Puts back any rows that the tables of {@link Evidence} have lost. Any thread may call it. */
   public void mendEvidence() {
-    if (readMain(sql -> new Schema(sql).hasDamagedEvidence())) {
-      update(main, sql -> new Evidence(sql).lockAndMend());
+    // Each failure rids one table or index of its corrupt pages.
+    for (int repairs = 0; ; repairs++) {
+      try {
+        if (hasDamagedEvidence()
+            || (repairs > 0 && readMain(sql -> new Schema(sql).hasEvidence()))) {
+          update(main, sql -> new Evidence(sql).lockAndMend());
+        }
+        return;
+      } catch (DatabaseException e) {
+        if (!e.isCorruption() || repairs == Schema.BOOKKEEPING.size()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private boolean hasDamagedEvidence() {
+    try {
+      return readMain(sql -> new Schema(sql).hasDamagedEvidence());
+    } catch (DatabaseException e) {
+      throw main.mended(e);
     }
   }
 

@@ -92,7 +92,7 @@ final class PageRepair {
         .formatted(generation, view, RowTable.nameFor(view));
   }
 
-  /** Mends the part of the bookkeeping that a failure names, if it can be done without it. */
+  /** Mends the part of the bookkeeping that a failure names, if it is expendable or has a copy. */
   void mendBookkeeping(DatabaseException failure) throws SQLException {
     for (Relation relation : named(failure, Schema.BOOKKEEPING)) {
       if (relation.isIndex) {
@@ -107,6 +107,11 @@ final class PageRepair {
         }
         waitForLocksWithoutLimit();
         sql.update("TRUNCATE " + relation.table);
+      } else if (Evidence.TABLES.contains(relation.table) && new Schema(sql).hasEvidence()) {
+        LOG.warn("{} has a corrupt page, and is put back from its copy", relation.table);
+        sql.update("UPDATE ledgerview_meter SET writes = writes");
+        waitForLocksWithoutLimit();
+        new Evidence(sql).refill(relation.table);
       }
     }
   }

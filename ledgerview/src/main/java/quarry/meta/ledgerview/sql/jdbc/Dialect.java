@@ -91,6 +91,16 @@ public interface Dialect {
   /** Whether {@code TRUNCATE} gives a table new files, and so rids it of corrupt pages. */
   boolean canTruncate();
 
+  /**
+   * Truncates a table, and gives it rows that older snapshots see too. Only if {@link
+   * #canTruncate}.
+   */
+  default void refill(
+      Connection connection, String table, List<String> columns, List<@Nullable Object[]> rows)
+      throws SQLException {
+    throw new UnsupportedOperationException();
+  }
+
   /** A query for the database's time, in milliseconds since 1970. */
   String nowQuery();
 

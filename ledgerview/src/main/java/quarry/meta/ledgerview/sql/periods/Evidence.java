@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -21,6 +22,7 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
  */
 public final class Evidence {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
+  private static final String AND = " UNION ALL ";
 
   /** Each has its own copy and checksum, since the meter's row may be lost or old by itself. */
   enum Part {
@@ -51,7 +53,7 @@ public final class Evidence {
 
     private final int copyRow;
     private final String checksumColumn;
-    private final String query;
+    private final String rowsQuery;
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     final List<EvidenceTable> tables;
@@ -60,17 +62,17 @@ public final class Evidence {
       this.copyRow = copyRow;
       this.checksumColumn = checksumColumn;
       this.tables = List.of(tables);
-      this.query = selects().collect(joining(" UNION ALL "));
+      this.rowsQuery = Stream.of(tables).map(EvidenceTable::select).collect(joining(AND));
     }
 
-    private Stream<String> selects() {
-      return Stream.concat(
-          tables.stream().map(EvidenceTable::select),
-          Stream.of(
-              "SELECT 'copy%1$s ', NULL, content FROM %2$s WHERE one = %1$s"
-                  .formatted(copyRow, COPY),
-              "SELECT '%1$s ', NULL, CAST(%1$s AS text) FROM ledgerview_meter WHERE %1$s <> -1"
-                  .formatted(checksumColumn)));
+    private String copyQuery() {
+      return "SELECT 'copy%1$s ', NULL, content FROM %2$s WHERE one = %1$s"
+          .formatted(copyRow, COPY);
+    }
+
+    private String checksumQuery() {
+      return "SELECT '%1$s ', NULL, CAST(%1$s AS text) FROM ledgerview_meter WHERE %1$s <> -1"
+          .formatted(checksumColumn);
     }
   }
 
@@ -117,6 +119,12 @@ public final class Evidence {
 
   /** For a reader: throws unless the rows are whole, and says what to do. */
   public void requireWhole() throws SQLException {
+    // The copy may have a corrupt page, and is not needed if the other two agree.
+    if (find(EnumSet.allOf(Part.class), part -> part.rowsQuery + AND + part.checksumQuery())
+        .stream()
+        .allMatch(Found::vouchesForRows)) {
+      return;
+    }
     for (Found found : find()) {
       if (!found.vouchesForRows()) {
         throw new IllegalStateException(
@@ -160,6 +168,21 @@ public final class Evidence {
     }
   }
 
+  /**
+   * Puts back one of {@link #TABLES} that has a corrupt page, and reads none of them. Throws unless
+   * the copy fits its checksum. The caller must hold the lock on {@link MeterRow}.
+   */
+  public void refill(String name) throws SQLException {
+    Found found =
+        find(Set.of(Part.RECORDS), part -> part.copyQuery() + AND + part.checksumQuery())
+            .getFirst();
+    for (EvidenceTable table : Part.RECORDS.tables) {
+      if (table.name().equals(name)) {
+        table.refill(sql, soundCopy(found));
+      }
+    }
+  }
+
   /** Takes all rows for the truth. The caller must hold the lock on {@link MeterRow}. */
   public void seal() throws SQLException {
     seal(EnumSet.allOf(Part.class));
@@ -190,9 +213,14 @@ public final class Evidence {
     return find(EnumSet.allOf(Part.class));
   }
 
-  /** In one statement, so that it sees one moment. */
   private List<Found> find(Set<Part> parts) throws SQLException {
-    String query = parts.stream().map(part -> part.query).collect(joining(" UNION ALL "));
+    return find(
+        parts, part -> String.join(AND, part.rowsQuery, part.copyQuery(), part.checksumQuery()));
+  }
+
+  /** In one statement, so that it sees one moment. */
+  private List<Found> find(Set<Part> parts, Function<Part, String> queryOf) throws SQLException {
+    String query = parts.stream().map(queryOf).collect(joining(AND));
     List<String> lines = sql.query(query, EvidenceTable::lineOf);
     List<Found> all = new ArrayList<>();
     for (Part part : parts) {

@@ -52,10 +52,7 @@ record EvidenceTable(String name, boolean isWhole, boolean hasClusterId, List<St
   }
 
   void restore(Sql sql, String content) throws SQLException {
-    List<String> columns = new ArrayList<>(numbers);
-    if (hasClusterId) {
-      columns.addFirst("cluster_id");
-    }
+    List<String> columns = columns();
     String write = "UPDATE %s SET %s = ?".formatted(name, String.join(" = ?, ", columns));
     if (isWhole) {
       empty(sql, name);
@@ -63,10 +60,30 @@ record EvidenceTable(String name, boolean isWhole, boolean hasClusterId, List<St
           "INSERT INTO %s (%s) VALUES (%s)"
               .formatted(name, String.join(", ", columns), Sql.parameters(columns.size()));
     }
-    for (String line : linesIn(content)) {
-      sql.update(
-          write, Arrays.stream(line.split(" ")).skip(1).map(EvidenceTable::decode).toArray());
+    for (@Nullable Object[] row : rowsIn(content)) {
+      sql.update(write, row);
     }
+  }
+
+  /** The same for a whole table that cannot be read. */
+  void refill(Sql sql, String content) throws SQLException {
+    sql.dialect().refill(sql.connection(), name, columns(), rowsIn(content));
+  }
+
+  private List<String> columns() {
+    List<String> columns = new ArrayList<>(numbers);
+    if (hasClusterId) {
+      columns.addFirst("cluster_id");
+    }
+    return columns;
+  }
+
+  private List<@Nullable Object[]> rowsIn(String content) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (String line : linesIn(content)) {
+      rows.add(Arrays.stream(line.split(" ")).skip(1).map(EvidenceTable::decode).toArray());
+    }
+    return rows;
   }
 
   static void empty(Sql sql, String table) throws SQLException {

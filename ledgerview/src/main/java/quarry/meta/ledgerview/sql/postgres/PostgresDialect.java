@@ -1,10 +1,15 @@
 package quarry.meta.ledgerview.sql.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.RowBatch;
@@ -157,6 +162,25 @@ public final class PostgresDialect implements Dialect {
   @Override
   public boolean canTruncate() {
     return true;
+  }
+
+  @Override
+  public void refill(
+      Connection connection, String table, List<String> columns, List<@Nullable Object[]> rows)
+      throws SQLException {
+    new Sql(connection, this).update("TRUNCATE " + table);
+    String statement =
+        "COPY %s (%s) FROM STDIN (FORMAT csv, FREEZE)".formatted(table, String.join(", ", columns));
+    CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(statement);
+    for (@Nullable Object[] row : rows) {
+      StringJoiner line = new StringJoiner(",", "", "\n");
+      for (Object cell : row) {
+        line.add(cell == null ? "" : '"' + cell.toString().replace("\"", "\"\"") + '"');
+      }
+      byte[] bytes = line.toString().getBytes(UTF_8);
+      copy.writeToCopy(bytes, 0, bytes.length);
+    }
+    copy.endCopy();
   }
 
   @Override
