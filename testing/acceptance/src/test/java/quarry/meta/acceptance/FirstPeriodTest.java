@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -129,6 +130,43 @@ class FirstPeriodTest {
       assertThat(periods(copy).getFirst()).isEqualTo(measured);
     } finally {
       cluster.discard();
+    }
+  }
+
+  @Test
+  void ifItIsDamagedAMirrorShowsThatToSqlReaders(@TempDir Path dir) throws Exception {
+    Path home = dir.resolve("cluster");
+    ClusterSpec spec = new ClusterSpec(home).voters(1).listeners(0).small();
+    LocalCluster cluster = LocalCluster.start(spec.billingPeriod(new PeriodLength(2000)));
+    String copy = dir.resolve("copy.db").toString();
+    try {
+      copyAfterThreePeriods(cluster, dir.resolve("archive"), Path.of(copy));
+      update(copy, "INSERT INTO ledgerview_period_rows VALUES (1, 'stray', 'STANDARD', 1)");
+      assertThat(isCompleteInSql(copy)).isTrue();
+
+      Process mirror =
+          new ProcessBuilder(
+                  Commands.small("ledgerview", "run", "--database=" + copy, "--dir=" + home))
+              .redirectErrorStream(true)
+              .redirectOutput(dir.resolve("out").toFile())
+              .start();
+      try {
+        await().atMost(PATIENCE).ignoreExceptions().until(() -> !isCompleteInSql(copy));
+      } finally {
+        mirror.destroyForcibly().waitFor();
+      }
+    } finally {
+      cluster.discard();
+    }
+  }
+
+  private static boolean isCompleteInSql(String database) throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + database);
+        Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery("SELECT complete FROM billing_periods WHERE period = 1")) {
+      assertThat(row.next()).isTrue();
+      return row.getBoolean(1);
     }
   }
 
