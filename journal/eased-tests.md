@@ -68,6 +68,9 @@ A model-run review also read the simulator's `Assumptions`, which now counts the
 A run is newly excused from progress only if the committed voters break an assumption about disks, after which nothing is promised. The excuse lasts for the rest of that run, as it does after a removal.
 Of 400 seeds of `--voters` from 900000, one left the assumptions by a promotion and five by a removal, and none used the excuse. A leader that promoted an unverified newcomer might now be excused, but that mutant fails scripted tests such as `NewcomersTest`.
 
+A further model-run review read `EveryTableTest.sqlReadersSeeThatAPeriodHasLostItsRows`, and found it less strict. Its damage and assertion are the same, but it calls `Database.auditPeriods` where it ran a mirror, so it would pass if no mirror ever audited.
+The old form could not see the fix, since that test's mirror has no background threads. `FirstPeriodTest.ifItIsDamagedAMirrorShowsThatToSqlReaders` now runs `ledgerview run`, and fails without the audit's thread. The two together are as strict.
+
 ## Not done
 
 - Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, and the fault rig's undo without moved locations.

@@ -364,6 +364,21 @@ class CorruptPagesTest {
     assertThatThrownBy(this::evidenceRows).hasMessageContaining("invalid page");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/corrupt-page-of-clock-records-stops-billing.md",
+      withExceptions = AssertionError.class)
+  void corruptEvidenceThatHasNoCopyYetDoesNotStopTheViews() throws Exception {
+    corruptEvidence("ledgerview_time_resets");
+    query(url, "UPDATE ledgerview_meta SET format = 4");
+    cluster.write();
+    try (MirrorProcess mirror = start()) {
+      run(mirror, 100);
+    }
+
+    assertThat(query(url, INDEX)).containsExactly("" + cluster.head());
+  }
+
   /** Returns the rows from before. */
   private List<String> corruptEvidence(String tables) throws SQLException {
     buildOnPostgres();

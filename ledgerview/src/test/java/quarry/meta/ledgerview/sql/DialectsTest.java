@@ -14,6 +14,8 @@ class DialectsTest {
         "jdbc:postgresql://localhost/db?user=u;password=secret",
         "jdbc:postgresql://localhost/db?ssl=true&user=u?password=secret",
         "jdbc:postgresql://u:secret@localhost/db",
+        "jdbc:postgresql://localhost/db?user=u%26password%3Dsecret",
+        "u:secret/x@localhost/db",
         "host=localhost password=secret",
         "Server=localhost;Pwd=secret",
         "u:secret@localhost/db"
