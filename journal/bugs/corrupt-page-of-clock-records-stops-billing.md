@@ -1,7 +1,7 @@
 # A corrupt page of the records of clocks stops billing
 
 - **Kind:** crash or hang
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** operations/corrupt-page-of-clock-records-stops-billing
 

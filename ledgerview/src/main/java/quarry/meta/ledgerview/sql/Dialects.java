@@ -10,7 +10,7 @@ import quarry.meta.ledgerview.sql.sqlite.SqliteDialect;
 public final class Dialects {
   /** Another program's form of address. Taken for a path, it would be printed with its password. */
   private static final Pattern ADDRESS =
-      Pattern.compile("(?i)^jdbc:|://|(password|pwd)\\s*=|^[^/]*:[^/]*@");
+      Pattern.compile("(?i)^jdbc:|://|(password|pwd)\\s*=|^[^/]*:.*@");
 
   private Dialects() {}
 

@@ -18,7 +18,8 @@ final class PostgresUrl {
 
   /** A password that is no option of its own would be printed as part of a name. */
   private static final Pattern STRAY_PASSWORD =
-      Pattern.compile("(?i)(^[^?]*|\\?(.*&)?(?!(ssl)?password=)[^&=]*=[^&]*)(password|pwd)\\s*=");
+      Pattern.compile(
+          "(?i)(^[^?]*|\\?(.*&)?(?!(ssl)?password=)[^&=]*=[^&]*)(password|pwd)\\s*(=|%3D)");
 
   private static final int CONNECT_TIMEOUT_S = 5;
 
