@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.follow.Source;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -31,8 +32,10 @@ public final class SharedChanges implements Source {
 
   private final Source source;
 
-  // Both by the index that the page follows.
-  private final Map<Long, CompletableFuture<Reply>> inFlight = new HashMap<>();
+  /** By the hash too: a detached stretch of a log refuses a request that has none. */
+  private final Map<LogPosition, CompletableFuture<Reply>> inFlight = new HashMap<>();
+
+  /** By the index that the page follows. */
   private final NavigableMap<Long, Page> kept = new TreeMap<>();
 
   private long keptBytes;
@@ -61,27 +64,21 @@ public final class SharedChanges implements Source {
       return CompletableFuture.completedFuture(
           nearest.getValue().reply.toBuilder().setIndex(sourceIndex).build());
     }
-    CompletableFuture<Reply> reply = inFlight.get(after);
+    LogPosition cursor = LogPosition.ofHash(after, request.getReadChanges().getAfterHash());
+    CompletableFuture<Reply> reply = inFlight.get(cursor);
     if (reply != null) {
-      return reply.thenCompose(shared -> ownIfRefused(request, shared));
+      return reply;
     }
-    reply = source.send(request).whenComplete((answer, _) -> onReply(after, answer));
+    reply = source.send(request).whenComplete((answer, _) -> onReply(cursor, answer));
     if (!reply.isDone()) {
-      inFlight.put(after, reply);
+      inFlight.put(cursor, reply);
     }
     return reply;
   }
 
-  /** The shared request may have had no hash, and a detached stretch of a log asks for one. */
-  private CompletableFuture<Reply> ownIfRefused(Request request, Reply shared) {
-    return shared.getError() == ErrorCode.CURSOR_COMPACTED
-            && request.getReadChanges().getAfterHash() != 0
-        ? source.send(request)
-        : CompletableFuture.completedFuture(shared);
-  }
-
-  private synchronized void onReply(long after, Reply reply) {
-    inFlight.remove(after);
+  private synchronized void onReply(LogPosition cursor, Reply reply) {
+    inFlight.remove(cursor);
+    long after = cursor.index();
     long lastIndex = reply.getError() == ErrorCode.OK ? lastIndexOf(reply) : after;
     if (lastIndex <= after || kept.putIfAbsent(after, new Page(reply, lastIndex)) != null) {
       return;

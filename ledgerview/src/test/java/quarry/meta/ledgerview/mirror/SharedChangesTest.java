@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.follow.ChangePrefetcher;
 import quarry.meta.follow.History;
 import quarry.meta.follow.Source;
@@ -14,6 +16,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -101,6 +104,25 @@ class SharedChangesTest {
     assertThat(log.fetchedIndex()).isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {5, 6})
+  void aGuessThatWaitsForADeadNodeDoesNotHoldUpTheNextPage(long reached) throws Exception {
+    ChangePrefetcher log = new ChangePrefetcher(views, 1, new History(0, 123));
+    log.fetch();
+    take(log, 0, 3, 20);
+    sent.get(1).complete(page(reached).toBuilder().setIndex(20).build());
+    log.receive();
+    log.next(Long.MAX_VALUE);
+    int exact = sent.size();
+    for (int waits = 0; log.isFetching() && waits < 200; waits++) {
+      Thread.sleep(100);
+    }
+    log.fetch();
+
+    take(log, exact, 9, 20);
+    assertThat(log.fetchedIndex()).isEqualTo(9);
+  }
+
   @Test
   void afterARefusedGuessNoOtherHoldsUpTheBacklog() {
     ChangePrefetcher log = new ChangePrefetcher(views, 1, new History(0, 123));
@@ -130,6 +152,11 @@ class SharedChangesTest {
   private static Reply page(long lastIndex) {
     ChangeEntry.Builder entry = ChangeEntry.newBuilder().setIndex(lastIndex);
     return Replies.ok(
-        lastIndex, ChangePage.newBuilder().addEntries(entry).setLastIndex(lastIndex).build());
+        lastIndex,
+        ChangePage.newBuilder()
+            .addEntries(entry)
+            .setLastIndex(lastIndex)
+            .setCursor(LogCursor.newBuilder().setHash(31 * lastIndex))
+            .build());
   }
 }

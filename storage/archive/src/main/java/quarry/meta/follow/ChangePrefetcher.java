@@ -65,13 +65,17 @@ public final class ChangePrefetcher {
     }
     long guess = Math.max(fetchedIndex, inFlight.getLast().afterIndex) + stride;
     for (; stride > 0 && guess < sourceIndex && inFlight.size() < MAX_IN_FLIGHT; guess += stride) {
-      inFlight.addLast(new Fetch(guess, true, source.changes(guess, 0)));
+      inFlight.addLast(new Fetch(guess, true, source.guess(guess)));
     }
   }
 
-  /** Whether a page that follows on without a gap has been asked for. */
+  /**
+   * Whether a page that follows on without a gap has been asked for. An overdue guess does not
+   * count: it may be waiting for a dead node, while a live one that wants the hash trims the page.
+   */
   public boolean isFetching() {
-    return !inFlight.isEmpty() && inFlight.getFirst().afterIndex <= fetchedIndex;
+    Fetch next = inFlight.peekFirst();
+    return next != null && next.afterIndex <= fetchedIndex && !next.call.isOverdue();
   }
 
   /**
@@ -90,7 +94,7 @@ public final class ChangePrefetcher {
     } catch (QuarryException e) {
       // A guess may fall short of the log, and has no hash, which a detached stretch asks for.
       if (done.isGuess && e.code() == ErrorCode.CURSOR_COMPACTED) {
-        // Each such refusal waits for any node that is down, and holds up the exact request.
+        // Each such refusal waits for any node that is down.
         inFlight.removeIf(Fetch::isGuess);
         exactUpTo = sourceIndex;
         stride = 0;

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ChangePage;
@@ -31,6 +32,9 @@ public final class SourceReader {
 
   /** How long the source holds a request for changes while there are none. */
   private static final int LONG_POLL_MS = 1000;
+
+  /** Far below the client's wait for a node that is down. */
+  private static final int GUESS_MS = 250;
 
   private final Source source;
   private final Runnable onReply;
@@ -81,6 +85,22 @@ public final class SourceReader {
   /** The page may begin with entries at or before the index, which the caller must skip. */
   public Call<ChangePage> changes(long afterIndex, long afterHash) {
     return changes(afterIndex, afterHash, LONG_POLL_MS);
+  }
+
+  /** As {@link #changes} with no hash. The caller is also woken once it {@link Call#isOverdue}. */
+  Call<ChangePage> guess(long afterIndex) {
+    Call<ChangePage> call = changes(afterIndex, 0);
+    var _ =
+        call.future
+            .copy()
+            .orTimeout(GUESS_MS, TimeUnit.MILLISECONDS)
+            .exceptionally(
+                _ -> {
+                  call.isLate = true;
+                  onReply.run();
+                  return Reply.getDefaultInstance();
+                });
+    return call;
   }
 
   private Call<ChangePage> changes(long afterIndex, long afterHash, int waitMs) {
@@ -168,6 +188,7 @@ public final class SourceReader {
   public static final class Call<T> {
     private final CompletableFuture<Reply> future;
     private final Parser<T> parser;
+    private volatile boolean isLate;
 
     private Call(CompletableFuture<Reply> future, Parser<T> parser) {
       this.future = future;
@@ -176,6 +197,11 @@ public final class SourceReader {
 
     public boolean isDone() {
       return future.isDone();
+    }
+
+    /** Whether it is a {@link #guess} that nobody should go on waiting for. */
+    boolean isOverdue() {
+      return isLate && !isDone();
     }
 
     /**
