@@ -67,7 +67,7 @@ record ArchiveFolder(Path path) implements ArchiveStore {
     return changesAfter(file.getStart());
   }
 
-  private Path changesAfter(LogPoint start) {
+  Path changesAfter(LogPoint start) {
     return changes().resolve(numbered(start.getIndex(), "changes"));
   }
 

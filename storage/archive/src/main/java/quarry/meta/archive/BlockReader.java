@@ -41,10 +41,12 @@ final class BlockReader implements Closeable {
     return () -> namingTheFile(() -> block.decode(packed));
   }
 
-  /** The block that {@link #next} has just returned, as it is stored. */
-  ByteBuffer bytesOf(Block block) throws IOException {
+  /** As {@link #read}, with the bytes as they are stored. A block can be read only once. */
+  BlockWriter.Encoded readEncoded(Block block) throws IOException {
     byte[] packed = readPacked(block);
-    return ByteBuffer.allocate(header.length + packed.length).put(header).put(packed).flip();
+    return new BlockWriter.Encoded(
+        namingTheFile(() -> block.decode(packed)),
+        ByteBuffer.allocate(header.length + packed.length).put(header).put(packed).flip());
   }
 
   private byte[] readPacked(Block block) throws IOException {

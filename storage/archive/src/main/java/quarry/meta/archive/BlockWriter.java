@@ -12,8 +12,11 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,12 +89,43 @@ final class BlockWriter {
     try (BlockReader blocks =
         new BlockReader(folder, file.toBuilder().setBytes(Files.size(path)).build())) {
       Block block = blocks.next();
-      return block == null
-          ? Optional.empty()
-          : Optional.of(new Encoded(blocks.read(block).get(), blocks.bytesOf(block)));
+      return block == null ? Optional.empty() : Optional.of(blocks.readEncoded(block));
     } catch (IOException damaged) {
       LOG.warn("Writing it anew, so send all of it to any copy: {}", damaged.getMessage());
       return Optional.empty();
+    }
+  }
+
+  /** Names again a first block whose name a power cut took, or deletes one that is not whole. */
+  void recoverFirstBlock(List<ChangeFile> files) throws IOException {
+    Path next = folder.nextChanges();
+    if (!Presence.exists(next)) {
+      return;
+    }
+    OptionalLong after = indexBefore(Files.readAllBytes(next));
+    lock.requireInPlace();
+    for (ChangeFile file : files) {
+      Path path = folder.changesAfter(file.getEnd());
+      if (after.equals(OptionalLong.of(file.getEnd().getIndex())) && !Presence.exists(path)) {
+        disk.syncFile(next);
+        disk.rename(next, path);
+        return;
+      }
+    }
+    Files.delete(next);
+  }
+
+  /** Empty unless the bytes are one whole block. */
+  private static OptionalLong indexBefore(byte[] bytes) {
+    if (bytes.length < Block.HEADER_BYTES) {
+      return OptionalLong.empty();
+    }
+    try {
+      Block block = Block.parseHeader(ByteBuffer.wrap(bytes));
+      block.decode(Arrays.copyOfRange(bytes, Block.HEADER_BYTES, bytes.length));
+      return OptionalLong.of(block.afterIndex());
+    } catch (IOException torn) {
+      return OptionalLong.empty();
     }
   }
 
@@ -103,7 +137,16 @@ final class BlockWriter {
       return;
     }
     Files.deleteIfExists(folder.nextChanges());
-    write(folder.nextChanges(), Set.of(CREATE_NEW, WRITE), block);
+    try {
+      write(folder.nextChanges(), Set.of(CREATE_NEW, WRITE), block);
+    } catch (IOException e) {
+      // After a failed sync it reads as whole, though the disk may lack it.
+      lock.requireInPlace();
+      Files.deleteIfExists(folder.nextChanges());
+      throw e;
+    }
+    // A copy may see the new name before it is durable, so the block must last under the old one.
+    disk.syncFolder(folder.changes());
     disk.rename(folder.nextChanges(), path);
     made.add(path);
   }

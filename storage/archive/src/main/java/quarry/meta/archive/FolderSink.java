@@ -79,9 +79,8 @@ final class FolderSink implements ArchiveSink {
 
   @Override
   public void resume(Manifest manifest) throws IOException {
-    // It may be what filled the disk.
-    lock.requireInPlace();
-    Files.deleteIfExists(folder.nextChanges());
+    // First, since a torn one may be what filled the disk.
+    blocks.recoverFirstBlock(manifest.getFilesList());
     commit(manifest);
     createSubfolders();
   }

@@ -56,6 +56,56 @@ class ArchiveCopyTest extends ArchiveFixture {
   }
 
   @Test
+  void soIsOneThatSawAnyStepJustBeforeAPowerCut() throws IOException {
+    List<Image> images = new ArrayList<>();
+    Path folder = temp.toRealPath().resolve("archive");
+    CrashingDisk disk =
+        new CrashingDisk(folder, Files.createDirectory(temp.resolve("links")), images::add);
+    try (Archiver archiver = archiver(folder, new ArchiveOptions(null, ofSeconds(1)), disk)) {
+      catchUp(archiver);
+      images.clear();
+      for (int round = 0; round < 4; round++) {
+        churn(archiver, 2);
+      }
+    }
+    assertThat(images).hasSizeGreaterThan(50);
+    cluster.churn(3);
+
+    Path seen = folder;
+    for (int i = 0; i < images.size(); i++) {
+      Path left = images.get(i).writeTo(temp.resolve("left-" + i));
+      if (images.get(i).crash() == Crash.KILL) {
+        seen = left;
+        continue;
+      }
+      Path copy = temp.resolve("copy-" + i);
+      copyManifest(seen, copy);
+      copyTheRest(seen, copy);
+      try (Archiver again = archiver(left, ArchiveOptions.UNCHANGED, NO_SYNCS)) {
+        catchUp(again);
+      }
+      copyManifest(left, copy);
+      copyTheRest(left, copy);
+      assertExact(Archive.open(copy));
+    }
+  }
+
+  @Test
+  void anArchiverGoesOnWithACopyWhoseLastFileIsNewerThanItsManifest() throws IOException {
+    Path copy = temp.resolve("copy");
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      copyManifest(folder(), copy);
+      churn(archiver, 2);
+      churn(archiver, 20);
+      copyTheRest(folder(), copy);
+    }
+    try (Archiver archiver = archiver(copy, ArchiveOptions.UNCHANGED, NO_SYNCS)) {
+      assertExact(catchUp(archiver));
+    }
+  }
+
+  @Test
   void bytesThatACopyGotAndAPowerCutTookAreNotWrittenAnew() throws IOException {
     Path copy = temp.resolve("copy");
     try (Archiver archiver = archiver()) {
