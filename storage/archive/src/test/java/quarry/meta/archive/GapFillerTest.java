@@ -12,6 +12,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.wire.ChangeEntry;
 
 class GapFillerTest extends ArchiveFixture {
@@ -33,6 +34,21 @@ class GapFillerTest extends ArchiveFixture {
     }
     try (Archiver archiver = archiver()) {
       assertFilled(archiver);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/archiver-records-gap-that-a-node-could-fill.md",
+      withExceptions = AssertionError.class)
+  void aNodeThatHasOnlyTheEndOfAGapShortensIt() throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      long middle = miss(archiver, 12).gaps().getFirst().to().index() - 6;
+      cluster.trimmedThrough = middle;
+      cluster.nowMs += 2 * GapFiller.LONGEST_RETRY_MS;
+
+      assertThat(churn(archiver, 1).gaps().getFirst().to().index()).isEqualTo(middle);
     }
   }
 

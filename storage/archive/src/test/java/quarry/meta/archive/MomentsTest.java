@@ -15,6 +15,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.files.DurableFiles;
@@ -55,6 +56,19 @@ class MomentsTest extends ArchiveFixture {
       Archive archive = churn(archiver, 5);
       assertThat(archive.bases()).extracting(Point::index).containsExactly(1L);
       assertExact(archive);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/archive-cannot-give-its-moments.md",
+      withExceptions = AssertionError.class)
+  void aFirstBaseThatHasToStartAgainCostsNoMoment() throws IOException {
+    cluster.failingRange = 1;
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+
+      assertThat(loseThePin(archiver).gaps()).isEmpty();
     }
   }
 
