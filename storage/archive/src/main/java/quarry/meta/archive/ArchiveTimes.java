@@ -80,7 +80,8 @@ final class ArchiveTimes {
   private void refuseAfterUnjudgedJump(long timeMs, ChangeEntry next) throws IOException {
     long index = next.getIndex() - 1;
     long jumpMs = archive.manifest.getUnexplainedJumps().getFirstFromMs();
-    if (archive.manifest.hasUnexplainedJumps() && timeMs >= jumpMs) {
+    if (archive.manifest.getUnexplainedJumps().getTotalMs() > TimeStep.RESTART_MS
+        && timeMs >= jumpMs) {
       throw inDoubt(
           timeMs,
           index,

@@ -178,11 +178,12 @@ final class ArchiveWriter implements Closeable {
     for (ChangeEntry entry : page.getEntriesList()) {
       if (lastMs != 0
           && entry.getIndex() > manifest.getDoubtsIndex()
-          && entry.getTimeMs() - lastMs > TimeStep.RESTART_MS) {
+          && new TimeStep(0, lastMs, entry.getTimeMs()).isJump()) {
         boolean isFirst = !manifest.hasUnexplainedJumps();
         var jumps = manifest.getUnexplainedJumpsBuilder();
         jumps
             .setFirstFromMs(isFirst ? lastMs : Math.min(lastMs, jumps.getFirstFromMs()))
+            .setTotalMs(jumps.getTotalMs() + entry.getTimeMs() - lastMs)
             .setLastIndex(Math.max(entry.getIndex(), jumps.getLastIndex()));
       }
       lastMs = entry.getTimeMs();

@@ -353,6 +353,56 @@ class WrongClockTest extends ArchiveFixture {
   }
 
   @Test
+  void shortJumpsAmongOldNodesAddUp() throws IOException {
+    cluster.pinsOmitOldReset = true;
+    try (Archiver archiver = archiver()) {
+      long afterMs = jumpTwoMinutesTwice(archiver);
+      Archive archive = churn(archiver, 1);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(afterMs)).hasMessageContaining("0.4.0");
+    }
+  }
+
+  @Test
+  void thoseThatANewerNodeHasExplainedDoNot() throws IOException {
+    try (Archiver archiver = archiver()) {
+      long afterMs = jumpTwoMinutesTwice(archiver);
+
+      assertThat(churn(archiver, 1).indexAtMoment(afterMs)).isPositive();
+    }
+  }
+
+  private long jumpTwoMinutesTwice(Archiver archiver) throws IOException {
+    churn(archiver, 1);
+    for (int jumps = 0; jumps < 2; jumps++) {
+      cluster.logTimeMs += 120_000;
+      churn(archiver, 1);
+    }
+    return cluster.logTimeMs;
+  }
+
+  /** After a step back, the log's time stands still. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/short-outage-stops-the-archives-times.md",
+      withExceptions = AssertionError.class)
+  void aStepBackAmongOldNodesIsInDoubt() throws IOException {
+    cluster.pinsOmitOldReset = true;
+    try (Archiver archiver = archiver()) {
+      churn(archiver, 1);
+      long stepMs = cluster.logTimeMs;
+      for (int minutes = 0; minutes < 10; minutes++) {
+        cluster.nowMs += 60_000;
+        cluster.logTimeMs = stepMs - 100;
+        churn(archiver, 1);
+      }
+      Archive archive = churn(archiver, 1);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(stepMs));
+    }
+  }
+
+  @Test
   void aJumpIsInDoubtUntilANewerNodeTellsWhatItWas() throws IOException {
     cluster.pinsOmitOldReset = true;
     try (Archiver archiver = archiver()) {
