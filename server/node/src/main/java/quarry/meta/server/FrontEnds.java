@@ -43,6 +43,7 @@ import quarry.meta.server.state.Auditor;
 import quarry.meta.server.status.DiscoveryReplies;
 import quarry.meta.server.status.NodeUsage;
 import quarry.meta.server.status.StatusReporter;
+import quarry.meta.storage.ContactsFile;
 
 /** Wires the request handlers to a replica, and the native, JSON and S3 ports to the handlers. */
 final class FrontEnds {
@@ -83,6 +84,12 @@ final class FrontEnds {
     ReadWorkers workers = openParts.keep(new ReadWorkers());
     ranges = new RangeOwnership(config.id(), config.zone());
     discovery = new DiscoveryReplies(replica, config.self(), ranges);
+    if (host.voter != null) {
+      // Every search for changes asks the voters, so it is enough that they remember.
+      ContactsFile contacts = host.storage.contacts();
+      discovery.recall(contacts.read());
+      openParts.keep(new ContactList(contacts, host.core, _ -> discovery.knownListeners()));
+    }
     metrics = new NodeMetrics(replica);
     metrics.register(counters, auditor, host.peers::sentBytes);
     budget = new Budget(new Sizing(config).budget());

@@ -261,7 +261,11 @@ public final class Node {
       if (host.voter != null && configFile != null) {
         openParts.keep(new VoterList(configFile, config, host.core, host.voter));
       } else if (host.voter == null) {
-        openParts.keep(new ContactList(host.storage.contacts(), host.core, host.replica));
+        openParts.keep(
+            new ContactList(
+                host.storage.contacts(),
+                host.core,
+                before -> ContactList.seedsOf(host.replica, before)));
       }
       LOG.info("{} is listening on {}", config.id(), config.listen());
       AddressWatch address =

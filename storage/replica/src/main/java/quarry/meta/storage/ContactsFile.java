@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import quarry.meta.storage.format.Contacts;
 
-/** The nodes that a listener last knew. It is only a hint, so one that cannot be read is empty. */
+/** The nodes that this one last knew. It is only a hint, so one that cannot be read is empty. */
 public final class ContactsFile {
   private static final StoredFile<Contacts> FORMAT = new StoredFile<>("QCON", Contacts.parser());
 

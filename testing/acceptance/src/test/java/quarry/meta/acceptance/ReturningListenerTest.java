@@ -2,10 +2,15 @@ package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +41,43 @@ class ReturningListenerTest {
   @Test
   void itServesThemThoughItHasToCopyACheckpoint() throws Exception {
     assertServedAfterOutage(true);
+  }
+
+  @Test
+  void aVoterThatRestartsWhileItIsAwayStillSendsReadersToIt() throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir).voters(1).listeners(1).small().withoutLedgerview();
+    LocalCluster cluster = LocalCluster.start(spec.configure(ReturningListenerTest::withLog));
+    String voter = cluster.describe().node("voter-1").address();
+    String listener = cluster.describe().node("listener-1").address();
+    try {
+      Cursor cursor;
+      try (QuarryClient client = QuarryClient.builder(List.of(voter)).build()) {
+        client.createBucket("first");
+        try (Snapshot snapshot = client.at(listener).snapshot()) {
+          cursor = snapshot.cursor();
+        }
+        outrun(client, voter, cursor.index());
+      }
+      await().atMost(PATIENCE).ignoreExceptions().until(this::hasVoterStoredContacts);
+      cluster.process("listener-1").stop().join();
+      cluster.process("voter-1").stop().join();
+      cluster.process("voter-1").restart();
+
+      try (QuarryClient client = QuarryClient.builder(List.of(voter)).build()) {
+        client.withTimeout(PATIENCE).listBuckets("");
+        assertThatThrownBy(
+                () -> client.withTimeout(PATIENCE).fullEntriesAfter(cursor).nextPage(Duration.ZERO))
+            .hasMessageContaining(listener);
+      }
+    } finally {
+      cluster.discard();
+    }
+  }
+
+  private boolean hasVoterStoredContacts() throws IOException {
+    try (Stream<Path> files = Files.walk(dir.resolve("voter-1"), 2)) {
+      return files.anyMatch(file -> file.endsWith("quarry-meta.contacts"));
+    }
   }
 
   private void assertServedAfterOutage(boolean isOutrun) throws Exception {

@@ -81,11 +81,22 @@ public final class DiscoveryReplies {
     return listeners.missing();
   }
 
+  /** Takes the {@link #knownListeners} of this node's last run. Called before it starts. */
+  public void recall(List<String> addresses) {
+    listeners.recall(addresses, System.nanoTime());
+  }
+
+  /** The addresses of the listeners that are there or may return. Called on the core thread. */
+  public List<String> knownListeners() {
+    return listeners.addresses();
+  }
+
   /**
    * All that have a log, serving or not, and listeners that may be restarting. On the core thread.
    */
   public Directory everyNode() {
     Directory.Builder directory = Directory.newBuilder().addAllListeners(missingListeners());
+    listeners.unseen().forEach(address -> directory.addListenersBuilder().setAddress(address));
     replica.status().voters().forEach(voter -> directory.addVoters(addressOf(voter)));
     replica.directory().stream()
         .filter(node -> node.getRole() == NodeInfo.Role.LISTENER)

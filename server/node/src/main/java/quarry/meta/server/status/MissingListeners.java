@@ -1,10 +1,12 @@
 package quarry.meta.server.status;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.protocol.wire.NodeAddress;
 
@@ -25,12 +27,38 @@ final class MissingListeners {
 
   private long lookedNanos;
 
+  /** The addresses from this node's last run at which it has not seen a listener since. */
+  private final Set<String> unseen = new HashSet<>();
+
+  private long recalledNanos;
+
+  void recall(List<String> addresses, long now) {
+    unseen.addAll(addresses);
+    recalledNanos = now;
+  }
+
+  List<String> unseen() {
+    return List.copyOf(unseen);
+  }
+
+  /** Of every listener that is present, missing or {@link #unseen}. */
+  List<String> addresses() {
+    return Stream.concat(seen.keySet().stream(), unseen.stream())
+        .limit(MAX_REMEMBERED)
+        .sorted()
+        .toList();
+  }
+
   /** Takes the nodes that are in the tree now. While no listener is, none is forgotten. */
   void look(List<NodeInfo> directory, long now) {
     lookedNanos = now;
     List<NodeInfo> present =
         directory.stream().filter(node -> node.getRole() == NodeInfo.Role.LISTENER).toList();
     present.forEach(listener -> seen.putLast(listener.getAddress(), new Seen(listener, now)));
+    present.forEach(listener -> unseen.remove(listener.getAddress()));
+    if (now - recalledNanos > REMEMBERED_NANOS) {
+      unseen.clear();
+    }
     while (!present.isEmpty()
         && (seen.size() > MAX_REMEMBERED
             || now - seen.firstEntry().getValue().nanos() > REMEMBERED_NANOS)) {

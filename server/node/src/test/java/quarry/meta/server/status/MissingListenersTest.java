@@ -21,6 +21,17 @@ class MissingListenersTest {
   }
 
   @Test
+  void oneFromBeforeARestartIsKnownForAsLongAgain() {
+    listeners.recall(List.of("a", "b"), 0);
+    missingAt(REMEMBERED_NANOS, "a", "c");
+    assertThat(listeners.unseen()).containsExactly("b");
+    assertThat(listeners.addresses()).containsExactly("a", "b", "c");
+
+    missingAt(REMEMBERED_NANOS + 1, "a", "c");
+    assertThat(listeners.addresses()).containsExactly("a", "c");
+  }
+
+  @Test
   void whileAllAreGoneNoneIsForgotten() {
     missingAt(0, "a", "b");
     assertThat(missingAt(100 * REMEMBERED_NANOS)).containsExactly("a", "b");
