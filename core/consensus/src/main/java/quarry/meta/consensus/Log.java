@@ -2,6 +2,7 @@ package quarry.meta.consensus;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
@@ -76,6 +77,12 @@ public interface Log {
   default boolean holdsDetached(long index) {
     return false;
   }
+
+  /**
+   * Lets the cold log give the last entries of a detached stretch, which were not known to be
+   * committed when it was kept, as far as the committed log's eras prove that they are.
+   */
+  default void confirmDetached(LongUnaryOperator eraAt) {}
 
   /** Like {@link #fetch}, for entries up to the base. */
   default void fetchCold(long from, int maxBytes, Consumer<List<Entry>> done) {

@@ -215,9 +215,10 @@ public final class ChangeFeed {
   private void onReleased(ChangePoll poll, long emptyUpTo) {
     long hash = hashAt(emptyUpTo);
     boolean mustQueue = pages.get() >= maxPages || !ready.isEmpty();
-    if (emptyUpTo <= poll.afterIndex()) {
+    // A cursor without its hash could not go on in a detached stretch.
+    if (emptyUpTo <= poll.afterIndex() || hash == 0) {
       waiting.add(poll);
-    } else if (!mustQueue || hash == 0 || !poll.isDue(clock.nanos())) {
+    } else if (!mustQueue || !poll.isDue(clock.nanos())) {
       waiting.add(poll.movedTo(emptyUpTo, hash));
     } else if (!refuseIfLagging(poll)) {
       // In the queue it would fall behind, and then need pages that make the queue longer.
@@ -233,7 +234,8 @@ public final class ChangeFeed {
     } else if (!poll.isDue(now)) {
       return false;
     } else if (!refuseIfLagging(poll)) {
-      poll.finish(builder.empty(after, hashAt(after)));
+      long hash = hashAt(after);
+      poll.finish(builder.empty(after, hash != 0 ? hash : poll.cursor().hash()));
     }
     return true;
   }
@@ -293,6 +295,7 @@ public final class ChangeFeed {
    */
   private boolean isInDetached(ChangePoll poll) {
     ReadChanges request = poll.request();
+    log.confirmDetached(gate.lineage()::eraAt);
     return (request.getAfterHash() != 0 || request.getIncludeDetached())
         && log.holdsDetached(request.getAfterIndex() + 1);
   }

@@ -160,6 +160,18 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
+  void anEmptyPageKeepsTheCursorsHashThoughTheLogHasStartedAfresh()
+      throws InvalidProtocolBufferException {
+    long hash = log.positionAt(5).getHash();
+    log.add(Entry.Kind.BARRIER, ByteString.EMPTY);
+    log.compact(6, 0);
+
+    poll(after(5).setAfterHash(hash));
+
+    assertThat(ChangePage.parseFrom(take(OK).getBody()).getCursor().getHash()).isEqualTo(hash);
+  }
+
+  @Test
   void orToAReaderThatChecksThemItself() throws InvalidProtocolBufferException {
     log.compact(4, 0);
     log.detachedThrough = 3;

@@ -24,6 +24,7 @@ import quarry.meta.storage.checkpoint.StateFolder;
 import quarry.meta.storage.log.ColdLog;
 import quarry.meta.storage.log.FileLog;
 import quarry.meta.storage.log.LogOptions;
+import quarry.meta.storage.log.LogSalvage;
 import quarry.meta.storage.state.FileVoterStore;
 import quarry.meta.storage.state.ReplacedLogNote;
 import quarry.meta.storage.state.StartMark;
@@ -254,7 +255,14 @@ public final class ReplicaStorage implements AutoCloseable {
     LogOptions sizes = options.log().within(space.latest().maxUnflushedBytes());
     return openPart(
         DataFolder.LOG,
-        () -> new FileLog(folder.path(DataFolder.LOG), stateIndex, sizes, logHost),
+        () -> {
+          try {
+            return new FileLog(folder.path(DataFolder.LOG), stateIndex, sizes, logHost);
+          } catch (DamagedDataException damage) {
+            salvageLog(disk, options);
+            throw damage;
+          }
+        },
         path -> {
           long lossCounter = voterStore == null ? 0 : voterStore.recordLoss();
           FileLog.create(disk, path);
@@ -262,6 +270,16 @@ public final class ReplicaStorage implements AutoCloseable {
             ReplacedLogNote.write(disk, path, lossCounter);
           }
         });
+  }
+
+  private void salvageLog(Disk disk, StorageOptions options) {
+    Path path = folder.path(DataFolder.LOG);
+    if (options.voter()) {
+      CommitNote.read(options.folder())
+          .ifPresent(note -> LogSalvage.keepLeadingTo(disk, path, note.getIndex(), note.getHash()));
+    } else {
+      LogSalvage.keepAll(disk, path);
+    }
   }
 
   private <T extends AutoCloseable> T openPart(

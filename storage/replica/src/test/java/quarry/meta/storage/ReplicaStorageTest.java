@@ -1,5 +1,6 @@
 package quarry.meta.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,8 +16,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.Watermark;
+import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.protocol.FormatLevel;
@@ -370,6 +373,30 @@ class ReplicaStorageTest {
       Calls.finish(storage.log()::sync);
       assertThat(storage.log().holdsDetached(50)).isTrue();
       assertThat(storage.log().holdsDetached(51)).isFalse();
+    }
+  }
+
+  @Test
+  void aFlippedBitCostsTheChangeStreamNoCommittedEntry() throws IOException {
+    Entry written;
+    try (ReplicaStorage storage = open()) {
+      written =
+          HashChain.next(
+              storage.log().last(), 99, Entry.Kind.DATA, ByteString.copyFromUtf8("the write"));
+      storage.log().append(written);
+      Logs.fill(storage.log(), 9);
+      storage.noteCommitted(storage.log().positionAt(65));
+    }
+    for (Path file : Disk.list(data().resolve("log"))) {
+      Files.writeString(
+          file, Files.readString(file, ISO_8859_1).replace("the write", "the Write"), ISO_8859_1);
+    }
+    try (ReplicaStorage storage = open()) {
+      assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.LOST);
+      List<Entry> served = Calls.result(done -> storage.log().fetchCold(61, 1, done));
+      assertThat(served).containsExactly(written);
+      assertThat(storage.log().holdsDetached(65)).isTrue();
+      assertThat(storage.log().holdsDetached(66)).isFalse();
     }
   }
 

@@ -7,14 +7,17 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,9 @@ public final class ColdLog implements AutoCloseable {
   /** Still only in the log's folder. Any other's number there may be that of a later log's file. */
   private final Set<ColdSegment> unlinked = new HashSet<>();
 
+  /** How far each segment has proved to be committed, if that is past what its name says. */
+  private final Map<ColdSegment, Long> confirmed = new HashMap<>();
+
   private long bytes;
   private boolean hasRoom;
 
@@ -81,7 +87,7 @@ public final class ColdLog implements AutoCloseable {
     delete(forgetOtherLog(logBase));
     long next = logBase.getIndex();
     for (ColdSegment segment : List.copyOf(detached.reversed())) {
-      if (segment.lastIndex() == next) {
+      if (segment.lastIndex() == next && segment.isAllKnown()) {
         detached.remove(segment);
         joined.add(segment);
         next = segment.baseIndex();
@@ -107,6 +113,18 @@ public final class ColdLog implements AutoCloseable {
     return holding(detached, index) != null;
   }
 
+  synchronized void confirm(LongUnaryOperator eraAt) {
+    for (ColdSegment segment : detached) {
+      if (committedIn(segment) < segment.lastIndex()) {
+        confirmed.merge(segment, segment.provenBy(eraAt), Math::max);
+      }
+    }
+  }
+
+  private synchronized long committedIn(ColdSegment segment) {
+    return confirmed.getOrDefault(segment, segment.knownIndex());
+  }
+
   /**
    * Takes the segments that the log has just dropped. They can be read at once.
    *
@@ -119,7 +137,7 @@ public final class ColdLog implements AutoCloseable {
     List<ColdSegment> taken =
         dropped.stream()
             .filter(segment -> segment.count() > 0)
-            .map(segment -> ColdSegment.of(segment, segment.last()))
+            .map(segment -> ColdSegment.of(segment, segment.last(), Long.MAX_VALUE))
             .toList();
     taken.forEach(segment -> hold(joined, segment));
     unlinked.addAll(taken);
@@ -202,9 +220,10 @@ public final class ColdLog implements AutoCloseable {
       return List.of();
     }
     try {
-      List<Entry> entries = read(segment, from, maxBytes);
+      List<Entry> entries = readOrMend(segment, from, maxBytes);
       failedReads.forget(from);
-      return entries;
+      long committed = committedIn(segment);
+      return entries.stream().filter(entry -> entry.getIndex() <= committed).toList();
     } catch (DamagedDataException | EOFException | NoSuchFileException e) {
       giveUp(segment, e);
       return List.of();
@@ -214,6 +233,19 @@ public final class ColdLog implements AutoCloseable {
         giveUp(segment, e);
       }
       return List.of();
+    }
+  }
+
+  private List<Entry> readOrMend(ColdSegment segment, long from, int maxBytes) throws IOException {
+    try {
+      return read(segment, from, maxBytes);
+    } catch (DamagedDataException | EOFException damage) {
+      SegmentFile file = new SegmentFile(segment.in(folder), segment.sequence());
+      if (!SegmentMender.mendInPlace(disk, file)) {
+        throw damage;
+      }
+      LOG.warn("Mended a flipped bit in {}. Check this machine's disk and memory", file.path());
+      return read(segment, from, maxBytes);
     }
   }
 
@@ -288,9 +320,10 @@ public final class ColdLog implements AutoCloseable {
     return segment != null ? segment : holding(detached, index);
   }
 
-  private static @Nullable ColdSegment holding(NavigableSet<ColdSegment> segments, long index) {
+  private synchronized @Nullable ColdSegment holding(
+      NavigableSet<ColdSegment> segments, long index) {
     for (ColdSegment segment : segments.tailSet(ColdSegment.firstEndingAt(index))) {
-      if (segment.baseIndex() < index) {
+      if (segment.baseIndex() < index && index <= committedIn(segment)) {
         return segment;
       }
     }
@@ -326,6 +359,7 @@ public final class ColdLog implements AutoCloseable {
   private synchronized List<ColdSegment> forgetOtherLog(Position base) {
     boolean isOther =
         detached.stream()
+            .filter(ColdSegment::isAllKnown)
             .anyMatch(
                 each -> each.lastIndex() == base.getIndex() && each.lastHash() != base.getHash());
     return forgetDetached(each -> isOther && each.lastIndex() <= base.getIndex());
@@ -349,6 +383,7 @@ public final class ColdLog implements AutoCloseable {
     List<ColdSegment> forgotten = detached.stream().filter(unwanted).toList();
     for (ColdSegment segment : forgotten) {
       detached.remove(segment);
+      confirmed.remove(segment);
       bytes -= segment.bytes();
     }
     return forgotten;
@@ -363,6 +398,7 @@ public final class ColdLog implements AutoCloseable {
     } else if (!detached.remove(segment)) {
       return false;
     }
+    confirmed.remove(segment);
     bytes -= segment.bytes();
     return true;
   }

@@ -9,21 +9,28 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.LogPosition;
 
 /**
  * A segment of the {@link ColdLog}. Its file's name says all of this, so a start opens no file.
  *
- * @param lastIndex the file may go on with entries that were voided, or not known to be committed
+ * @param lastIndex the file may go on with entries that were voided, or are of a later term
  * @param bytes where its records end
+ * @param knownIndex the last entry that was known to be committed, here or in an earlier segment.
+ *     Those after it have its term
  */
-record ColdSegment(long baseIndex, long lastIndex, long lastHash, long sequence, int bytes) {
+record ColdSegment(
+    long baseIndex, long lastIndex, long lastHash, long sequence, int bytes, long knownIndex) {
   private static final Pattern NAME =
-      Pattern.compile("0(\\d{18})-(\\d{1,18})-([0-9a-f]{16})-(\\d{1,18})-(\\d{1,9})\\.log");
+      Pattern.compile(
+          "0(\\d{18})-(\\d{1,18})-([0-9a-f]{16})-(\\d{1,18})-(\\d{1,9})(?:-(\\d{1,18}))?\\.log");
 
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -32,20 +39,22 @@ record ColdSegment(long baseIndex, long lastIndex, long lastHash, long sequence,
           .thenComparingLong(ColdSegment::baseIndex)
           .thenComparingLong(ColdSegment::lastHash)
           .thenComparingLong(ColdSegment::sequence)
-          .thenComparingInt(ColdSegment::bytes);
+          .thenComparingInt(ColdSegment::bytes)
+          .thenComparingLong(ColdSegment::knownIndex);
 
   /** A search key, which {@link #BY_END} puts before every segment that ends at the index. */
   static ColdSegment firstEndingAt(long index) {
-    return new ColdSegment(-1, index, 0, 0, 0);
+    return new ColdSegment(-1, index, 0, 0, 0, index);
   }
 
-  static ColdSegment of(Segment dropped, Position last) {
+  static ColdSegment of(Segment dropped, Position last, long knownIndex) {
     return new ColdSegment(
         dropped.base().getIndex(),
         last.getIndex(),
         last.getHash(),
         dropped.sequence(),
-        dropped.end());
+        dropped.end(),
+        Math.min(knownIndex, last.getIndex()));
   }
 
   static @Nullable ColdSegment named(Path file) {
@@ -56,7 +65,8 @@ record ColdSegment(long baseIndex, long lastIndex, long lastHash, long sequence,
             Long.parseLong(name.group(2)),
             HexFormat.fromHexDigitsToLong(name.group(3)),
             Long.parseLong(name.group(4)),
-            Integer.parseInt(name.group(5)))
+            Integer.parseInt(name.group(5)),
+            Long.parseLong(Objects.requireNonNullElse(name.group(6), name.group(2))))
         : null;
   }
 
@@ -65,12 +75,32 @@ record ColdSegment(long baseIndex, long lastIndex, long lastHash, long sequence,
     return folder.resolve(
         String.format(
             Locale.ROOT,
-            "%019d-%d-%016x-%d-%d.log",
+            "%019d-%d-%016x-%d-%d%s.log",
             baseIndex,
             lastIndex,
             lastHash,
             sequence,
-            bytes));
+            bytes,
+            isAllKnown() ? "" : "-" + knownIndex));
+  }
+
+  boolean isAllKnown() {
+    return knownIndex == lastIndex;
+  }
+
+  /**
+   * How far a committed log's eras prove its entries. An era lies within one term, and two entries
+   * with the same index and term are the same.
+   */
+  long provenBy(LongUnaryOperator eraAt) {
+    long era = eraAt.applyAsLong(knownIndex);
+    long proven = knownIndex;
+    while (era != LogPosition.UNKNOWN
+        && proven < lastIndex
+        && eraAt.applyAsLong(proven + 1) == era) {
+      proven++;
+    }
+    return proven;
   }
 
   /**

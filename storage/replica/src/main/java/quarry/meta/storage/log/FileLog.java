@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.raft.Recovery.LogPoint;
@@ -127,6 +128,11 @@ public final class FileLog implements Log, AutoCloseable {
   @Override
   public boolean holdsDetached(long entryIndex) {
     return cold.holdsDetached(entryIndex);
+  }
+
+  @Override
+  public void confirmDetached(LongUnaryOperator eraAt) {
+    cold.confirm(eraAt);
   }
 
   @Override

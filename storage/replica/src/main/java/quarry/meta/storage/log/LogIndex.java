@@ -22,6 +22,11 @@ final class LogIndex {
     return oldestSequence() == resetSequence;
   }
 
+  /** Whether it has no segment, and so no base. */
+  boolean isEmpty() {
+    return segments.isEmpty();
+  }
+
   Position base() {
     return segments.getFirst().base();
   }
@@ -42,14 +47,28 @@ final class LogIndex {
     return List.copyOf(membershipEntries);
   }
 
-  /** Describes the segments for the cold log, as far as their entries go up to an index. */
-  List<ColdSegment> coldThrough(long index) {
+  /**
+   * Describes the segments for the cold log, up to a committed entry and on to the end of its term.
+   */
+  List<ColdSegment> coldThrough(long committedIndex) {
+    long known = Math.min(committedIndex, last().getIndex());
+    long end = endOfTermAt(known);
     return segments.stream()
-        .filter(segment -> segment.count() > 0 && segment.base().getIndex() < index)
+        .filter(segment -> segment.count() > 0 && segment.base().getIndex() < end)
         .map(
             segment ->
-                ColdSegment.of(segment, positionAt(Math.min(index, segment.last().getIndex()))))
+                ColdSegment.of(
+                    segment, positionAt(Math.min(end, segment.last().getIndex())), known))
         .toList();
+  }
+
+  private long endOfTermAt(long index) {
+    long term = positionAt(index).getTerm();
+    long end = index;
+    while (holds(end + 1) && positionAt(end + 1).getTerm() == term) {
+      end++;
+    }
+    return end;
   }
 
   /** Whether the entry at an index is held. */

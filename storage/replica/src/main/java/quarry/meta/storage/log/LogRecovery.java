@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -46,7 +47,7 @@ final class LogRecovery {
     List<SegmentFile> files = Presence.isDirectory(folder) ? SegmentFile.list(folder) : List.of();
     LogRecovery recovery = new LogRecovery();
     for (SegmentFile file : files) {
-      recovery.scan(file);
+      recovery.scan(file, read(file));
     }
     if (!recovery.begun) {
       throw new DamagedDataException(folder + " holds no log segment");
@@ -62,6 +63,26 @@ final class LogRecovery {
     return recovery;
   }
 
+  /** The runs of a damaged log that are sound but for flipped bits. Changes nothing. */
+  static List<LogIndex> soundStretches(Path folder) throws IOException {
+    List<LogIndex> stretches = new ArrayList<>();
+    LogRecovery run = new LogRecovery();
+    for (SegmentFile file : SegmentFile.list(folder)) {
+      try {
+        Map<Integer, Byte> corrections = SegmentMender.correctionsOf(file);
+        ByteBuffer bytes = read(file);
+        corrections.forEach((offset, right) -> bytes.put(offset, right));
+        run.scan(file, bytes);
+      } catch (IOException _) {
+        stretches.add(run.index);
+        run = new LogRecovery();
+      }
+    }
+    stretches.add(run.index);
+    stretches.removeIf(LogIndex::isEmpty);
+    return stretches;
+  }
+
   LogIndex index() {
     return index;
   }
@@ -70,12 +91,16 @@ final class LogRecovery {
     return found;
   }
 
-  private void scan(SegmentFile file) throws IOException {
+  private static ByteBuffer read(SegmentFile file) throws IOException {
     long size = Files.size(file.path());
     if (size > MAX_FILE_BYTES) {
       throw file.damagedAt(MAX_FILE_BYTES);
     }
-    SegmentScan scan = new SegmentScan(file, Disk.read(file.path(), 0, (int) size));
+    return Disk.read(file.path(), 0, (int) size);
+  }
+
+  private void scan(SegmentFile file, ByteBuffer bytes) throws IOException {
+    SegmentScan scan = new SegmentScan(file, bytes);
     SegmentStart start = scan.start();
     if (start == null) {
       if (!begun) {

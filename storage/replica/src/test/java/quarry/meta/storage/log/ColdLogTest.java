@@ -2,6 +2,7 @@ package quarry.meta.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
 import quarry.meta.storage.Disk;
@@ -71,7 +75,7 @@ class ColdLogTest {
   void damageCostsOneSegmentAndDoesNotStopTheNode() throws IOException {
     List<Path> files = fill();
     byte[] bytes = Files.readAllBytes(files.get(2));
-    bytes[200] ^= 1;
+    bytes[200] ^= 3;
     Files.write(files.get(2), bytes);
     try (FileLog log = open()) {
       assertThat(log.coldBaseIndex()).as("a start reads none of it").isZero();
@@ -79,6 +83,83 @@ class ColdLogTest {
       assertHoldsAfter(log, baseOf(files.get(3)));
       assertDetached(log, baseOf(files.get(2)));
     }
+  }
+
+  @Test
+  void aFlippedBitInAnyByteCostsNothing() throws IOException {
+    try (FileLog log = create()) {
+      chain(log, 1, 5);
+      outrun(log, 5);
+      Path file = coldFiles().getFirst();
+      byte[] sound = Files.readAllBytes(file);
+      for (int at = 0; at < Objects.requireNonNull(ColdSegment.named(file)).bytes(); at++) {
+        byte[] bytes = sound.clone();
+        bytes[at] ^= (byte) (1 << (at % 8));
+        Files.write(file, bytes);
+        assertDetached(log, 5);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void soDoesOneInEachFileOfALogThatIsSetAside(int seed) throws IOException {
+    try (FileLog log = create()) {
+      chain(log, 1, 300);
+    }
+    Random random = new Random(seed);
+    for (SegmentFile file : SegmentFile.list(folder())) {
+      byte[] bytes = Files.readAllBytes(file.path());
+      bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
+      Files.write(file.path(), bytes);
+    }
+    LogSalvage.keepAll(CrashDisk.withoutSyncs(), folder());
+    Disk.deleteTree(folder());
+
+    try (FileLog log = create()) {
+      assertDetached(log, 300);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {70, 71, 150, 200, 250})
+  void entriesPastTheKnownCommitAreGivenAsFarAsTheirTermWasCommitted(int eraEnd)
+      throws IOException {
+    try (FileLog log = create()) {
+      chain(log, 1, 200);
+      chain(log, 2, 10);
+      outrun(log, 70);
+    }
+    try (FileLog log = open()) {
+      log.confirmDetached(_ -> LogPosition.UNKNOWN);
+      assertDetached(log, 70);
+      log.confirmDetached(index -> index <= eraEnd ? 5 : 6);
+      assertDetached(log, Math.min(eraEnd, 200));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kept-log-lacks-its-last-write.md",
+      withExceptions = AssertionError.class)
+  void soAreThoseOfALaterTerm() throws IOException {
+    try (FileLog log = create()) {
+      chain(log, 1, 10);
+      chain(log, 2, 10);
+      outrun(log, 10);
+      log.confirmDetached(index -> index <= 10 ? 5 : 6);
+      assertDetached(log, 20);
+    }
+  }
+
+  /** Appends entries that have true hashes. */
+  private void chain(FileLog log, long term, int count) {
+    for (int i = 0; i < count; i++) {
+      entries.add(
+          HashChain.next(log.last(), term, Entry.Kind.DATA, ByteString.copyFromUtf8("write " + i)));
+      log.append(entries.getLast());
+    }
+    Calls.finish(log::sync);
   }
 
   @Test
