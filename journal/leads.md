@@ -56,7 +56,7 @@ What independent model-run testing suspected from the code and did not show. The
 
 ## Kept logs, pins and the archive
 
-- A voter's note of what is committed is up to half a second old, so a kept log can lack its last write. One that was killed under 0.2.0 has no note.
+- A voter that was killed under 0.2.0 has no note of what is committed, so its kept log can [lack its last terms](bugs/kept-log-lacks-its-last-write.md).
 - A cursor at index 0 has no hash, so a kept log cannot give the archive its first entries.
 - A damaged log is made anew at index 0, and `ColdLog` then deletes the whole cold log.
 - A base that is pinned ahead of the archive's end is given up if a gap then spans it.

@@ -102,16 +102,16 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kT9 | A half-written backup is resumed in another log | fixed | Release 0.4.0 noticed another history, but not [another branch of one](bugs/import-trusts-indexes-of-a-lost-branch.md). `OldDisksTest.aBackupResumesOnlyIfItsLogIsStillThere` |
 | archive | An empty reply to an S3 listing loses archived data | refuted | Against a mock, every command refused and deleted nothing. Such a reply [is now retried](bugs/unfinished-s3-upload-passes-for-a-backup.md) |
 | archive | An archiver whose bases are refused only warns | fixed | [Its entry](bugs/tools-hide-lasting-failures.md) |
-| kL24 | The archive loses moments, and says so, if its first base begins again or a node has only the end of a gap | open † | No fix: [the first base](bugs/archive-cannot-give-its-moments.md#what-remains), [the gap](bugs/archiver-records-gap-that-a-node-could-fill.md#what-remains) |
-| kL26 | A reader gives up history that an absent listener has, or that is trimmed while it waits for a dead node | open † | No fix: [the listener](bugs/history-given-up-before-every-node-is-asked.md#what-remains), [the wait](bugs/dead-voter-costs-the-kept-stretch.md#cost) |
-| kL29 | After a power cut, a copy of an archive holds a block that is then written otherwise | open † | No fix: [its entry](bugs/archive-cannot-give-its-moments.md). `--verify` names the file |
+| kL24 | The archive loses moments, and says so, if its first base begins again or a node has only the end of a gap | open | No general fix is possible: [the first base](bugs/archive-cannot-give-its-moments.md#what-remains), [the gap](bugs/archiver-records-gap-that-a-node-could-fill.md#what-remains) |
+| kL26 | A reader gives up history that an absent listener has, or that is trimmed while it waits for a dead node | fixed | [The listener](bugs/history-given-up-before-every-node-is-asked.md), which gets 15 s like any node, and [the wait](bugs/dead-voter-costs-the-kept-stretch.md) |
+| kL29 | After a power cut, a copy of an archive holds a block that is then written otherwise | fixed | [Its entry](bugs/first-block-is-not-repeated.md) |
 | kJ8 | Two archivers write one archive, if the server's conditional writes are not atomic | assumption | [The manual](../docs/operations/archive.md) requires atomic ones. Not run |
-| kJ9 | One flipped bit in the only long log leaves a lasting gap in a lagging archive | open † | [Seen on 0.4.0](outside-cases-on-0.4.0.md). No fix |
+| kJ9 | One flipped bit in the only long log leaves a lasting gap in a lagging archive | fixed | [Its entry](bugs/flipped-bit-leaves-a-gap.md) |
 | kJ11 | A bulk load outruns the archiver, and leaves a gap | not tried | [Only a lag was seen](rows-without-a-case.md#probably-fixed-and-not-shown-to-be). Nothing slows a load for the archiver |
-| kJ12, kT10 | A log that is kept for the change stream lacks its last write | not tried | By reading, `CommitRecorder` still notes commits only periodically |
+| kJ12, kT10 | A log that is kept for the change stream lacks its last write | narrowed | [It takes an election or a change of voters in the last half second](bugs/kept-log-lacks-its-last-write.md#what-remains) |
 | kT11, kT12 | The archive gives up a base that a gap spans, or cannot take its first entries from a kept log | not tried | [Leads](leads.md#kept-logs-pins-and-the-archive) |
 | kT2, kT4 | A power cut during an operator's command, or between linking a kept log and resetting it, loses data | not tried | Cuts under `backup`, `restore` and the archiver lost nothing on 0.4.0. The rest was not run |
-| fleet | An empty page drops a JSON cursor's hash, so a kept log refuses it | not tried | By reading, `ChangeFeed.hashAt` still gives 0 outside the log |
+| fleet | An empty page drops a JSON cursor's hash, so a kept log refuses it | fixed | [Its entry](bugs/kept-log-lacks-its-last-write.md) |
 | kJ25 | A `watch` cursor of 0.3.0 repeats a line under `--object-model` | not tried | [Only reasoned](review-of-the-last-wrong-answers.md). Cursors of 0.4.0 and 0.5.0 were exact in 567 resumptions |
 | | **Clocks, bills and views** | | |
 | kW1, kJ20 | Clocks come up wrong after every voter restarts, and a wrong bill is exact | narrowed | [Its entry](bugs/clocks-that-nobody-watched.md), `TrueBillsTest`. It remains if the machines restart, and error and outage add up to under 3 minutes |

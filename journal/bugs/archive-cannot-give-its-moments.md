@@ -41,7 +41,9 @@ Failed copies of a base are tried again after 5 s, doubling to 5 minutes. The ma
 ## What remains
 
 - Moments before a first base that had to begin again are reported, and not recovered: no node has that namespace any more, and a change does
-  not carry the inline body that it replaced.
+  not carry the inline body that it replaced. Take two clusters that differ only in one inline body, whose put has left every log, and overwrite it in both
+  after the first pin. Their later bases and changes differ only in hashes, so no archiver can give the earlier moments of both.
+  Two special cases could be recovered, and are not: an archive that has the log from its first entry, and a stretch that replaced no body.
+  `MomentsTest.aFirstBaseThatHasToStartAgainCostsNoMoment` is expected to fail.
 - Bases that 0.2.0 added still need the file before them, until they expire.
-- A copy can hold a first block that is then written otherwise, if it reads the file between its rename and the folder's sync and power fails
-  in that instant, or if 0.2.0 left the block torn. `--verify` of the copy names the file.
+- A copy can hold a first block that 0.2.0 left torn, and that is then written otherwise. `--verify` of the copy names the file. [Crashes no longer cause that](first-block-is-not-repeated.md).

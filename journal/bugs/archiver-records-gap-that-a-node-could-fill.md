@@ -1,7 +1,7 @@
 # The archiver records a gap though a node has the entries
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the archive, and of cut links to the tools
 - **Cases:** operator/archiver-records-gap-while-listener-restarts, operator/archiver-records-gap-though-ready-listener-has-entries, tools/archiver-on-slow-link-records-gap
 
@@ -36,5 +36,5 @@ While an archive has a gap, every node gets one small request a minute for it.
 
 ## What remains
 
-A node that returns with only the later part of a gap is of no use, since no base leads there. One that returns so far behind that it installs
-a checkpoint [drops its log before it serves](returning-listener-drops-the-last-copy.md).
+A node that returns with only the later part of a gap is of no use, since no base leads there. Replaying backward from the next base [cannot work in general](archive-cannot-give-its-moments.md#what-remains).
+The archiver does not fetch those entries, though they could serve bills. `GapFillerTest.aNodeThatHasOnlyTheEndOfAGapShortensIt` is expected to fail.

@@ -24,7 +24,7 @@ Keeping them was not enough. `ColdLog` had one sorted map and one index up to wh
 - A new log numbers its files from 1 again, and a read tried the log's file with the segment's number first. It now does so only while the link is still to be made.
 - A kept segment may end exactly where the log starts afresh, with another hash. It is deleted then, since a later start would join it to the log.
 
-The sound segments of the damaged log itself are not served. They stay in `damaged/log`. Serving them would narrow the gap but not close it, since the damaged entry is missing either way, and a voter cannot tell which of them were committed.
+The entries of the damaged log itself [are served since 0.5.0](flipped-bit-leaves-a-gap.md).
 
 ## Tests
 

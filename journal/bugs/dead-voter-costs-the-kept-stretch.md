@@ -17,10 +17,13 @@ With one follower of three down, Ledgerview read a detached stretch at about 0.2
 
 After one refusal it drops its other guesses, and makes none until it has read as far as the source had then applied.
 
+In 0.4.0 that first refusal still waited for the dead node, and a stretch that was trimmed meanwhile was lost. Now a guess that has taken 250 ms no longer holds back the request with the hash.
+Views share a request only if its hash is the same, since that one would otherwise have joined the guess.
+
 ## Tests
 
-`SharedChangesTest.afterARefusedGuessNoOtherHoldsUpTheBacklog`.
+`SharedChangesTest.afterARefusedGuessNoOtherHoldsUpTheBacklog` and `aGuessThatWaitsForADeadNodeDoesNotHoldUpTheNextPage`.
 
 ## Cost
 
-The rest of that backlog is read a page at a time. The first refusal still waits for a node that is down, and a stretch that is trimmed in that time is lost.
+The rest of that backlog is read a page at a time. On a slow link, some pages are fetched twice.

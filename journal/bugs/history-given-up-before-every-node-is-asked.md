@@ -22,16 +22,18 @@ A fixed wait of 15 s was rejected: a command with the default timeout would neve
 
 `ParentSearch` drops a log only after a round of last resort, which asks every voter. [Billing gaps are filled later](billing-gap-is-never-filled.md).
 
+Each voter stores the listeners that it knows, and names them for 10 minutes after its next start. In 0.4.0, a restart of all nodes forgot a listener that was away.
+
 ## Tests
 
-`LogSearchTest`, `OperationsTest.aNodeThatLacksChangesNamesEveryNodeEvenAListenerThatIsAway`, and `CatchUpTest.aListenerKeepsItsLogIfOnlyTheLeaderCanContinueIt`.
+`LogSearchTest`, `MissingListenersTest`, `ReturningListenerTest.aVoterThatRestartsWhileItIsAwayStillSendsReadersToIt`, `OperationsTest.aNodeThatLacksChangesNamesEveryNodeEvenAListenerThatIsAway`, and `CatchUpTest.aListenerKeepsItsLogIfOnlyTheLeaderCanContinueIt`.
 
 ## Cost
 
 A cursor that is really gone costs a request to every node. While a node is down, and for 10 minutes after a listener is retired, it also costs a wait of 5 to 15 s.
-A node that needs a checkpoint begins about 0.2 s later, and the leader may feed a listener's backlog.
+A voter rewrites a small file when its listeners change. A node that needs a checkpoint begins about 0.2 s later, and the leader may feed a listener's backlog.
 
 ## What remains
 
-Nodes of 0.2.0 name no others, so the client then asks only the voters and the listeners that are offered. After all nodes have restarted, none knows of a listener that is still away.
+Nodes of 0.2.0 name no others, so the client then asks only the voters and the listeners that are offered. A reader waits at most 15 s for a node, since a dead one cannot be told from a retired one. The archiver and the meter ask again later.
 `ParentSearch` asks only some of the listeners, and does not wait for a node to restart. A JSON caller hears from one node, and must try the others itself.

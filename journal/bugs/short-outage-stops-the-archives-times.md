@@ -16,10 +16,13 @@ After some seconds without a leader, `export --time` refused two later moments, 
 
 The archiver doubts only jumps of over 3 minutes by itself, which is the limit for other time that nobody watched. The rig's checker is unchanged.
 
+At first each jump was judged alone, so several short ones could misdate moments by any amount. The archiver now adds up the jumps that no newer node has explained, and asks about each at once.
+
 ## Cost
 
-A real step of up to 3 minutes that an old node leaves out counts only once a newer node has told of it, as in 0.4.0. The archiver asks at least once a minute. That remainder has no test.
+A real step of up to 3 minutes that an old node leaves out counts only once a newer node has told of it, as in 0.4.0. The archiver asks at least once a minute.
+So does a step back of any size, which only makes the log's time stand still. `WrongClockTest.aStepBackAmongOldNodesIsInDoubt` is expected to fail. No fix for that was tried.
 
 ## Test
 
-`WrongClockTest.aShortOutageAmongOldNodesLeavesLaterMomentsDated` fails without the fix.
+`WrongClockTest.aShortOutageAmongOldNodesLeavesLaterMomentsDated` fails without the fix, and `shortJumpsAmongOldNodesAddUp` without the sum.
