@@ -18,6 +18,9 @@ A repeated or new manifest counted as progress. And the picker forgot a failure 
 A receiver leaves a source that owes it a chunk for 20 s, or a manifest for 60 s (600 s at format level 1). Each limit doubles when it runs out, so what is slow
 everywhere still ends. It also leaves one whose copy breaks off no nearer to its end than before. `SourcePicker` puts such sources last for the rest of the catch-up.
 
+At first, "nearer" compared the missing bytes of different checkpoints. A source that always failed in its last chunk got another whole try whenever that chunk happened to be shorter.
+Seed 3 of the last test below ran out of time once checkpoints had gained a settings row. Now only copies of one checkpoint count as progress. The test is unchanged.
+
 ## Tests
 
 `CatchUpTest`: `aReceiverLeavesASourceWhoseDiskHangs`, `aReceiverLeavesASourceThatHangsBeforeItHasACheckpoint` and

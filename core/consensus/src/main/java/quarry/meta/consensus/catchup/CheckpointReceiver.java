@@ -185,7 +185,9 @@ public final class CheckpointReceiver {
       } else {
         active.requestMissingAgain();
       }
-    } else if (active != null && !asked.isAhead() && picker.brokeOff(from, active.missingBytes())) {
+    } else if (active != null
+        && !asked.isAhead()
+        && picker.brokeOff(from, active.manifest().getId(), active.missingBytes())) {
       leaveSource(now);
     } else {
       timeouts.excuse(now);
@@ -352,7 +354,7 @@ public final class CheckpointReceiver {
     Download active = active();
     if (timeouts.isSilent(active, isSourceReplaceable(), now)) {
       if (active != null) {
-        picker.brokeOff(asked.source(), active.missingBytes());
+        picker.brokeOff(asked.source(), active.manifest().getId(), active.missingBytes());
       } else {
         picker.onSilent(asked.source());
       }

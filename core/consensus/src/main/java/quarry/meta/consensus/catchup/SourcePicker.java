@@ -62,8 +62,10 @@ final class SourcePicker {
   private final RandomGenerator random;
   private final Map<String, Long> failedNanos = new HashMap<>();
 
-  /** How near to its end each source's best copy was when it broke off. */
-  private final Map<String, Long> leastMissingBytes = new HashMap<>();
+  private record BreakOff(long checkpointId, long missingBytes) {}
+
+  /** Where each source's latest copy broke off. */
+  private final Map<String, BreakOff> breakOffs = new HashMap<>();
 
   /** How often each source has hung, or broken off with nothing gained. */
   private final Map<String, Integer> faults = new HashMap<>();
@@ -120,15 +122,16 @@ final class SourcePicker {
   }
 
   /**
-   * A copy has ended unfinished. Returns whether it came no nearer to its end than an earlier one
-   * from there, as when the source fails at the same place each time.
+   * A copy has ended unfinished. Returns whether it added nothing to an earlier one from there, as
+   * when the source fails at the same place each time. Copies of two checkpoints never add up.
    */
-  boolean brokeOff(Peer source, long missingBytes) {
-    boolean fruitless = missingBytes >= leastMissingBytes.getOrDefault(source.id(), Long.MAX_VALUE);
+  boolean brokeOff(Peer source, long checkpointId, long missingBytes) {
+    BreakOff last = breakOffs.put(source.id(), new BreakOff(checkpointId, missingBytes));
+    boolean fruitless =
+        last != null
+            && (last.checkpointId() != checkpointId || missingBytes >= last.missingBytes());
     if (fruitless) {
       distrust(source);
-    } else {
-      leastMissingBytes.put(source.id(), missingBytes);
     }
     return fruitless;
   }
