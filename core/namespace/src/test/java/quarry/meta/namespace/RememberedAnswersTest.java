@@ -149,6 +149,20 @@ class RememberedAnswersTest {
     assertThat(hasStoredAnswers()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9, 29})
+  void leadersThatLastOnlySecondsAgeTheAnswersButNeverTooFast(int seconds) {
+    node.write(LOCK);
+    Duration age = Duration.ZERO;
+    while (hasStoredAnswers() && age.toHours() < 2) {
+      node.crashAndLead(0);
+      pass(Duration.ofSeconds(seconds));
+      age = age.plusSeconds(seconds);
+    }
+
+    assertThat(age).isBetween(Duration.ofMinutes(30), Duration.ofHours(1));
+  }
+
   @Test
   void aFullDiskTakesEveryDeleteOfAnObjectButOnlySoManyWritesThatFreeNothing() {
     node.write(put("k", "e"));

@@ -10,8 +10,10 @@ import static quarry.meta.namespace.Requests.utf8;
 import static quarry.meta.protocol.wire.SdkAttempt.FIRST_ATTEMPT;
 import static quarry.meta.protocol.wire.SdkAttempt.LATER_ATTEMPT;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.NewFields;
@@ -113,7 +116,6 @@ class SharedSdkIdsTest {
     for (Write.Builder write : List.of(put("k", "marker"), copy())) {
       Request twin = attempt(write, FIRST_ATTEMPT);
       Reply first = node.write(twin);
-      node.write(put("k", "between"));
       node.write(write);
       long version = node.stat("k").getVersion();
 
@@ -126,12 +128,111 @@ class SharedSdkIdsTest {
   }
 
   @Test
-  void aRetryGetsTheFirstIndexAfterItsObjectWasRenamedAwayAndBack() {
-    Reply first = send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT);
+  void aRetryIsUnknownAfterItsObjectWasRenamedAwayAndBack() {
+    send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT);
     node.write(Requests.write().setRename(Rename.newBuilder().setKey(utf8("k")).setTo(utf8("j"))));
     node.write(Requests.write().setRename(Rename.newBuilder().setKey(utf8("j")).setTo(utf8("k"))));
 
-    assertThat(send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT)).isEqualTo(first);
+    assertUnknown(send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT));
+  }
+
+  /** A read at the first answer's index or later could show what lay between. */
+  @ParameterizedTest
+  @MethodSource("unconditionalWrites")
+  void anEffectThatWasUndoneAndMadeAgainIsNotInPlace(Write.Builder write) {
+    Request twin = attempt(write, FIRST_ATTEMPT);
+    node.write(twin);
+    node.write(put("k", "between"));
+    node.write(write);
+
+    assertUnknown(node.write(twin));
+
+    Reply ofLaterCall = send(write, FIRST_ATTEMPT);
+    assertThat(send(write, LATER_ATTEMPT))
+        .isEqualTo(ofLaterCall)
+        .returns(ErrorCode.OK, Reply::getError);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/forked-workers-equal-write-is-skipped.md",
+      withExceptions = AssertionError.class)
+  void aNewLeaderKnowsThatAnEffectWasUndoneAndMadeAgain() {
+    Request twin = attempt(put("k", "marker"), FIRST_ATTEMPT);
+    node.write(twin);
+    node.write(put("k", "between"));
+    node.write(put("k", "marker"));
+    node.flushAndRestart();
+
+    assertUnknown(node.write(twin));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/forked-workers-equal-write-is-skipped.md",
+      withExceptions = AssertionError.class)
+  void aTwinsAcknowledgedPutHasANewVersion() {
+    Request twin = attempt(put("k", "marker"), FIRST_ATTEMPT);
+    node.write(twin);
+    long version = node.stat("k").getVersion();
+
+    boolean succeeded = node.write(twin).getError() == ErrorCode.OK;
+
+    assertThat(node.stat("k").getVersion() > version).isEqualTo(succeeded);
+  }
+
+  @ParameterizedTest
+  @MethodSource("unconditionalWrites")
+  void aTwinsAnswerOutlastsTheFirstCalls(Write.Builder write) {
+    send(write, FIRST_ATTEMPT);
+    passMinutes(27);
+    Request held = attempt(write, FIRST_ATTEMPT);
+    Reply answer = send(write, LATER_ATTEMPT);
+    passMinutes(15);
+    node.flushAndRestart();
+
+    assertThat(send(write, LATER_ATTEMPT)).isEqualTo(answer);
+    node.write(put("k", "later"));
+    assertUnknown(node.write(held));
+    assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
+  }
+
+  @Test
+  void firstAttemptsDoNotProlongWhatARetryHoldsUp() {
+    send(put("k", "mine"), LATER_ATTEMPT);
+    node.write(put("k", "later"));
+    for (int minute = 0; minute < 30; minute += 5) {
+      assertUnknown(send(put("k", "mine"), FIRST_ATTEMPT));
+      passMinutes(5);
+    }
+
+    assertThat(send(put("k", "mine"), FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  /** Calls with one id come for hours. None takes effect within 15 minutes after a reply to it. */
+  @Test
+  void everyReplyBindsItsCallHoweverOldItsTwinsAre() {
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      String etag = "seed" + seed;
+      Write.Builder write = random.nextBoolean() ? put("k", etag) : putIfAbsent("k", etag);
+      Map<Integer, Integer> repliedAt = new HashMap<>();
+      for (int minute = 0; minute < 120; minute += 5) {
+        int call = 1 + minute / 10 + random.nextInt(2);
+        Request.Builder sent =
+            attempt(write, random.nextInt(8) == 0 ? LATER_ATTEMPT : FIRST_ATTEMPT).toBuilder();
+        sent.getIdempotencyBuilder().setSignedAt(call);
+        node.write(random.nextBoolean() ? put("k", "between") : delete("k"));
+
+        node.write(sent.build());
+
+        Integer last = repliedAt.put(call, minute);
+        if (last != null && minute - last <= 15) {
+          assertThat(held()).as("minute %d", minute).isNotEqualTo(etag);
+        }
+        passMinutes(5);
+      }
+    }
   }
 
   @Test
@@ -370,6 +471,13 @@ class SharedSdkIdsTest {
 
   private Reply send(Write.Builder write, SdkAttempt attempt) {
     return node.write(attempt(write, attempt));
+  }
+
+  private void passMinutes(int minutes) {
+    for (long step = 0; step < minutes * 60L / AnswerClock.STEP.toSeconds(); step++) {
+      node.nanos += AnswerClock.STEP.toNanos();
+      node.write(put("clock", "e"));
+    }
   }
 
   private String held() {

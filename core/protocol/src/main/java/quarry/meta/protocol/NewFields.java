@@ -67,6 +67,7 @@ public final class NewFields {
           "Request.bootstrap",
           "Request.idempotency",
           "Request.caller_age",
+          "Request.ops_with_attributes",
           "Request.write_source",
           "StatBucket.details",
           "ListBuckets.details",
@@ -149,7 +150,7 @@ public final class NewFields {
    */
   public static Request forFourthRelease(Request request) {
     if (describesCaller(request)) {
-      return forFourthRelease(request.toBuilder().clearCallerAge().clearWriteSource().build());
+      return forFourthRelease(withoutCaller(request).build());
     } else if (!request.hasIdempotency()) {
       return request;
     }
@@ -170,6 +171,10 @@ public final class NewFields {
         || request.getWriteSource() != WriteSource.UNSTATED_SOURCE;
   }
 
+  private static Request.Builder withoutCaller(Request request) {
+    return request.toBuilder().clearCallerAge().clearOpsWithAttributes().clearWriteSource();
+  }
+
   /** Marks a refusal that release 0.4.0 has not remembered, if the write was tentative. */
   public static Reply fromFourthRelease(Reply reply) {
     return reply.getError() == ErrorCode.PRECONDITION_FAILED && reply.getCause() == Cause.NO_CAUSE
@@ -183,8 +188,7 @@ public final class NewFields {
    */
   public static Request forOldNode(Request request) {
     if (request.hasIdempotency() || describesCaller(request)) {
-      return forOldNode(
-          request.toBuilder().clearIdempotency().clearCallerAge().clearWriteSource().build());
+      return forOldNode(withoutCaller(request).clearIdempotency().build());
     } else if (request.getStatBucket().getDetails()) {
       return request.toBuilder()
           .setStatBucket(request.getStatBucket().toBuilder().clearDetails())

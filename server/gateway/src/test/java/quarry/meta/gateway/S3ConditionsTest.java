@@ -3,6 +3,7 @@ package quarry.meta.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
@@ -80,6 +81,34 @@ class S3ConditionsTest extends S3Fixture {
 
     assertThat(copy()).isEqualTo("\"e\"");
     assertThat(node.requests.getLast().getWrite().getCopy().getIfVersion()).isEqualTo(5);
+  }
+
+  @Test
+  void aCopyThroughAnOldLeaderDoesNotKeepAnAclThatItShouldReplace() {
+    ObjectRecord source =
+        EMPTY.toBuilder().setAttributes(ByteString.copyFromUtf8("public")).build();
+    Reply toClaim = Replies.error(ErrorCode.NO_SUCH_UPLOAD, "");
+    node.script(
+        request -> {
+          if (request.hasStat()) {
+            return Replies.ok(1, source);
+          }
+          return request.getWrite().getCopy().getIfVersion() > source.getVersion()
+              ? Replies.error(ErrorCode.PRECONDITION_FAILED, "")
+              : asOldLeader(request.getWrite(), toClaim);
+        });
+
+    assertError(
+        () ->
+            s3.copyObject(
+                r ->
+                    r.sourceBucket(BUCKET)
+                        .sourceKey("from")
+                        .destinationBucket(BUCKET)
+                        .destinationKey("k")
+                        .acl("private")),
+        400,
+        "InvalidArgument");
   }
 
   @Test

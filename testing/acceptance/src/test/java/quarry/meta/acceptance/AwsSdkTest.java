@@ -189,6 +189,28 @@ class AwsSdkTest {
   }
 
   @Test
+  void aCopyThatSetsTheAclOrTheTagsIsRefusedIfAttributesMayHoldOthers() {
+    client.put(bucket, PutOp.of("plain", 0, "e"));
+    client.put(bucket, PutOp.of("described", 0, "e").attributes(new byte[] {1}));
+    CopyObjectRequest copy =
+        CopyObjectRequest.builder()
+            .sourceBucket(bucket)
+            .sourceKey("described")
+            .destinationBucket(bucket)
+            .destinationKey("to")
+            .build();
+
+    for (CopyObjectRequest replacing :
+        List.of(copy.copy(r -> r.acl("private")), copy.copy(r -> r.taggingDirective("REPLACE")))) {
+      assertThatThrownBy(() -> s3.copyObject(replacing)).hasMessageContaining("has attributes");
+      assertThat(client.stat(bucket, "to").object()).isEmpty();
+      s3.copyObject(replacing.copy(r -> r.sourceKey("plain").destinationKey("other")));
+    }
+    s3.copyObject(copy);
+    assertThat(client.stat(bucket, "to").object()).isPresent();
+  }
+
+  @Test
   void anInlineObjectIsCopiedUnderConditionsOnBothEnds() {
     String key = "a b+?é";
     String etag =

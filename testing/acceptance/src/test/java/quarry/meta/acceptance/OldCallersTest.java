@@ -43,6 +43,20 @@ class OldCallersTest {
   }
 
   @Test
+  void eachPutOfABatchIsJudgedByItsOwnFields() throws Exception {
+    String other = "'ops':[{'op':'put','key':'other','size':1,'etag':'o','attributes':'YQ=='},";
+    String putBack = "{'op':'put','key':'k'," + OBJECT + "%s}";
+    String move = "{'op':'delete','key':'k'},{'op':'put','key':'to'," + OBJECT + "%s}";
+    String plain = ",{'op':'put','key':'plain','size':1,'etag':'p'}]";
+    for (String ops : new String[] {other + putBack + plain, other + move + plain}) {
+      json.ok("put", "'key':'k','attributes':'YWNs'," + OBJECT);
+
+      assertThat(json.outcome("batch", ops.formatted(""))).isEqualTo("400 InvalidArgument");
+      json.ok("batch", ops.formatted(",'attributes':''"));
+    }
+  }
+
+  @Test
   void aNativeCallerOfLevelTwoMayStatARecordWithAttributesButNotCopyIt() throws Exception {
     long index = json.ok("put", "'key':'k','attributes':'YWNs'," + OBJECT).get("index").asLong();
     Request.Builder stat = Request.newBuilder();

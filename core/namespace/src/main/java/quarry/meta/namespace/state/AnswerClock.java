@@ -10,9 +10,9 @@ import quarry.meta.namespace.codec.ByteWriter;
  * clocks, so no wrong date can end an answer early. It stands still while no answer is kept.
  *
  * @param emptyFrom the generation at whose start every answer so far has expired
+ * @param spareMs the time that has been counted towards the next step
  */
-public record AnswerClock(long steps, long emptyFrom) {
-  /** A change of leader delays expiry by at most this much. */
+public record AnswerClock(long steps, long emptyFrom, long spareMs) {
   public static final Duration STEP = Duration.ofSeconds(30);
 
   /** A generation lasts as long as an S3 signature does: 15 minutes. */
@@ -28,14 +28,16 @@ public record AnswerClock(long steps, long emptyFrom) {
   public static AnswerClock of(Settings settings) {
     ByteString value = settings.get(SETTING);
     if (value == null) {
-      return new AnswerClock(0, 0);
+      return new AnswerClock(0, 0, 0);
     }
     ByteReader in = new ByteReader(value.toByteArray());
-    return new AnswerClock(in.varint(), in.varint());
+    return new AnswerClock(in.varint(), in.varint(), in.remaining() > 0 ? in.varint() : 0);
   }
 
+  /** Release 0.4.0 ignores the spare time and drops it, which only keeps answers longer. */
   public Settings storeIn(Settings settings) {
-    return settings.with(SETTING, new ByteWriter(0).varint(steps).varint(emptyFrom).finish());
+    ByteWriter out = new ByteWriter(0).varint(steps).varint(emptyFrom);
+    return settings.with(SETTING, (spareMs == 0 ? out : out.varint(spareMs)).finish());
   }
 
   /** Returns the generation that new answers join. */
@@ -47,12 +49,19 @@ public record AnswerClock(long steps, long emptyFrom) {
     return generation() < emptyFrom;
   }
 
-  public AnswerClock afterStep() {
-    return new AnswerClock(steps + 1, emptyFrom);
+  public long msToNextStep() {
+    return STEP.toMillis() - spareMs;
+  }
+
+  /** Goes no further than the next step. */
+  public AnswerClock after(long elapsedMs) {
+    return elapsedMs < msToNextStep()
+        ? new AnswerClock(steps, emptyFrom, spareMs + elapsedMs)
+        : new AnswerClock(steps + 1, emptyFrom, 0);
   }
 
   public AnswerClock withNewAnswer() {
-    return new AnswerClock(steps, generation() + LIVE_GENERATIONS);
+    return new AnswerClock(steps, generation() + LIVE_GENERATIONS, spareMs);
   }
 
   long oldestLiveGeneration() {

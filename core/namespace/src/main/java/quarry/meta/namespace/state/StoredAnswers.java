@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteReader;
 import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RememberedAnswer;
 import quarry.meta.namespace.codec.RowKey;
@@ -19,7 +20,7 @@ import quarry.meta.namespace.store.Row;
  */
 public final class StoredAnswers {
   /** What an earlier attempt asked for, and what it was told. */
-  public record Earlier(long contentHash, LoggedOutcome answer) {}
+  public record Earlier(long generation, long contentHash, LoggedOutcome answer) {}
 
   private StoredAnswers() {}
 
@@ -30,7 +31,8 @@ public final class StoredAnswers {
       byte[] value = view.rows().get(key(each, id));
       if (value != null) {
         ByteReader in = new ByteReader(value);
-        return new Earlier(in.varint(), new LoggedOutcome(0, Outcome.read(in, 0), in.varint()));
+        return new Earlier(
+            each, in.varint(), new LoggedOutcome(0, Outcome.read(in, 0), in.varint()));
       }
     }
     return null;
@@ -50,6 +52,12 @@ public final class StoredAnswers {
     ByteWriter value = new ByteWriter(64).varint(answer.contentHash());
     answer.outcome().write(value, 0);
     return new Row(key(answer.generation(), answer.id()), value.varint(index).toArray());
+  }
+
+  /** Logs an answer again. Unlike an entry's own answers, it keeps the index that it had. */
+  public static Effect renewal(RememberedAnswer answer, long index) {
+    Row row = toRow(answer, index);
+    return new Effect(new RowKey(row.key()), null, row.value());
   }
 
   /** Drops the generations that have expired between two versions of the settings. */

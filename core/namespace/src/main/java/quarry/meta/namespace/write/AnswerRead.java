@@ -18,10 +18,13 @@ final class AnswerRead {
 
   /**
    * A second row holds what an answer's own has no room for. Under an SDK's id it has the time at
-   * which the newest call was signed, or 0 once a retry has come. Under a chosen key it has the
-   * hash of the sorted content, if that is another.
+   * which the newest call was signed. Under a chosen key it has the hash of the sorted content, if
+   * that is another.
    */
   final UUID noteId;
+
+  /** A third row exists while a retry has lately come under an SDK's id. */
+  final UUID retryId;
 
   /** The same search under the key that release 0.4.0 gives the call, if that is another. */
   final @Nullable AnswerRead former;
@@ -29,6 +32,7 @@ final class AnswerRead {
   boolean isRead;
   StoredAnswers.@Nullable Earlier stored;
   StoredAnswers.@Nullable Earlier storedNote;
+  StoredAnswers.@Nullable Earlier storedRetry;
 
   static AnswerRead of(Request request) {
     ByteString formerKey = request.getIdempotency().getFormerKey();
@@ -43,11 +47,13 @@ final class AnswerRead {
     this.former = former;
     this.id = id;
     this.noteId = new UUID(id.getMostSignificantBits(), ~id.getLeastSignificantBits());
+    this.retryId = new UUID(~id.getMostSignificantBits(), id.getLeastSignificantBits());
   }
 
   void load(NamespaceView view) {
     stored = StoredAnswers.find(view, id);
     storedNote = stored == null ? null : StoredAnswers.find(view, noteId);
+    storedRetry = stored == null ? null : StoredAnswers.find(view, retryId);
     if (former != null) {
       former.load(view);
     }

@@ -104,25 +104,29 @@ final class BufferedTransaction implements Transaction {
     }
   }
 
+  List<Effect> changes() {
+    return changes;
+  }
+
   /** Whether it would only give new versions and times to records. */
   boolean onlyRepeats() {
-    for (Effect change : changes) {
-      byte[] before = change.before();
-      byte[] after = change.after();
-      if (TombstoneRows.absentKeyIn(change.key()) != null
-          || change.key().kind() == RowKind.ANSWER) {
-        continue;
-      }
-      if (before == null
-          || after == null
-          || change.key().bytes()[0] != Keys.OBJECT
-          || !Arrays.equals(
-              before,
-              Records.restamp(after, Records.version(before), Records.modifiedMs(before)))) {
-        return false;
-      }
-    }
-    return true;
+    return changes.stream()
+        .allMatch(
+            change ->
+                TombstoneRows.absentKeyIn(change.key()) != null
+                    || change.key().kind() == RowKind.ANSWER
+                    || onlyRestamps(change));
+  }
+
+  /** Takes a change with its whole old value. */
+  static boolean onlyRestamps(Effect change) {
+    byte[] before = change.before();
+    byte[] after = change.after();
+    return before != null
+        && after != null
+        && change.key().kind() == RowKind.OBJECT
+        && Arrays.equals(
+            before, Records.restamp(after, Records.version(before), Records.modifiedMs(before)));
   }
 
   /** Whether it would remove an object, or replace one with other data. */

@@ -39,6 +39,7 @@ final class Decider {
   private final OldRecordBytes old;
   private final Consumer<Effect> onDecided;
   private final DecidedState decided;
+  private final WatchedKeys watched = new WatchedKeys();
 
   Decider(
       PipelineHost host,
@@ -91,7 +92,7 @@ final class Decider {
       if (!IdempotencyKeys.isOfSdk(request)) {
         return repeat(attempt, remembered);
       } else if (!answers.isNewCall(read, key)) {
-        answers.noteIfRetry(read, key, drafts.open());
+        answers.renew(read, key, remembered, drafts.open());
         return repeatIfStillTrue(attempt, remembered);
       }
     }
@@ -123,7 +124,8 @@ final class Decider {
   /**
    * The attempt may be a retry, or the call of a forked process that drew the same id. It changes
    * nothing, and gets only an answer that is right for both: the earlier one, if deciding it now
-   * would come to the same outcome and the same data. So no condition is won twice.
+   * would come to the same outcome and the same data, and no other data is known to have come
+   * between. So no condition is won twice.
    */
   private Draft.Result repeatIfStillTrue(PendingWrite attempt, LoggedOutcome earlier)
       throws WriteRefusal {
@@ -131,7 +133,9 @@ final class Decider {
     Outcome then = earlier.outcome();
     boolean isStillTrue =
         then.error() == ErrorCode.OK
-            ? now.succeeds() && now.txn().onlyRepeats()
+            ? now.succeeds()
+                && now.txn().onlyRepeats()
+                && !watched.alteredAfter(attempt.reads, then.number())
             : then.equals(now.outcome());
     if (!isStillTrue) {
       return WriteReplies.of(AMBIGUOUS_RETRY);
@@ -186,10 +190,15 @@ final class Decider {
     Outcome outcome = decision.outcome();
     boolean goesOn =
         outcome.error() == ErrorCode.PRECONDITION_FAILED && request.getIdempotency().getTentative();
-    // The twin may yet retry, and must not be told that its write was refused.
-    boolean hidesSuccess =
-        !decision.succeeds() && ofTwin != null && ofTwin.outcome().error() == ErrorCode.OK;
-    AnswerRead toRemember = goesOn ? null : attempt.answerRead;
+    AnswerRead toRemember = goesOn ? null : read;
+    if (read != null
+        && !decision.succeeds()
+        && ofTwin != null
+        && ofTwin.outcome().error() == ErrorCode.OK) {
+      // The twin may yet retry, and must not be told that its write was refused.
+      answers.renew(read, request.getIdempotency(), ofTwin, drafts.open());
+      toRemember = null;
+    }
     if (toRemember != null && (outcome.error() != ErrorCode.OK || !txn.footprint().freesData())) {
       answers.requireRoom();
     }
@@ -200,10 +209,10 @@ final class Decider {
       sessions.remember(id, request.getSender(), answer, draft);
     }
     if (toRemember != null) {
-      if (!hidesSuccess) {
-        answers.remember(toRemember, request.getIdempotency(), answer, draft);
+      answers.remember(toRemember, request.getIdempotency(), answer, draft);
+      if (decision.succeeds() && IdempotencyKeys.isOfSdk(request)) {
+        watched.watch(attempt.reads);
       }
-      answers.note(toRemember, request.getIdempotency(), draft);
     }
     Draft.Result result = decision.reply(attempt, answer);
     if (!request.getWrite().getReturnPrevious() || outcome.error() != ErrorCode.OK) {
@@ -271,6 +280,9 @@ final class Decider {
   /** Returns where the write's effects begin in the open draft. They run to its end. */
   private int commit(PendingWrite attempt, BufferedTransaction txn, Outcome outcome) {
     int count = outcome.error() == ErrorCode.OK ? txn.commit(attempt.request) : 0;
+    if (count > 0) {
+      watched.onCommitted(txn.changes(), drafts.open().serial());
+    }
     List<Effect> effects = drafts.open().effects();
     for (int i = effects.size() - count; i < effects.size(); i++) {
       onDecided.accept(effects.get(i));

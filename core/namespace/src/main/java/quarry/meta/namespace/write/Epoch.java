@@ -58,7 +58,7 @@ public final class Epoch {
     LeaderSettings settings = new LeaderSettings(start.settings());
     this.scans = new RangeScans(state, host, pending, limits.oldRecordBytes());
     DeadlineClock deadlines = new DeadlineClock(number, host);
-    this.answers = new LeaderAnswers(host, settings);
+    this.answers = new LeaderAnswers(host, settings, pending);
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.survey = new ClassSurvey(state, settings, totals.objects(), host, this::submit);
     RemovalHorizon removals = new RemovalHorizon(host, settings, start.totals());

@@ -2,9 +2,10 @@ package quarry.meta.namespace.write;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
@@ -13,6 +14,7 @@ import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.namespace.state.RemovedBuckets;
+import quarry.meta.namespace.state.StoredAnswers;
 import quarry.meta.namespace.state.StoredAnswers.Earlier;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -30,30 +32,38 @@ final class LeaderAnswers {
 
   private static final Outcome NO_OUTCOME = Outcome.refused(ErrorCode.OUTCOME_UNKNOWN);
 
-  /** In place of a time of signing, in the note under an SDK's id. */
-  private static final long RETRIED = 0;
+  private static final long FIRST_COUNT_MS = 1000;
 
   private record Pending(long draft, Earlier row) {}
 
   private final PipelineHost host;
   private final LeaderSettings settings;
-  private final Map<UUID, Pending> pending = new HashMap<>();
+  private final PendingRows rows;
+
+  /** In the order of their drafts. */
+  private final SequencedMap<UUID, Pending> pending = new LinkedHashMap<>();
+
   private AnswerClock clock;
-  private long lastStepNanos;
+  private long lastCountNanos;
+  private long countEveryMs = FIRST_COUNT_MS;
   private int spareAnswers = SPARE_ANSWERS_PER_GENERATION;
 
-  LeaderAnswers(PipelineHost host, LeaderSettings settings) {
+  LeaderAnswers(PipelineHost host, LeaderSettings settings, PendingRows rows) {
     this.host = host;
     this.settings = settings;
     this.clock = AnswerClock.of(settings.decided());
-    this.lastStepNanos = host.nanoTime();
+    this.rows = rows;
+    this.lastCountNanos = host.nanoTime();
   }
 
-  /** Logs a step of the clock, if one is due. */
+  /** Logs the time that has passed. A new leader does so early, since it may not last a step. */
   void startEntry(Draft draft) {
-    if (clock.hasAnswers() && host.nanoTime() - lastStepNanos >= AnswerClock.STEP.toNanos()) {
-      lastStepNanos = host.nanoTime();
-      AnswerClock next = clock.afterStep();
+    long nowNanos = host.nanoTime();
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastCountNanos);
+    if (clock.hasAnswers() && elapsedMs >= Math.min(countEveryMs, clock.msToNextStep())) {
+      lastCountNanos = nowNanos;
+      countEveryMs = Math.min(countEveryMs + FIRST_COUNT_MS, AnswerClock.STEP.toMillis());
+      AnswerClock next = clock.after(elapsedMs);
       if (next.generation() > clock.generation()) {
         spareAnswers = SPARE_ANSWERS_PER_GENERATION;
       }
@@ -90,17 +100,35 @@ final class LeaderAnswers {
    * may be that retry's late original.
    */
   boolean isNewCall(AnswerRead read, Idempotency key) {
-    long newestCall = newestCall(read);
     return (newest(read.id, read.stored) == null
-            || (newestCall != RETRIED && noteFor(key) > newestCall))
+            || (!mayHaveBeenRetried(read) && dateOfCall(key) > newestCall(read)))
         && (read.former == null || isNewCall(read.former, key));
   }
 
-  /** Call it before an SDK's attempt is judged by an earlier answer. */
-  void noteIfRetry(AnswerRead read, Idempotency key, Draft draft) throws WriteRefusal {
-    if (noteFor(key) == RETRIED && newestCall(read) != RETRIED) {
+  /**
+   * For an SDK's attempt that leaves no answer of its own. It may be the first of its call, so the
+   * earlier answer must from now on last as long as a new one would.
+   */
+  void renew(AnswerRead read, Idempotency key, LoggedOutcome found, Draft draft)
+      throws WriteRefusal {
+    Earlier own = newest(read.id, read.stored);
+    if (own != null && noteOf(read) == null && retryOf(read) == null) {
       requireRoom();
-      note(read, key, draft);
+      addNote(read.retryId, 0, draft);
+    }
+    if (!isNoted(read, key)) {
+      requireRoom();
+      noteAttempt(read, key, draft);
+    }
+    LoggedOutcome answer = own == null ? found : own.answer();
+    // One that has no index yet was decided only a moment ago.
+    if (!isCurrent(own) && answer.index() != 0) {
+      requireRoom();
+      RememberedAnswer again = hold(read.id, 0, answer, draft);
+      rows.add(draft.add(StoredAnswers.renewal(again, answer.index())));
+    }
+    if (read.former != null) {
+      renew(read.former, key, found, draft);
     }
   }
 
@@ -121,7 +149,6 @@ final class LeaderAnswers {
   void rememberUnknown(AnswerRead read, Idempotency key, Draft draft) throws WriteRefusal {
     requireRoom();
     remember(read, key, new LoggedOutcome(0, NO_OUTCOME, 0), draft);
-    note(read, key, draft);
   }
 
   /** For a write that frees no room for its answer. */
@@ -136,20 +163,14 @@ final class LeaderAnswers {
   }
 
   void remember(AnswerRead read, Idempotency key, LoggedOutcome answer, Draft draft) {
-    Earlier row = new Earlier(key.getContentHash(), answer);
-    add(read.id, row, draft);
-    if (read.former != null) {
-      add(read.former.id, row, draft);
-    }
-  }
-
-  /** Keeps what later attempts must know of this one, besides its answer. */
-  void note(AnswerRead read, Idempotency key, Draft draft) {
-    if (key.getContentHash() == 0 || key.getSortedHash() != 0) {
-      add(read.noteId, new Earlier(noteFor(key), new LoggedOutcome(0, NO_OUTCOME, 0)), draft);
+    draft.add(hold(read.id, key.getContentHash(), answer, draft));
+    if (key.getSortedHash() != 0) {
+      addNote(read.noteId, key.getSortedHash(), draft);
+    } else if (key.getContentHash() == 0) {
+      noteAttempt(read, key, draft);
     }
     if (read.former != null) {
-      note(read.former, key, draft);
+      remember(read.former, key, answer, draft);
     }
   }
 
@@ -165,24 +186,46 @@ final class LeaderAnswers {
 
   /** Spares the answers that a later entry has replaced. */
   void retire(Draft draft) {
-    for (RememberedAnswer answer : draft.answers()) {
-      pending.computeIfPresent(
-          answer.id(), (_, newest) -> newest.draft() == draft.number() ? null : newest);
+    while (!pending.isEmpty() && pending.firstEntry().getValue().draft() <= draft.number()) {
+      pending.pollFirstEntry();
     }
   }
 
-  /** A node of 0.4.0 numbers no attempt, so each may be a retry. */
-  private static long noteFor(Idempotency key) {
-    if (key.getContentHash() != 0) {
-      return key.getSortedHash();
-    }
-    return key.getAttempt() == SdkAttempt.FIRST_ATTEMPT ? key.getSignedAt() : RETRIED;
+  /** Returns 0 for what may be a retry. A node of 0.4.0 numbers no attempt. */
+  private static long dateOfCall(Idempotency key) {
+    return key.getAttempt() == SdkAttempt.FIRST_ATTEMPT ? key.getSignedAt() : 0;
   }
 
   /** A leader of 0.4.0 left no notes, so its answers may be retries'. */
+  private boolean mayHaveBeenRetried(AnswerRead read) {
+    return retryOf(read) != null || noteOf(read) == null;
+  }
+
   private long newestCall(AnswerRead read) {
     Earlier note = noteOf(read);
-    return note == null ? RETRIED : note.contentHash();
+    return note == null ? 0 : note.contentHash();
+  }
+
+  private boolean isNoted(AnswerRead read, Idempotency key) {
+    return dateOfCall(key) == 0
+        ? isCurrent(retryOf(read))
+        : isCurrent(noteOf(read)) && dateOfCall(key) <= newestCall(read);
+  }
+
+  private void noteAttempt(AnswerRead read, Idempotency key, Draft draft) {
+    if (dateOfCall(key) == 0) {
+      addNote(read.retryId, 0, draft);
+    } else {
+      addNote(read.noteId, Math.max(dateOfCall(key), newestCall(read)), draft);
+    }
+  }
+
+  private boolean isCurrent(@Nullable Earlier row) {
+    return row != null && row.generation() == clock.generation();
+  }
+
+  private @Nullable Earlier retryOf(AnswerRead read) {
+    return newest(read.retryId, read.storedRetry);
   }
 
   private @Nullable Earlier noteOf(AnswerRead read) {
@@ -194,11 +237,16 @@ final class LeaderAnswers {
     return unretired == null ? stored : unretired.row();
   }
 
-  private void add(UUID id, Earlier row, Draft draft) {
+  private void addNote(UUID id, long value, Draft draft) {
+    draft.add(hold(id, value, new LoggedOutcome(0, NO_OUTCOME, 0), draft));
+  }
+
+  /** Returns the row for the caller to log. */
+  private RememberedAnswer hold(UUID id, long contentHash, LoggedOutcome answer, Draft draft) {
     setClock(clock.withNewAnswer(), draft);
-    pending.put(id, new Pending(draft.number(), row));
-    draft.add(
-        new RememberedAnswer(id, clock.generation(), row.contentHash(), row.answer().outcome()));
+    pending.putLast(
+        id, new Pending(draft.number(), new Earlier(clock.generation(), contentHash, answer)));
+    return new RememberedAnswer(id, clock.generation(), contentHash, answer.outcome());
   }
 
   private void setClock(AnswerClock next, Draft draft) {

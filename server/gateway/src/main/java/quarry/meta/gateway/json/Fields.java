@@ -56,9 +56,9 @@ final class Fields {
     return object.hasNonNull(name);
   }
 
-  /** Whether some object in an array has a field. */
-  boolean anyHas(String array, String name) {
-    return object.path(array).valueStream().anyMatch(element -> element.hasNonNull(name));
+  /** Whether one object in an array has a field. */
+  boolean hasAt(String array, int position, String name) {
+    return object.path(array).path(position).hasNonNull(name);
   }
 
   String text(String name) {

@@ -7,7 +7,6 @@ import java.util.function.Function;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Admin;
-import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ClosePin;
 import quarry.meta.protocol.wire.DeleteBucket;
 import quarry.meta.protocol.wire.NodeAddress;
@@ -83,9 +82,7 @@ final class Operations {
         request.setHistoryId(in.id("historyId"));
       }
       operation.accept(in, request);
-      if (WriteRequests.mayNotKnowAttributes(in, request.getWriteOrBuilder())) {
-        request.setCallerAge(CallerAge.MAY_NOT_KNOW_ATTRIBUTES);
-      }
+      WriteRequests.markPutsWithoutAttributes(in, request);
       if (Writes.looksLikeImport(request.getWrite())) {
         request.setWriteSource(WriteSource.FROM_CLIENT);
       }

@@ -1,11 +1,13 @@
 package quarry.meta.gateway.json;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.Check;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.CreateBucket;
@@ -15,6 +17,7 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Patch;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteOrBuilder;
@@ -69,13 +72,24 @@ final class WriteRequests {
     return put.setKeepModified(in.has("modifiedMs")).build();
   }
 
-  /** Whether a write has puts, and nothing shows that its program has heard of attributes. */
-  static boolean mayNotKnowAttributes(Fields in, WriteOrBuilder write) {
-    return !write.getObjectModel()
-        && (write.hasPut()
-            ? !in.has("attributes")
-            : write.getBatch().getOpsList().stream().anyMatch(BatchOp::hasPut)
-                && !in.anyHas("ops", "attributes"));
+  /**
+   * Marks the puts whose programs may not have heard of attributes. A batch can have several
+   * authors.
+   */
+  static void markPutsWithoutAttributes(Fields in, Request.Builder request) {
+    WriteOrBuilder write = request.getWriteOrBuilder();
+    boolean anyLacks = write.hasPut() && !in.has("attributes");
+    List<Integer> named = new ArrayList<>();
+    for (int i = 0; i < write.getBatch().getOpsCount(); i++) {
+      if (in.hasAt("ops", i, "attributes")) {
+        named.add(i);
+      } else {
+        anyLacks |= write.getBatch().getOps(i).hasPut();
+      }
+    }
+    if (anyLacks && !write.getObjectModel()) {
+      request.setCallerAge(CallerAge.MAY_NOT_KNOW_ATTRIBUTES).addAllOpsWithAttributes(named);
+    }
   }
 
   static void conditions(Fields in, Consumer<String> ifMatch, LongConsumer ifVersion) {

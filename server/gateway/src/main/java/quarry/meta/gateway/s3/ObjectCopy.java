@@ -33,7 +33,18 @@ final class ObjectCopy {
     this.request = call.request();
     this.asked = parse(request);
     // Sharing a blob would shut out a collector that knows nothing of copies.
-    this.test = ReadConditions.OF_COPY_SOURCE.forWrite(request).setHoldsData(true).build();
+    this.test =
+        ReadConditions.OF_COPY_SOURCE
+            .forWrite(request)
+            .setHoldsData(true)
+            .setLacksAttributes(replacesAttributes(request))
+            .build();
+  }
+
+  /** Attributes are opaque, so no part of them can be replaced while the rest is kept. */
+  private static boolean replacesAttributes(S3Request request) {
+    return !request.getOrEmpty(RequestField.ACL).isEmpty()
+        || request.getOrEmpty(RequestField.TAGGING_DIRECTIVE).equalsIgnoreCase("REPLACE");
   }
 
   private static Copy parse(S3Request request) {

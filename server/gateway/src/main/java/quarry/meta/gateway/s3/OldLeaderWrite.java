@@ -112,6 +112,8 @@ final class OldLeaderWrite {
       }
     } else if (RecordTests.lacksRequiredData(test, found)) {
       refuse(ReplyErrors.dataIsElsewhere());
+    } else if (RecordTests.hasUnwantedAttributes(test, found)) {
+      refuse(Refusal.invalidArgument(RecordTests.HAS_ATTRIBUTES));
     } else {
       writeIfStill(found);
     }

@@ -99,7 +99,7 @@ enum RequestField {
   SOURCE_IF_UNMODIFIED_SINCE(header("x-amz-copy-source-if-unmodified-since", COPY_OBJECT)),
   METADATA_DIRECTIVE(header("x-amz-metadata-directive", COPY_OBJECT).only("COPY", "REPLACE")),
 
-  // No object has tags or annotations, so a copy has none either way.
+  // No object has annotations, and only attributes can hold tags. See ObjectCopy.
   TAGGING_DIRECTIVE(header("x-amz-tagging-directive", COPY_OBJECT).only("COPY", "REPLACE")),
   ANNOTATION_DIRECTIVE(
       header("x-amz-object-annotation-directive", COPY_OBJECT).only("COPY", "EXCLUDE")),

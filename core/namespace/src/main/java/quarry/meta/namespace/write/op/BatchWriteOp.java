@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RowKey;
@@ -33,12 +35,15 @@ final class BatchWriteOp implements WriteOp {
   /** The keys of the puts that are conditional on deletes, by bucket. */
   private final Map<ByteString, List<ByteString>> importedKeys = new LinkedHashMap<>();
 
-  BatchWriteOp(ByteString bucket, Batch batch, CallerAge age) {
+  BatchWriteOp(ByteString bucket, Batch batch, IntFunction<CallerAge> ageAt) {
     this.bucket = new RowKey(Keys.bucket(bucket));
     this.batch = batch;
-    this.moves = new BlobMoves(bucket, batch.getOpsList(), age);
+    this.moves = new BlobMoves(bucket, batch.getOpsList(), ageAt);
     this.changes =
-        batch.getOpsList().stream().map(op -> changeOf(bucketOf(op, bucket), op, age)).toList();
+        IntStream.range(0, batch.getOpsCount())
+            .mapToObj(
+                i -> changeOf(bucketOf(batch.getOps(i), bucket), batch.getOps(i), ageAt.apply(i)))
+            .toList();
     this.hasMarker = batch.getOpsList().stream().anyMatch(op -> op.getDelete().hasMarkerMs());
     for (int i = 0; i < batch.getOpsCount(); i++) {
       BatchOp op = batch.getOps(i);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PartRows;
@@ -52,11 +53,11 @@ final class BlobMoves {
 
   private final ByteString bucket;
   private final List<BatchOp> ops;
-  private final CallerAge age;
+  private final IntFunction<CallerAge> ageAt;
   private final Map<ByteString, BlobSharing> buckets = new LinkedHashMap<>();
 
-  BlobMoves(ByteString bucket, List<BatchOp> ops, CallerAge age) {
-    this.age = age;
+  BlobMoves(ByteString bucket, List<BatchOp> ops, IntFunction<CallerAge> ageAt) {
+    this.ageAt = ageAt;
     this.bucket = bucket;
     this.ops = ops;
     ops.forEach(op -> buckets.computeIfAbsent(bucketOf(op), BlobSharing::new));
@@ -83,9 +84,7 @@ final class BlobMoves {
     }
     if (!dropped.isEmpty()) {
       refuseMovesWithoutParts(dropped);
-      if (age != CallerAge.CURRENT_CALLER) {
-        refuseMovesWithoutAttributes(dropped);
-      }
+      refuseMovesWithoutAttributes(dropped);
       refuseBlobsThatChangeBucket(dropped, txn);
     }
   }
@@ -98,10 +97,11 @@ final class BlobMoves {
         described.put(Map.entry(new Content(old.record), old.record.getLocation()), old.record);
       }
     }
-    for (BatchOp op : ops) {
+    for (int i = 0; i < ops.size() && !described.isEmpty(); i++) {
+      BatchOp op = ops.get(i);
       ObjectRecord put = op.getPut().getRecord();
       ObjectRecord source = described.get(Map.entry(new Content(put), put.getLocation()));
-      if (op.hasPut() && source != null) {
+      if (op.hasPut() && source != null && ageAt.apply(i) != CallerAge.CURRENT_CALLER) {
         OldWriter.requireAttributes(source, put);
       }
     }

@@ -55,6 +55,8 @@ final class TestedOp implements WriteOp {
         // A location alone is no obstacle, since the copy leaves it out.
         throw new WriteRefusal(
             ErrorCode.INVALID_ARGUMENT, Cause.DATA_ELSEWHERE, RecordTests.DATA_ELSEWHERE);
+      } else if (RecordTests.hasUnwantedAttributes(test, record)) {
+        throw new WriteRefusal(ErrorCode.INVALID_ARGUMENT, RecordTests.HAS_ATTRIBUTES);
       }
     }
     Outcome outcome = op.decide(txn);

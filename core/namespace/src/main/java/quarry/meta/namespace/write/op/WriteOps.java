@@ -1,9 +1,12 @@
 package quarry.meta.namespace.write.op;
 
 import com.google.protobuf.ByteString;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.WriteOp;
+import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
@@ -17,6 +20,12 @@ public final class WriteOps {
     Write write = request.getWrite();
     return new PendingWrite(
         request, write.hasTest() ? new TestedOp(write, of(request)) : of(request), done);
+  }
+
+  private static IntFunction<CallerAge> agesOfOps(Request request) {
+    Set<Integer> current = Set.copyOf(request.getOpsWithAttributesList());
+    return position ->
+        current.contains(position) ? CallerAge.CURRENT_CALLER : request.getCallerAge();
   }
 
   private static WriteOp of(Request request) {
@@ -38,7 +47,7 @@ public final class WriteOps {
           new SingleOp(bucket, new CompleteUploadChange(bucket, write.getCompleteUpload()));
       case ABORT_UPLOAD ->
           new SingleOp(bucket, new AbortUploadChange(bucket, write.getAbortUpload()));
-      case BATCH -> new BatchWriteOp(bucket, write.getBatch(), request.getCallerAge());
+      case BATCH -> new BatchWriteOp(bucket, write.getBatch(), agesOfOps(request));
       case CREATE_BUCKET -> new CreateBucketOp(bucket, write.getCreateBucket());
       case DELETE_BUCKET -> new DeleteBucketOp(bucket, request.getCallerBucketsCount() > 0);
       case UPDATE_BUCKET -> new UpdateBucketOp(bucket, write.getUpdateBucket());
