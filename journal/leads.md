@@ -6,7 +6,6 @@ What independent model-run testing suspected from the code and did not show. The
 
 - Power cuts in the second half of a large conversion, at its switch, and in the conversion of a 0.1.0 listener's own store.
 - A bad sector under a compaction, and under the source of a voter's checkpoint.
-- An SDK's attempt that is answered from a forked twin's old answer stores none of its own. A late attempt may then be a new write in under 15 minutes (`Decider.repeatIfStillTrue`, `hidesSuccess`).
 - On saturated cores, 6,144 Java writers saw one stall of over 10 s, among 19 leaders in two minutes. [Seen once](histories-of-0.5.0.md), beside other faults (M9).
 
 ## Clients and connectors

@@ -67,7 +67,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | client | A Java write is made twice when its session expires | refuted | [Each of 18,000 puts happened once](../testing/cases/clients/FINDS.md#what-held) |
 | http | A plus in `x-amz-copy-source` copies the wrong key | fixed | [Its entry](bugs/copy-source-reads-a-plus-as-a-plus.md) |
 | http | Three uncommon S3 requests get another status than the manual gives | narrowed | [Its entry](bugs/s3-port-differs-from-its-manual.md) |
-| http | An S3 copy keeps its source's attributes, which may hold an ACL, despite `x-amz-acl: private` | open † | [Seen again on 0.5.0](leads.md#clients-and-connectors). No promise is clearly broken |
+| http | An S3 copy keeps its source's attributes, which may hold an ACL, despite `x-amz-acl: private` | fixed | [Its entry](bugs/s3-copy-ignores-its-acl.md) |
 | review | A client's serial numbers wrap, or versions pass 2⁵³ | refuted | By calculation, it takes a reply that is 32 days late, 139 years, or 512 restores |
 | review | Three copies of the rule for which changes touch an object disagree | refuted | By a reading of 0.4.0, they agree for every kind of change |
 | | **Blobs** | | |

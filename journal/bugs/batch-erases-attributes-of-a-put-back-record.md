@@ -1,7 +1,7 @@
 # One operation's attributes turn off the guard for a whole batch
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing by recorded histories
 - **Cases:** testing/cases/histories/batch-erases-attributes-of-a-put-back-record
 
@@ -13,9 +13,18 @@ Without the second put's attributes, the batch got 400.
 
 ## Cause
 
-`WriteRequests.mayNotKnowAttributes` marks the request, and not each put. It takes any operation with the field as proof that the whole batch was built by a program that knows attributes.
+`WriteRequests.mayNotKnowAttributes` marked the request, and not each put. It took any operation with the field as proof that the whole batch was built by a program that knows attributes.
 That is not so where one program gathers others' writes into batches.
 
-## A fix to try
+## Fix
 
-Let the request name the positions of the puts that lack the field. They must stay out of the write, whose hash may not change.
+The request is marked if any put lacks the field, and names the positions of the operations that have it. Each put is judged by its own mark, also where the batch moves an object.
+The positions stay out of the write, whose hash may not change.
+
+## Cost
+
+`Request` has one more field, which is left out for older leaders.
+
+## Tests
+
+The case, and `OldCallersTest.eachPutOfABatchIsJudgedByItsOwnFields`.

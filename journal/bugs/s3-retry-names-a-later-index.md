@@ -28,9 +28,9 @@ A repeated answer is the remembered one, whole. That was already so for deletes 
 
 ## Cost
 
-A forked worker that is given its twin's answer also gets the twin's `x-quarry-index`. Its object was in place at that index and is now, but other data may lie between.
+A forked worker that is given its twin's answer also gets the twin's `x-quarry-index`. Its object was in place at that index and is now, but other data may lie between. [That has since been narrowed](forked-workers-equal-write-is-skipped.md#fix).
 
 ## Tests
 
-`SharedSdkIdsTest.aRetryGetsTheFirstIndexAfterItsObjectWasRenamedAwayAndBack`. `RepeatedWritesModelTest` repeats writes on three keys, with overlapping attempts and crashes, and failed at its first seed.
+`RepeatedWritesModelTest` repeats writes on three keys, with overlapping attempts and crashes, and failed at its first seed.
 `anEqualWriteByAnotherCallLeavesTheEffectInPlace` had required the later index, and now requires the first reply.

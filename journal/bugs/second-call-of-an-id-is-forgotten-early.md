@@ -1,7 +1,7 @@
 # The second call with an SDK's id is forgotten with the first
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing by recorded histories
 - **Cases:** testing/cases/histories/second-call-of-an-id-is-forgotten-early
 
@@ -16,6 +16,22 @@ With ids of its own, the same attempts got 504 and changed nothing. Each answer 
 `Decider.repeatIfStillTrue` answers the second call from the first call's row, and `decideNew` keeps that row if a refusal would hide its success. Both write at most a note.
 The row stays in its old generation, and may expire a moment later. `AnswerRead.load` reads no note where it finds no answer, so the next attempt is a new write.
 
-## A fix to try
+## Fix
 
-Read the note even without an answer, and give 504 to an attempt that the note does not show to be a new call. `noteIfRetry` must then renew a note of an older generation.
+Once the leader has judged an SDK's attempt, that id's answer and a note of the attempt lie in the current generation. `LeaderAnswers.renew` logs whatever is missing.
+The answer is logged as a plain row, so it keeps its first index. Voters of 0.4.0 store such rows too.
+
+"A retry has come" now has a row of its own, which only a retry renews. In one row with the date, a worker that is forked every minute would have kept its own write blocked for ever.
+
+| Rejected | Why |
+|---|---|
+| Renewing only the note, and reading it where there is no answer | Two more lookups for every S3 write, and the second call's retry would get 504 with its effect in place |
+| Logging the answer again as an answer | It would get a new index |
+
+## Cost
+
+Up to two more rows for an id that comes again in a later generation. An id is forgotten 15 to 30 minutes after its last attempt, not its first.
+
+## Tests
+
+The case, and in `SharedSdkIdsTest`: `aTwinsAnswerOutlastsTheFirstCalls`, `firstAttemptsDoNotProlongWhatARetryHoldsUp` and the seeded `everyReplyBindsItsCallHoweverOldItsTwinsAre`.

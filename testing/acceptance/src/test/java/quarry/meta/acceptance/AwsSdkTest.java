@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -191,7 +192,7 @@ class AwsSdkTest {
   @Test
   void aCopyThatSetsTheAclOrTheTagsIsRefusedIfAttributesMayHoldOthers() {
     client.put(bucket, PutOp.of("plain", 0, "e"));
-    client.put(bucket, PutOp.of("described", 0, "e").attributes(new byte[] {1}));
+    client.put(bucket, PutOp.of("described", 0, "e").attributes(ByteString.copyFromUtf8("public")));
     CopyObjectRequest copy =
         CopyObjectRequest.builder()
             .sourceBucket(bucket)
