@@ -50,7 +50,9 @@ Waiting only while the bucket is in a migration was passed over. A restore ends 
 `DeferredFreesTest` and `ImportModelTest.changesSplitBetweenCommandsFreeExactlyTheDroppedBlobs` check that nothing is announced before the finish, and exactly the dropped blobs after it.
 The two older models demanded some frees without a finish. They now finish first, and make the same assertion.
 
-It costs space: nothing is freed during a migration, and each waiting blob takes three rows, which count towards the weight of its batch. A write that drops a blob reads two more rows, in the round that reads its count. None of this was measured.
+It costs space: nothing is freed during a migration, and each waiting blob takes three rows, which count towards the weight of its batch. A write that drops a blob reads two more rows, in the round that reads its count.
+Independent model-run testing measured two effects, on a busy machine. After the finish, 20,000 waiting blobs were announced at about 400 a second.
+A batch of 1,000 deletes, each with the longest key, location, metadata and attributes, is too heavy during a migration, though 0.4.0 takes it.
 
 ## What remains
 

@@ -45,6 +45,9 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 
 /**
@@ -66,6 +69,9 @@ class ImportModelTest {
 
   /** The key of each line of each file. */
   private final Map<String, String> keysByPlace = new HashMap<>();
+
+  /** The parts' locations of each multipart object that {@link #records} has seen. */
+  private final Map<Long, List<ByteString>> blobsByUpload = new HashMap<>();
 
   private final StringBuilder notices = new StringBuilder();
   private final String bucket = "model-" + UUID.randomUUID();
@@ -461,6 +467,7 @@ class ImportModelTest {
               : client.uploads().parts(bucketOf(object.key()), object.key()).getPartsList().stream()
                   .map(Part::getLocation)
                   .toList();
+      blobsByUpload.put(object.record().getUploadId(), blobs);
       long timeMs = object.modified().toEpochMilli();
       records.put(
           object.key(), new Item(object.etag(), timeMs, object.storageClass(), names(blobs)));
@@ -468,13 +475,43 @@ class ImportModelTest {
     return records;
   }
 
+  /**
+   * Returns what a leader of 0.4.0 would have freed so far: each blob that lost its last record.
+   */
+  private List<String> freedWithoutDeferral(ChangeStream stream) {
+    Map<ByteString, Integer> holders = new HashMap<>();
+    List<ByteString> freed = new ArrayList<>();
+    for (long end = client.readIndex(); stream.cursor().index() < end; ) {
+      for (ChangeEntry entry : stream.next(Duration.ZERO)) {
+        for (Change change : entry.getChangesList()) {
+          freed.addAll(change.getFreesList());
+          blobsOf(change.getBefore()).forEach(blob -> holders.merge(blob, -1, Integer::sum));
+          blobsOf(change.getAfter()).forEach(blob -> holders.merge(blob, 1, Integer::sum));
+        }
+        holders.remove(ByteString.EMPTY);
+        holders.keySet().stream()
+            .filter(blob -> holders.getOrDefault(blob, 0) <= 0)
+            .forEach(freed::add);
+        holders.values().removeIf(count -> count <= 0);
+      }
+    }
+    assertThat(freed).as("some blobs were dropped").isNotEmpty();
+    return names(freed);
+  }
+
+  private List<ByteString> blobsOf(ObjectRecord record) {
+    return record.getPartCount() == 0
+        ? List.of(record.getLocation())
+        : Objects.requireNonNull(blobsByUpload.get(record.getUploadId()));
+  }
+
   /** Finishes the migrations. Their blobs are then freed in order, so a last key shows the end. */
   private List<String> freedByTheEnd(ChangeStream stream) {
+    List<String> freed = new ArrayList<>(freedWithoutDeferral(stream));
     client.updateBucket(bucketOfA, BucketUpdate.of().quotaObjects(Integer.MAX_VALUE));
     client.put(bucketOfA, PutOp.of("~", 1, "e").location(ByteString.copyFromUtf8(bucket + "~")));
     client.delete(bucketOfA, "~");
     buckets().forEach(client.migrations()::finish);
-    List<String> freed = new ArrayList<>();
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> freed.addAll(freed(stream)) && freed.remove("~"));

@@ -138,7 +138,6 @@ final class ChunkWriter {
                 .formatted(name));
       }
     }
-    deletes.watch.finish();
     buckets.forEach(
         (name, bucket) -> {
           Place row = bucket.row;

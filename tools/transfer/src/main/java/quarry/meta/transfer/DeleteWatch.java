@@ -1,14 +1,12 @@
 package quarry.meta.transfer;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import quarry.meta.client.Migrations;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.Tombstone;
 import quarry.meta.protocol.wire.Tombstones;
@@ -25,16 +23,13 @@ final class DeleteWatch {
 
   private record Seen(DeleteTracking tracking, Tombstone tombstone) {}
 
-  private final Migrations migrations;
+  private final OwnMigrations migrations;
   private final BiFunction<String, List<String>, CompletableFuture<Tombstones>> reader;
   private final Map<String, DeleteTracking> prepared = new ConcurrentHashMap<>();
   private final Map<Name, Seen> seen = new ConcurrentHashMap<>();
 
-  /** The buckets whose migrations this run began. */
-  private final List<String> begun = new ArrayList<>();
-
   DeleteWatch(
-      Migrations migrations,
+      OwnMigrations migrations,
       BiFunction<String, List<String>, CompletableFuture<Tombstones>> reader) {
     this.reader = reader;
     this.migrations = migrations;
@@ -51,7 +46,6 @@ final class DeleteWatch {
                     + " 'quarry-meta migration finish %s'")
                 .formatted(bucket, bucket));
         migrations.begin(bucket);
-        begun.add(bucket);
         tracking = trackingOf(bucket);
       }
       prepared.put(bucket, tracking);
@@ -100,13 +94,7 @@ final class DeleteWatch {
   }
 
   boolean hasBegun(String bucket) {
-    return begun.contains(bucket);
-  }
-
-  /** Ends the migrations that {@link #prepare} began. */
-  void finish() {
-    begun.forEach(migrations::finish);
-    begun.clear();
+    return migrations.include(bucket);
   }
 
   private static boolean tracks(DeleteTracking tracking) {

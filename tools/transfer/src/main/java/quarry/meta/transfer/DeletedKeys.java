@@ -70,7 +70,8 @@ final class DeletedKeys {
       List<Input> inputs,
       Map<String, InputBucket> buckets,
       ImportOptions options,
-      long firstIndex) {
+      long firstIndex,
+      OwnMigrations migrations) {
     this.client = client;
     this.revives = options.revives();
     this.areTracked =
@@ -86,7 +87,7 @@ final class DeletedKeys {
             ? null
             : new LoggedDeletes(client, firstIndex, buckets, _ -> true, OptionalLong.empty());
     this.foreign = new ForeignRows(inputs, options, own, sinceFirstRun);
-    this.watch = new DeleteWatch(client.migrations(), this::read);
+    this.watch = new DeleteWatch(migrations, this::read);
     this.listings = new ListingMarks(client, buckets);
     this.streams = Stream.of(own.deletes, sinceFirstRun).filter(Objects::nonNull).toList();
   }

@@ -88,10 +88,13 @@ public final class Importer {
     try (SortedInput input = new SortedInput(stateFolder)) {
       InputReader.read(
           inputs, options, observer, input, export -> OwnExports.place(export, client));
-      ImportReport report =
-          store(client.forImport(), input, start, stateFile, blobsKept).plus(input.dropped());
+      ImportReport report;
+      try (OwnMigrations migrations =
+          new OwnMigrations(client.migrations(), stateFile, input.buckets.keySet())) {
+        report = store(client.forImport(), input, start, stateFile, blobsKept, migrations);
+      }
       Files.deleteIfExists(stateFile);
-      return report;
+      return report.plus(input.dropped());
     }
   }
 
@@ -102,13 +105,18 @@ public final class Importer {
 
   /** One chunk is cut while the one before is stored. */
   private ImportReport store(
-      QuarryClient client, SortedInput input, ResumePoint saved, Path stateFile, boolean blobsKept)
+      QuarryClient client,
+      SortedInput input,
+      ResumePoint saved,
+      Path stateFile,
+      boolean blobsKept,
+      OwnMigrations migrations)
       throws IOException {
     SortedKeys keys = input.keys();
     keys.skip(saved.rows());
     ResumePoint start = saved.equals(ResumePoint.START) ? ResumePoint.startIn(client) : saved;
     DeletedKeys deletes =
-        new DeletedKeys(client, inputs, input.buckets, options, start.firstIndex());
+        new DeletedKeys(client, inputs, input.buckets, options, start.firstIndex(), migrations);
     if (!deletes.areTracked) {
       // A later run learns from the log which buckets this import has made.
       start.write(stateFile);
