@@ -71,6 +71,15 @@ Of 400 seeds of `--voters` from 900000, one left the assumptions by a promotion 
 A further model-run review read `EveryTableTest.sqlReadersSeeThatAPeriodHasLostItsRows`, and found it less strict. Its damage and assertion are the same, but it calls `Database.auditPeriods` where it ran a mirror, so it would pass if no mirror ever audited.
 The old form could not see the fix, since that test's mirror has no background threads. `FirstPeriodTest.ifItIsDamagedAMirrorShowsThatToSqlReaders` now runs `ledgerview run`, and fails without the audit's thread. The two together are as strict.
 
+Independent model-run testing of [deferred frees](bugs/import-frees-a-renamed-objects-blob.md) checked two more changes:
+
+| Test | Verdict |
+|---|---|
+| `UndoHistory` | As strict. It draws the same numbers and stores the same parts. They are sent as an import's, but each enters a new upload and drops nothing, so no free is deferred |
+| `ImportModelTest` | Eased in effect, though its seeds and assertions stayed. Deferral hid the order of an import's writes, on which a leader of 0.4.0 relies: with `HeldBack`'s chains switched off, all eight seeds of changes passed. It now also counts as freed each blob that loses its last record, and four seeds then fail. Nobody else has reviewed that addition |
+
+Running that model under a leader of 0.4.0 was tried first. It cannot pass, since that leader leaves later rows unsettled.
+
 ## Not done
 
 - Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, and the fault rig's undo without moved locations.
