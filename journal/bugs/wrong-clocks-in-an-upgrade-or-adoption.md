@@ -1,7 +1,7 @@
 # Wrong clocks are misjudged during an upgrade, or at an adoption
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to clocks and adoptions
 - **Cases:** jump-back-beside-old-followers-leaves-bill-exact, adopt-keeps-bills-of-clocks-that-were-ahead, adopt-on-the-slow-machine-voids-every-past-bill
 
@@ -10,7 +10,7 @@
 - A new leader with followers of 0.4.0 recorded no jump back, and 1.50 h was billed as an exact 2.50 h. Release 0.4.0 alone records it.
 - A clock that was 30 s ahead was corrected after `adopt`, and the wrong month stayed exact. Release 0.4.0 refuses that bill.
 - With SQLite, `adopt` on a machine that was ten minutes slow marked all 85 exact days as closed early.
-- By reading, a write that is decided just after a long pause, before any ack, gets the time from before the pause.
+- A write that was decided just after a long pause, before any new ack, got the time from before the pause.
 
 ## Cause
 
@@ -34,6 +34,14 @@ During an upgrade, a long pause under a leader with a slow clock can again be re
 `VoterClocksTest.besideAVoterWhosePongsHaveNoClockTheLeadersOwnShowsAStepBack`, `WrongClocksTest.aStepBackAfterAnAdoptionPutsTheFormerLogsPeriodsInDoubtToo`,
 `GapsTest.norIsOneWhoseClockTheDatabaseNowSharesUnlessTheOldOneIsSaidToHaveBeenAhead` and `ExactnessTest`.
 
-## What remains
+## A write after a pause
 
-The write just after a long pause has not been reproduced or changed.
+A leader with no readings held the log's time, and acks that had waited in its sockets passed for new ones.
+
+Now a leader that has heard nobody for a second, by either of its clocks, decides no write until it has new readings (`Silence`). An ack is new if it follows the answer to a new ping, which also holds for voters of 0.4.0.
+The leader waits up to a second for all that it heard before, and up to two for a majority. An entry that has been open for a second takes no more writes.
+
+The first write after such a silence waits about two heartbeats, or 0.1 s. Going by the leader's own clocks would cost nothing, but they cannot tell a pause from [their own leap](one-machines-clock-voids-past-bills.md).
+A first version forgot the expected time after any silence, and so followed the only other clock when that stepped back just then. It now takes off only the silence's length.
+
+`TrueTimeTest.soHasOneJustAfterAPauseOfEveryVoter` fails on 38 of 40 seeds without the fix.

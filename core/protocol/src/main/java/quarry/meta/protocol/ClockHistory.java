@@ -77,6 +77,17 @@ public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
     return withLast(new ClockDoubt(fromMs, toMs, isOpen, firstStepMs, netMs, clockMs));
   }
 
+  /**
+   * As {@link #stepped}, but half of the voters saw no step. Either their clocks stood still or the
+   * others' leapt. Neither touches the past, and if the time proves right, it always was.
+   */
+  public ClockHistory mayHaveStepped(long logMs, long clockMs, long stepMs) {
+    long fromMs = Math.min(logMs, clockMs - stepMs);
+    return open() == null
+        ? withLast(new ClockDoubt(fromMs, fromMs, true, fromMs, stepMs, clockMs))
+        : stepped(logMs, clockMs, stepMs);
+  }
+
   /** Since when the clocks may have been so far ahead, though nobody saw them step. */
   private long aheadSinceMs(long clockMs, long aheadMs) {
     long sinceMs = new TimeStep(0, clockMs + aheadMs, clockMs).firstInDoubt(restarts);

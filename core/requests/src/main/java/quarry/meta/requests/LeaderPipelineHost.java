@@ -1,6 +1,7 @@
 package quarry.meta.requests;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
@@ -10,6 +11,7 @@ import quarry.meta.namespace.WritePipeline;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.protocol.ClockReference;
+import quarry.meta.protocol.ClockWitness;
 
 /** Connects one epoch's {@link WritePipeline} to the node's threads and to the voter that leads. */
 final class LeaderPipelineHost implements PipelineHost {
@@ -19,6 +21,7 @@ final class LeaderPipelineHost implements PipelineHost {
   /** Payloads that have yet to be queued for the core thread. No later one may pass them. */
   private final AtomicInteger unproposed = new AtomicInteger();
 
+  private final Runnable wake = () -> runOnPipeline(() -> {});
   private final Leadership leadership;
   private final WritePath.Threads threads;
   private final Clock clock;
@@ -96,6 +99,16 @@ final class LeaderPipelineHost implements PipelineHost {
   @Override
   public @Nullable ClockReference clockReference() {
     return leadership.clocks().reference();
+  }
+
+  @Override
+  public List<ClockWitness> clockWitnesses() {
+    return leadership.clocks().witnesses();
+  }
+
+  @Override
+  public boolean knowsTime() {
+    return leadership.clocks().knowsTime(wake);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package quarry.meta.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
@@ -8,14 +9,20 @@ import static quarry.meta.simulation.world.World.SECONDS;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.consensus.time.VoterClocks;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.ClockReference;
 import quarry.meta.protocol.TimeStep;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.WriteResult;
 import quarry.meta.simulation.cluster.Machine;
 
 /**
@@ -101,6 +108,97 @@ class TrueTimeTest {
     run(23);
 
     assertThat(doubts()).isEmpty();
+  }
+
+  @Test
+  void norDoesALeapOfBothClocksOfOneMachine() {
+    Machine wrong = story.leader();
+    for (int round = 0; round < 3; round++) {
+      long leapNanos = (random.nextBoolean() ? 3 + random.nextInt(40) : 3600) * SECONDS;
+      story.world.runFor(random.nextInt(1000) * MILLIS);
+      wrong.clock().leap(leapNanos);
+      run(random.nextInt(3));
+      wrong.clock().stepWall(-leapNanos);
+      run(random.nextInt(3));
+      if (random.nextBoolean()) {
+        story.ask(story.leader(), voter -> voter.transferLeadership(null));
+      }
+      run(3);
+      assertThat(doubts()).as("round %d", round).isEmpty();
+    }
+  }
+
+  /** The followers then take a reference that the leap has carried too far. */
+  @Test
+  void norDoesOneJustAsTheLeaderSharesItsReference() {
+    Machine leader = story.leader();
+    VoterClocks clocks = node(leader).voter().clocks();
+    ClockReference before = clocks.reference();
+    story.await(() -> !Objects.equals(clocks.reference(), before));
+    leader.clock().leap(30 * SECONDS);
+    run(8);
+
+    assertThat(doubts()).isEmpty();
+  }
+
+  @Test
+  void aLeapOfTheLeaderDoesNotHideAStepOfAllClocks() {
+    story.leader().clock().leap(30 * SECONDS);
+    run(1 + random.nextInt(3));
+    long stepMs = random.nextBoolean() ? 30_000 : -30_000;
+    voters.forEach(voter -> voter.clock().stepWall(stepMs * MILLIS));
+    run(8);
+
+    assertThat(doubts())
+        .singleElement()
+        .matches(doubt -> Math.abs(doubt.netMs() - stepMs) < TimeStep.TOLERANCE_MS)
+        .matches(doubt -> stepMs > 0 || doubt.covers(originMs));
+  }
+
+  /** The other voter's clocks may as well have stood still, so the present is in doubt. */
+  @Test
+  void aLeapAmongTheFewestVotersThatServeSparesThePast() throws Exception {
+    story.followers().subList(0, voters.size() / 2).forEach(Machine::kill);
+    run(11);
+    long beforeMs = node(story.leader()).namespace().totals().timeMs();
+    story.leader().clock().leap((9 + random.nextInt(20)) * SECONDS);
+    assertWriteHasTrueTime(story.leader());
+    run(8);
+
+    assertThat(doubts()).allMatch(doubt -> doubt.fromMs() >= beforeMs);
+  }
+
+  @Test
+  void aWriteJustAfterALeapOfTheLeaderHasTheTrueTime() throws Exception {
+    story.leader().clock().leap((6 + random.nextInt(9)) * SECONDS);
+
+    assertWriteHasTrueTime(story.leader());
+  }
+
+  @Test
+  void soHasOneJustAfterAPauseOfEveryVoter() throws Exception {
+    Machine leader = story.leader();
+    long pauseNanos = (8 + random.nextInt(30)) * SECONDS;
+    boolean isSuspended = random.nextBoolean();
+    for (Machine voter : voters) {
+      long laterNanos = voter.equals(leader) ? 0 : random.nextInt(100) * MILLIS;
+      node(voter).process().pause(pauseNanos + laterNanos, isSuspended);
+    }
+    story.world.runFor(pauseNanos);
+
+    assertWriteHasTrueTime(leader);
+  }
+
+  private void assertWriteHasTrueTime(Machine leader) throws Exception {
+    List<Reply> replies = new ArrayList<>();
+    story.workload.writeAt(node(leader), story.workload.putOrCreateBucket(), replies::add);
+    story.await(() -> !replies.isEmpty());
+
+    long elapsedMs = story.world.now() / MILLIS;
+    assertThat(replies.getFirst().getError()).isEqualTo(ErrorCode.OK);
+    // Simulated clocks also start up to two seconds apart.
+    assertThat(WriteResult.parseFrom(replies.getFirst().getBody()).getModifiedMs())
+        .isCloseTo(originMs + elapsedMs, within(2000 + elapsedMs / 10));
   }
 
   /** Makes a fault, does something during it, and lets the cluster recover. */

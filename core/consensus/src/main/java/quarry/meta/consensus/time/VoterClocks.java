@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,12 @@ import quarry.meta.consensus.Clock;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.raft.Memberships;
+import quarry.meta.consensus.wire.CarriedReference;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.protocol.ClockReference;
+import quarry.meta.protocol.ClockWitness;
 import quarry.meta.protocol.TimeStep;
 
 /**
@@ -57,12 +60,12 @@ public final class VoterClocks {
   private final OwnClockSteps ownSteps;
   private final Map<String, Reading> readings = new TreeMap<>();
   private final TimedReadings timed = new TimedReadings();
+  private final References references = new References();
+  private final Silence silence;
   private Set<String> others = Set.of();
 
   /** Those whose last pong had no clock, as up to release 0.4.0. */
   private final Set<String> untimed = new HashSet<>();
-
-  private @Nullable ClockReference reference;
 
   /**
    * The last time that was agreed or won a dispute as the later, carried forward on the monotonic
@@ -71,6 +74,11 @@ public final class VoterClocks {
   private long expectedMillis;
 
   private long expectedAt;
+
+  /** Whether the later of two clocks was winning, when the time was last known. */
+  private boolean wasLaterWinning;
+
+  private @Nullable Runnable onTimeKnown;
 
   /** The clock in the last ack that had one, however old. */
   private long lastHeardMillis = Long.MAX_VALUE;
@@ -88,6 +96,7 @@ public final class VoterClocks {
     this.clock = clock;
     this.lostTime = new LostTime(clock, MAX_AGE_NANOS);
     this.ownSteps = new OwnClockSteps(clock);
+    this.silence = new Silence(clock);
     this.expectedAt = clock.nanos();
     this.stepBackHeardAt = expectedAt - MAX_AGE_NANOS;
   }
@@ -111,24 +120,38 @@ public final class VoterClocks {
   private synchronized PeerMessage stamped(PeerMessage answer) {
     PeerMessage.Builder stamped =
         answer.toBuilder().setWallMs(ownSteps.read()).setWallLostMs(lostTime.ownMillis());
-    if (answer.hasPong() && reference != null) {
-      stamped
-          .getClockReferenceBuilder()
-          .setEntryNumber(reference.entryNumber())
-          .setEntryMs(reference.entryMs())
-          .setBaselineMs(reference.baselineMs())
-          .setMillis(reference.millisAt(clock.nanos()));
+    CarriedReference carried = answer.hasPong() ? references.carriedTo(clock.nanos()) : null;
+    if (carried != null) {
+      stamped.setClockReference(carried);
     }
     return stamped.build();
   }
 
   /** The newest that this voter has made as leader, or heard of from any other. */
   public synchronized @Nullable ClockReference reference() {
-    return reference;
+    return references.newest();
   }
 
   public synchronized void setReference(ClockReference committed) {
-    reference = committed;
+    references.add(committed);
+  }
+
+  /** The voters that are up and have a reference, including this one. */
+  public synchronized List<ClockWitness> witnesses() {
+    return references.witnesses(others, clock.nanos());
+  }
+
+  /**
+   * False after a {@link Silence}, until the other clocks have been read again.
+   *
+   * @param onKnown then runs once, unless a later call replaces it
+   */
+  public synchronized boolean knowsTime(Runnable onKnown) {
+    if (others.isEmpty() || !silence.hidesTime()) {
+      return true;
+    }
+    onTimeKnown = onKnown;
+    return false;
   }
 
   public synchronized void setVoters(Membership membership) {
@@ -142,7 +165,33 @@ public final class VoterClocks {
     timed.setOthers(others);
   }
 
-  public synchronized void onMessage(Peer from, PeerMessage message) {
+  public void onMessage(Peer from, PeerMessage message) {
+    Runnable waiting = null;
+    synchronized (this) {
+      boolean isKnownAgain = silence.hear(from.id(), message, others.size() + 1);
+      read(from, message);
+      if (isKnownAgain) {
+        forgetWhatWasCarriedThroughSilence();
+        waiting = onTimeKnown;
+        onTimeKnown = null;
+      }
+    }
+    if (waiting != null) {
+      waiting.run();
+    }
+  }
+
+  /** A leap of this machine's clocks would otherwise vouch for itself. */
+  private void forgetWhatWasCarriedThroughSilence() {
+    readings.values().removeIf(reading -> reading.heardAt - silence.endedAt() < 0);
+    if (!wasLaterWinning && !readings.isEmpty()) {
+      carryExpectedTime();
+      long earliest = Collections.min(clocksByVoter(clock.wallMillis()).values());
+      expectedMillis = Math.max(earliest, expectedMillis - silence.lengthMillis());
+    }
+  }
+
+  private void read(Peer from, PeerMessage message) {
     if (message.hasPong()) {
       onPong(from.id(), message);
     } else if (message.getRaft().hasAck() && others.contains(from.id())) {
@@ -176,23 +225,12 @@ public final class VoterClocks {
     if (others.contains(from)) {
       timed.add(from, message.getWallMs(), askedAt, now);
     }
-    var heard = message.getClockReference();
-    if (heard.getEntryNumber() > (reference == null ? 0 : reference.entryNumber())) {
-      reference =
-          new ClockReference(
-              heard.getEntryNumber(),
-              heard.getEntryMs(),
-              heard.getBaselineMs(),
-              heard.getMillis(),
-              askedAt + (now - askedAt) / 2);
-    }
+    references.hear(from, message.getClockReference(), askedAt + (now - askedAt) / 2);
   }
 
   /** Returns the time for a new entry. The caller keeps it from falling below the last one's. */
   public synchronized long logMillis(long lastMillis) {
-    long elapsed = NANOSECONDS.toMillis(clock.nanos() - expectedAt);
-    expectedAt += Duration.ofMillis(elapsed).toNanos();
-    expectedMillis += Math.min(elapsed, NANOSECONDS.toMillis(MAX_AGE_NANOS));
+    carryExpectedTime();
     long own = ownSteps.read();
     Map<String, Long> byVoter = clocksByVoter(own);
     long[] clocks = byVoter.values().stream().mapToLong(Long::longValue).sorted().toArray();
@@ -204,12 +242,23 @@ public final class VoterClocks {
       return lastMillis == 0 ? Math.min(own, lastHeardMillis) : lastMillis;
     }
     long earliestMadeUp = earliestMadeUp(byVoter, clocks[clocks.length / 2]);
-    if (clocks.length == 2 && clocks[1] - clocks[0] > TOLERANCE_MILLIS) {
-      return laterWins(clocks[0], clocks[1], lastMillis) ? clocks[1] : earliestMadeUp;
+    boolean isDisputed = clocks.length == 2 && !agree(clocks[0], clocks[1]);
+    boolean laterWins = isDisputed && laterWins(clocks[0], clocks[1], lastMillis);
+    if (laterWins != wasLaterWinning && !silence.hidesTime()) {
+      wasLaterWinning = laterWins;
+    }
+    if (isDisputed) {
+      return laterWins ? clocks[1] : earliestMadeUp;
     }
     long median = clocks[(clocks.length - 1) / 2];
     expectedMillis = Math.abs(own - median) <= NEAR_MILLIS ? own : median;
     return expectedMillis;
+  }
+
+  private void carryExpectedTime() {
+    long elapsed = NANOSECONDS.toMillis(clock.nanos() - expectedAt);
+    expectedAt += Duration.ofMillis(elapsed).toNanos();
+    expectedMillis += Math.min(elapsed, NANOSECONDS.toMillis(MAX_AGE_NANOS));
   }
 
   /**

@@ -1,9 +1,11 @@
 package quarry.meta.namespace.write;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static quarry.meta.protocol.TimeStep.TOLERANCE_MS;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Totals;
@@ -17,7 +19,7 @@ import quarry.meta.protocol.UnwatchedTime;
  * Compares the voters' time with the leader's monotonic clock at each entry. A step of that time
  * goes into the cluster's {@link ClockHistory}, in the first entry that it dates. An outage or a
  * pause of the processes is no step, since both clocks run on. The comparison outlives a leader in
- * a {@link ClockReference}.
+ * a {@link ClockReference}, by which the other voters can also outvote this monotonic clock.
  */
 final class ClockWatch {
   private static final long SLEW_INTERVAL_MS = 1000;
@@ -68,12 +70,19 @@ final class ClockWatch {
     if (!isWatching || (unsettledIntervals > 0 && clockMs - expectedMs(nanos) > TOLERANCE_MS)) {
       takeOver(lastEntryMs, clockMs, nanos, draft);
     }
+    boolean isContested =
+        Math.abs(clockMs - expectedMs(nanos)) > TOLERANCE_MS
+            && askWitnesses(lastEntryMs, clockMs, nanos);
     long expectedMs = expectedMs(nanos);
     long elapsedMs = expectedMs - anchorMs;
     long offMs = clockMs - expectedMs;
     if (offMs > TOLERANCE_MS
         || (offMs < -TOLERANCE_MS && hasSteppedBack(lastEntryMs, expectedMs))) {
-      log(history().stepped(lastEntryMs, clockMs, offMs), draft);
+      log(
+          isContested
+              ? history().mayHaveStepped(lastEntryMs, clockMs, offMs)
+              : history().stepped(lastEntryMs, clockMs, offMs),
+          draft);
       anchor(clockMs, nanos);
     } else if (unsettledIntervals > 0 && !host.mayClocksBeLate(clockMs)) {
       anchor(clockMs, nanos);
@@ -88,6 +97,37 @@ final class ClockWatch {
       anchor(expectedMs + driftMs, anchorNanos + MILLISECONDS.toNanos(elapsedMs));
       unsettledIntervals = Math.max(0, unsettledIntervals - 1);
     }
+  }
+
+  /**
+   * If most voters' monotonic clocks show no step, this one's has leapt or stood still, and the
+   * anchor moves to theirs. Returns whether they are evenly split.
+   */
+  private boolean askWitnesses(long lastEntryMs, long clockMs, long nanos) {
+    ClockHistory history = history();
+    List<Long> stepsMs =
+        host.clockWitnesses().stream()
+            .filter(witness -> isUsable(witness.newest(), lastEntryMs, history))
+            .map(witness -> witness.stepMs(clockMs - history.openStepsMs(), nanos))
+            .sorted(comparingLong(Math::abs))
+            .toList();
+    long denying = stepsMs.stream().filter(stepMs -> Math.abs(stepMs) <= TOLERANCE_MS).count();
+    if (2 * denying > stepsMs.size()) {
+      anchor(clockMs - stepsMs.get(stepsMs.size() / 2), nanos);
+      return false;
+    }
+    // Two measures of one step can fall on either side of the tolerance.
+    return denying > 0
+        && 2 * denying == stepsMs.size()
+        && Math.abs(stepsMs.getFirst()) <= TOLERANCE_MS / 2;
+  }
+
+  private static boolean isUsable(
+      ClockReference reference, long lastEntryMs, ClockHistory history) {
+    return lastEntryMs != 0
+        && reference.baselineMs() == history.baselineMs()
+        && lastEntryMs - reference.entryMs()
+            <= MAX_REFERENCE_LAG_MS + Math.max(0, history.openStepsMs());
   }
 
   private long expectedMs(long nanos) {
@@ -121,11 +161,7 @@ final class ClockWatch {
   private void takeOver(long lastEntryMs, long clockMs, long nanos, Draft draft) {
     ClockReference reference = host.clockReference();
     ClockHistory history = history();
-    if (reference != null
-        && lastEntryMs != 0
-        && reference.baselineMs() == history.baselineMs()
-        && lastEntryMs - reference.entryMs()
-            <= MAX_REFERENCE_LAG_MS + Math.max(0, history.openStepsMs())) {
+    if (reference != null && isUsable(reference, lastEntryMs, history)) {
       anchor(reference.millisAt(nanos) + history.openStepsMs(), nanos);
       unsettledIntervals = 0;
     } else {

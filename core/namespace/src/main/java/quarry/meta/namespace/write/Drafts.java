@@ -18,6 +18,8 @@ final class Drafts {
   /** The log has an entry in each such span of its time. Billing periods are multiples of it. */
   private static final long TICK_MS = 1000;
 
+  private static final long RETRY_MS = 50;
+
   private final long epoch;
   private final PipelineHost host;
   private final WriteLimits limits;
@@ -55,6 +57,19 @@ final class Drafts {
     this.onBegun = onBegun;
     this.onClosing = onClosing;
     this.begunNanos = host.nanoTime();
+  }
+
+  /** Whether a write that is decided now gets the present time. Ask before each run of them. */
+  boolean prepareToDecide() {
+    boolean knowsTime = host.knowsTime();
+    if (open != null && (!knowsTime || quietMs() > TICK_MS)) {
+      proposeOpen();
+    }
+    return knowsTime;
+  }
+
+  private long quietMs() {
+    return TimeUnit.NANOSECONDS.toMillis(host.nanoTime() - begunNanos);
   }
 
   /** Returns the draft that takes the next decision, and begins it if need be. */
@@ -98,9 +113,12 @@ final class Drafts {
    * second. Returns the milliseconds after which to call it again.
    */
   long tick() {
+    if (!host.knowsTime()) {
+      return RETRY_MS;
+    }
     long nowMs = host.logMillis(totals.timeMs());
     boolean stuck = nowMs < totals.timeMs();
-    long quietMs = TimeUnit.NANOSECONDS.toMillis(host.nanoTime() - begunNanos);
+    long quietMs = quietMs();
     boolean due = stuck ? quietMs >= TICK_MS : nowMs / TICK_MS > totals.timeMs() / TICK_MS;
     if (due && open == null && uncommitted < limits.entriesInFlight()) {
       beginNow(nowMs);

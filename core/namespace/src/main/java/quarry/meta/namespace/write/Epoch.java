@@ -133,7 +133,7 @@ public final class Epoch {
     parts.poll();
     accounts.poll(this::submit);
     startGathered();
-    undecided.decideReady(this::refuseUnread);
+    undecided.decideReady(drafts::prepareToDecide, this::refuseUnread);
     retireApplied();
   }
 
@@ -156,7 +156,7 @@ public final class Epoch {
   }
 
   private void startGathered() {
-    if (!gathered.isEmpty()) {
+    if (!gathered.isEmpty() && drafts.prepareToDecide()) {
       undecided.start(gathered);
       gathered.clear();
       gatheredKeys = 0;

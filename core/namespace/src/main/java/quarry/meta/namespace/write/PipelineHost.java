@@ -1,10 +1,12 @@
 package quarry.meta.namespace.write;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.ClockReference;
+import quarry.meta.protocol.ClockWitness;
 
 /** What the write pipeline needs from the node. Called on the pipeline's thread unless stated. */
 public interface PipelineHost {
@@ -48,6 +50,14 @@ public interface PipelineHost {
   /** The time for the next entry, which no one voter's clock decides. It may be below the last. */
   long logMillis(long lastMillis);
 
+  /**
+   * False while {@link #logMillis} may rest on readings from before a pause. The pipeline is polled
+   * when that ends.
+   */
+  default boolean knowsTime() {
+    return true;
+  }
+
   /** The time now, if the clocks of a majority of voters agree on it. */
   OptionalLong majorityMillis();
 
@@ -61,6 +71,11 @@ public interface PipelineHost {
   /** The newest that any leader has shared, if this voter has heard of one. */
   default @Nullable ClockReference clockReference() {
     return null;
+  }
+
+  /** The voters that are up and have a reference, including this one. */
+  default List<ClockWitness> clockWitnesses() {
+    return List.of();
   }
 
   /** Hands later leaders the reference of an entry that has been committed. */

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -123,8 +124,11 @@ final class UndecidedWrites {
    * Decides the writes that are ready or thereby become so. If they are many, it asks for another
    * turn.
    */
-  void decideReady(Consumer<PendingWrite> unreadable) {
+  void decideReady(BooleanSupplier mayDecide, Consumer<PendingWrite> unreadable) {
     scans.poll();
+    if (ready.isEmpty() || !mayDecide.getAsBoolean()) {
+      return;
+    }
     for (int keys = 0; !ready.isEmpty(); ) {
       if (keys >= MAX_KEYS_PER_TURN) {
         host.runOnPipeline(() -> {});

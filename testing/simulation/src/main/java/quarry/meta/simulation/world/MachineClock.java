@@ -51,6 +51,12 @@ public final class MachineClock implements Clock {
     wallOffset += nanos;
   }
 
+  /** Both clocks gain this much, as when their common source leaps. */
+  public void leap(long nanos) {
+    monotonicOffset += nanos;
+    wallOffset += nanos;
+  }
+
   /** The machine has been suspended for this long, and its monotonic clock stood still. */
   void missed(long nanos) {
     monotonicOffset -= (long) (nanos * rate) - 1;
