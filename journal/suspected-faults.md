@@ -117,8 +117,8 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kW1, kJ20 | Clocks come up wrong after every voter restarts, and a wrong bill is exact | narrowed | [Its entry](bugs/clocks-that-nobody-watched.md), `TrueBillsTest`. It remains if the machines restart, and error and outage add up to under 3 minutes |
 | kW2, kW3 | A jump under a leader of 0.3.0 leaves wrong bills and archived times | narrowed | [Its entry](bugs/clocks-that-nobody-watched.md). It remains if 0.4.0 raised the format level |
 | kW4 | An archiver that reads from a node of 0.3.0 misdates moments | fixed | [Its entry](bugs/clocks-that-nobody-watched.md). It refuses them until a newer node answers. Tools of 0.3.0 still ignore the record |
-| kW5, kJ20 | Most clocks drift, or move in small steps | assumption | [Its entry](bugs/exact-bills-after-wrong-clocks.md). No fix was tried. `WrongClocksTest.anOutageDoesNotHideADrift` is expected to fail |
-| kW12, kJ20 | One voter, or two with two faults, follow a wrong clock | assumption | [No fix was built](rows-without-a-case.md#limits-that-the-manual-states) |
+| kW5, kJ20 | Most clocks drift, or move in small steps | narrowed | [Its entry](bugs/small-steps-and-drift-leave-bills-exact.md). Small steps add up. No voter can see a drift of both its clocks |
+| kW12, kJ20 | One voter, or two with two faults, follow a wrong clock | assumption | [The voters cannot tell](bugs/small-steps-and-drift-leave-bills-exact.md#what-remains) |
 | ledger | A jump back within a longer outage goes unrecorded | fixed | [Its entry](bugs/jump-at-an-election-leaves-a-bill-exact.md), `TrueTimeTest` |
 | ledger | A jump of years fills the database, and its alert hides real gaps | not tried | Only reasoned |
 | kW14 | Wrong periods from a reset under 0.2.0 stay exact until the mirror and a node are upgraded | open † | No fix: [its entry](bugs/periods-left-unmarked-by-0.2.0.md). The upgrade ends it |

@@ -53,4 +53,4 @@ The test now checks against the model that gaps can have hidden each unbilled ow
 - Every voter's machine restarts, and the error and the outage add up to under 3 minutes. `ClockStepsTest.soAreOnesThatCameUpAMinuteAhead` is expected to fail.
 - Nothing records when 0.3.0 led, until this release first leads below level 3. If 0.4.0 raised the level, it never does. `WrongClocksTest` and `WrongClockTest` each have a test of that, which is expected to fail.
 - A jump under 0.3.0 that was waited out cannot be marked as wrong. `reset-time` confirms it with the rest.
-- [Drift](exact-bills-after-wrong-clocks.md#what-remains).
+- [Drift](small-steps-and-drift-leave-bills-exact.md#what-remains).

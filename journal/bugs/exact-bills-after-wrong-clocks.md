@@ -82,6 +82,5 @@ Jumps under a leader of 0.3.0 have [their own entry](clocks-that-nobody-watched.
 
 These two are [assumptions](../../docs/concepts/guarantees.md#assumptions), since no clock in the cluster witnesses them:
 
-- Most clocks drift, or move in steps of 5 s or less. A later step back marks 31 days, or less if a restart seems to explain it. A drift that is slewed back is never noticed.
-  `WrongClocksTest.anOutageDoesNotHideADrift` is expected to fail.
+- [Both clocks of most machines drift](small-steps-and-drift-leave-bills-exact.md#what-remains).
 - Most clocks come up wrong in a restart of all voters' machines that seems short. Their periods are marked only once the clocks are set back.

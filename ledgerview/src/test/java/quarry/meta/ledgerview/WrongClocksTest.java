@@ -574,9 +574,6 @@ class WrongClocksTest extends OnEachEngine {
 
   /** The clocks have crept 20 s ahead by the outage. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/exact-bills-after-wrong-clocks.md",
-      withExceptions = AssertionError.class)
   void anOutageDoesNotHideADrift() throws Exception {
     tick(380, 390);
     at(370);

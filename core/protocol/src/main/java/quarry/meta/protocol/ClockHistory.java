@@ -90,8 +90,13 @@ public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
 
   /** Since when the clocks may have been so far ahead, though nobody saw them step. */
   private long aheadSinceMs(long clockMs, long aheadMs) {
-    long sinceMs = new TimeStep(0, clockMs + aheadMs, clockMs).firstInDoubt(restarts);
-    return sinceMs == Long.MIN_VALUE ? clockMs - TimeStep.DOUBT_MS : sinceMs;
+    TimeStep reset = new TimeStep(0, clockMs + aheadMs, clockMs);
+    long sinceMs = reset.firstInDoubt(restarts);
+    long monthAgoMs = clockMs - TimeStep.DOUBT_MS;
+    if (sinceMs == Long.MIN_VALUE) {
+      return monthAgoMs;
+    }
+    return reset.mayUndoDrift(restarts) ? Math.min(sinceMs, monthAgoMs) : sinceMs;
   }
 
   /** Nobody has watched the clocks since the last entry, so they may have been set meanwhile. */

@@ -21,6 +21,9 @@ public record TimeStep(long position, long fromMs, long toMs) {
   /** An ordinary restart takes no longer, so nobody is asked to confirm a jump of this length. */
   public static final long RESTART_MS = Duration.ofMinutes(3).toMillis();
 
+  /** What an unset clock can gain in {@link #DOUBT_MS}, at 100 parts in a million. */
+  private static final long MAX_DRIFT_MS = DOUBT_MS / 10_000;
+
   public boolean isReset() {
     return toMs < fromMs;
   }
@@ -51,6 +54,27 @@ public record TimeStep(long position, long fromMs, long toMs) {
     return Math.abs(leftMs) <= TOLERANCE_MS
         ? null
         : new TimeStep(position, toMs - Math.max(leftMs, 0), toMs);
+  }
+
+  /**
+   * For a reset: whether the jumps may all be outages, and the clocks have drifted ahead. That is
+   * so if a drift can be as large, and it fits neither one jump nor the latest together.
+   */
+  public boolean mayUndoDrift(List<TimeStep> jumps) {
+    long sumMs = 0;
+    for (int i = jumps.size() - 1; i >= 0; i--) {
+      long jumpMs = jumps.get(i).toMs - jumps.get(i).fromMs;
+      sumMs += jumpMs;
+      if (undoesMostOf(jumpMs) || undoesMostOf(sumMs)) {
+        return false;
+      }
+    }
+    return undoesWrongClocks() && fromMs - toMs <= MAX_DRIFT_MS;
+  }
+
+  /** A reset falls short of its jump if it comes late, or if the jump held an outage too. */
+  private boolean undoesMostOf(long jumpMs) {
+    return fromMs - toMs <= jumpMs + TOLERANCE_MS && 2 * (fromMs - toMs) >= jumpMs;
   }
 
   /**

@@ -49,9 +49,11 @@ final class ArchiveTimes {
     }
     for (TimeStep reset : clocks.unjudgedResetsAfter(index)) {
       long sinceMs = reset.toMs() - TimeStep.DOUBT_MS;
-      if (timeMs >= sinceMs
-          && next.getIndex()
-              >= reset.firstInDoubt(new ArchivedSteps(archive).jumpsBefore(reset, sinceMs))) {
+      if (timeMs < sinceMs) {
+        continue;
+      }
+      var jumps = new ArchivedSteps(archive).jumpsBefore(reset, sinceMs);
+      if (next.getIndex() >= reset.firstInDoubt(jumps) || reset.mayUndoDrift(jumps)) {
         throw inDoubt(
             timeMs,
             index,

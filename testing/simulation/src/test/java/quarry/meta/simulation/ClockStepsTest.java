@@ -165,6 +165,34 @@ class ClockStepsTest {
     assertOneDoubt(beforeMs, false);
   }
 
+  @Test
+  void aLongerRestartDoesNotExplainAStepBackThatADriftCanExplain() {
+    long beforeMs = nowMs();
+    voters.forEach(Machine::cutPower);
+    run(60);
+    voters.forEach(Machine::start);
+    story.write();
+    run(10);
+
+    step(-20_000);
+
+    assertThat(doubts()).singleElement().matches(doubt -> doubt.covers(beforeMs - HOUR_MS));
+  }
+
+  /** Both clocks of every machine gain a tenth. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/small-steps-and-drift-leave-bills-exact.md",
+      withExceptions = AssertionError.class)
+  void aDriftOfEveryClockIsInDoubt() {
+    for (int second = 0; second < 100; second++) {
+      voters.forEach(voter -> voter.clock().leap(100 * MILLIS));
+      run(1);
+    }
+
+    assertThat(doubts()).isNotEmpty();
+  }
+
   private ClockDoubt assertOneDoubt(long fromMs, boolean isOpen) {
     List<ClockDoubt> doubts = doubts();
     assertThat(doubts).extracting(ClockDoubt::isOpen).containsExactly(isOpen);

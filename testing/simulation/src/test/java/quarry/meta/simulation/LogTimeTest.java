@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.simulation.cluster.Machine;
@@ -92,6 +93,17 @@ class LogTimeTest {
     assertThat(replies.getFirst().getError()).isEqualTo(ErrorCode.OK);
     assertLogFollows(story, voters.getFirst());
     assertThat(problem(story)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/small-steps-and-drift-leave-bills-exact.md",
+      withExceptions = AssertionError.class)
+  void aSoleVotersWrongClockIsIgnored() {
+    Story story = new Story(1, 1, 1);
+    story.leader().clock().stepWall(YEAR);
+
+    assertLogFollows(story, story.cluster.machines().getLast());
   }
 
   /** Simulated clocks start up to two seconds apart, and drift. */

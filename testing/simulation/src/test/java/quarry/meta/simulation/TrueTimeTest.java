@@ -189,6 +189,22 @@ class TrueTimeTest {
     assertWriteHasTrueTime(leader);
   }
 
+  @Test
+  void smallStepsAddUpOnlyIfMostClocksMakeThem() {
+    boolean areAll = random.nextBoolean();
+    List<Machine> wrong = areAll ? voters : List.of(story.leader());
+    long stepMs = (random.nextBoolean() ? 1 : -1) * (100L + random.nextInt(3000));
+    for (long sumMs = 0; sumMs < 20_000; sumMs += Math.abs(stepMs)) {
+      wrong.forEach(voter -> voter.clock().stepWall(stepMs * MILLIS));
+      story.world.runFor(10 * Math.abs(stepMs) * MILLIS);
+      if (random.nextInt(8000) < Math.abs(stepMs)) {
+        story.ask(story.leader(), voter -> voter.transferLeadership(null));
+      }
+    }
+
+    assertThat(doubts()).hasSize(areAll ? 1 : 0).allMatch(ClockDoubt::isOpen);
+  }
+
   private void assertWriteHasTrueTime(Machine leader) throws Exception {
     List<Reply> replies = new ArrayList<>();
     story.workload.writeAt(node(leader), story.workload.putOrCreateBucket(), replies::add);

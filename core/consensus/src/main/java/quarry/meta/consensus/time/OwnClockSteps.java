@@ -1,9 +1,11 @@
 package quarry.meta.consensus.time;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.OptionalLong;
 import quarry.meta.consensus.Clock;
+import quarry.meta.protocol.SmallSteps;
 import quarry.meta.protocol.TimeStep;
 
 /**
@@ -13,7 +15,12 @@ import quarry.meta.protocol.TimeStep;
 final class OwnClockSteps {
   private static final long SMALLEST_STEP_MILLIS = 1000;
 
+  /** A millisecond of small steps is forgotten in this time, since oscillators need correcting. */
+  private static final long FORGETTING_NANOS = SECONDS.toNanos(1);
+
   private final Clock clock;
+  private SmallSteps small = SmallSteps.NONE;
+  private long forgottenAt;
   private long lastWallMillis;
   private long leadMillis;
 
@@ -29,13 +36,18 @@ final class OwnClockSteps {
     this.clock = clock;
     this.lastWallMillis = clock.wallMillis();
     this.leadMillis = lastWallMillis - NANOSECONDS.toMillis(clock.nanos());
+    this.forgottenAt = clock.nanos();
     this.steadySinceMillis = lastWallMillis;
   }
 
   /** Reads the wall clock, and notes whether it has stepped. */
   long read() {
     long wall = clock.wallMillis();
-    long lead = wall - NANOSECONDS.toMillis(clock.nanos());
+    long now = clock.nanos();
+    long lead = wall - NANOSECONDS.toMillis(now);
+    long forgottenMillis = Math.max(0, now - forgottenAt) / FORGETTING_NANOS;
+    forgottenAt += forgottenMillis * FORGETTING_NANOS;
+    small = small.plus(lead - leadMillis, forgottenMillis);
     if (Math.abs(lead - leadMillis) > SMALLEST_STEP_MILLIS) {
       stepMillis = lead - leadMillis;
       earlierSinceMillis = steadySinceMillis;
@@ -45,6 +57,10 @@ final class OwnClockSteps {
     leadMillis = lead;
     lastWallMillis = wall;
     return wall;
+  }
+
+  SmallSteps small() {
+    return small;
   }
 
   /** How far the clock has stepped forward since it read this time. Empty if that is unknown. */

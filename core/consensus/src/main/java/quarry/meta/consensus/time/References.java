@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.CarriedReference;
 import quarry.meta.protocol.ClockReference;
 import quarry.meta.protocol.ClockWitness;
+import quarry.meta.protocol.SmallSteps;
 
 /** The {@link ClockReference}s that this voter and the others carry. For one thread at a time. */
 final class References {
@@ -23,6 +24,12 @@ final class References {
   private final Deque<ClockReference> recent = new ArrayDeque<>();
 
   private final Map<String, ClockWitness> heard = new TreeMap<>();
+
+  private final OwnClockSteps ownSteps;
+
+  References(OwnClockSteps ownSteps) {
+    this.ownSteps = ownSteps;
+  }
 
   @Nullable ClockReference newest() {
     return recent.peekLast();
@@ -47,6 +54,8 @@ final class References {
             .setBaselineMs(own.newest().baselineMs())
             .setMillis(own.newest().millisAt(now))
             .setUsualOffsetMs(own.usualOffsetMs())
+            .setSmallStepsForwardMs(own.smallSteps().forwardMs())
+            .setSmallStepsBackMs(own.smallSteps().backMs())
             .build();
   }
 
@@ -62,7 +71,9 @@ final class References {
             carried.getBaselineMs(),
             carried.getMillis(),
             sentAt);
-    heard.put(from, new ClockWitness(theirs, carried.getUsualOffsetMs()));
+    SmallSteps steps =
+        new SmallSteps(carried.getSmallStepsForwardMs(), carried.getSmallStepsBackMs());
+    heard.put(from, new ClockWitness(theirs, carried.getUsualOffsetMs(), steps));
     ClockReference own = newest();
     if (own == null || theirs.entryNumber() > own.entryNumber()) {
       add(theirs);
@@ -91,6 +102,6 @@ final class References {
             .sorted(comparingLong(reference -> reference.millisAt(now)))
             .toList()
             .get((recent.size() - 1) / 2);
-    return new ClockWitness(newest, median.millisAt(now) - newest.millisAt(now));
+    return new ClockWitness(newest, median.millisAt(now) - newest.millisAt(now), ownSteps.small());
   }
 }

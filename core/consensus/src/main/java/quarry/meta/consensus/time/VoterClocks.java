@@ -60,7 +60,7 @@ public final class VoterClocks {
   private final OwnClockSteps ownSteps;
   private final Map<String, Reading> readings = new TreeMap<>();
   private final TimedReadings timed = new TimedReadings();
-  private final References references = new References();
+  private final References references;
   private final Silence silence;
   private Set<String> others = Set.of();
 
@@ -96,6 +96,7 @@ public final class VoterClocks {
     this.clock = clock;
     this.lostTime = new LostTime(clock, MAX_AGE_NANOS);
     this.ownSteps = new OwnClockSteps(clock);
+    this.references = new References(ownSteps);
     this.silence = new Silence(clock);
     this.expectedAt = clock.nanos();
     this.stepBackHeardAt = expectedAt - MAX_AGE_NANOS;

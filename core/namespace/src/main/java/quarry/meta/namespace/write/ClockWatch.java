@@ -12,6 +12,7 @@ import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.ClockReference;
+import quarry.meta.protocol.ClockWitness;
 import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.UnwatchedTime;
 
@@ -93,7 +94,8 @@ final class ClockWatch {
           host.mayClocksBeLate(clockMs)
               ? SLEW_INTERVAL_MS / LATE_DRIFT_DIVISOR
               : elapsedMs / DRIFT_DIVISOR;
-      long driftMs = Math.clamp(offMs, -maxLossMs, elapsedMs / DRIFT_DIVISOR);
+      long driftMs =
+          Math.clamp(offMs - partInSmallSteps(offMs), -maxLossMs, elapsedMs / DRIFT_DIVISOR);
       anchor(expectedMs + driftMs, anchorNanos + MILLISECONDS.toNanos(elapsedMs));
       unsettledIntervals = Math.max(0, unsettledIntervals - 1);
     }
@@ -120,6 +122,19 @@ final class ClockWatch {
     return denying > 0
         && 2 * denying == stepsMs.size()
         && Math.abs(stepsMs.getFirst()) <= TOLERANCE_MS / 2;
+  }
+
+  /** What most voters saw their own clocks do is no drift, and adds up until it is a step. */
+  private long partInSmallSteps(long offMs) {
+    long[] seenMs =
+        host.clockWitnesses().stream()
+            .map(ClockWitness::smallSteps)
+            .mapToLong(steps -> offMs > 0 ? steps.forwardMs() : steps.backMs())
+            .sorted()
+            .toArray();
+    return seenMs.length == 0
+        ? 0
+        : Long.signum(offMs) * Math.min(Math.abs(offMs), seenMs[(seenMs.length - 1) / 2]);
   }
 
   private static boolean isUsable(

@@ -128,11 +128,12 @@ public final class TimeTables {
     // Where the cluster has said since when the clocks were ahead, nothing has to be guessed.
     // A month is its guess for a jump that a leader of 0.3.0 let pass, which may be older.
     long doubtedMs = new DoubtTable(sql).lengthOfOneEndingAt(reset.toMs());
-    boolean mayBeOlder =
-        doubtedMs >= TimeStep.DOUBT_MS && reset.firstInDoubt(jumps) != Long.MIN_VALUE;
+    boolean seemsExplained = reset.firstInDoubt(jumps) != Long.MIN_VALUE;
+    boolean mayBeOlder = doubtedMs >= TimeStep.DOUBT_MS && seemsExplained;
     long first =
         doubtedMs < 0 || mayBeOlder ? withUnrecordedJumps(reset, jumps, unjudged) : Long.MAX_VALUE;
-    new PeriodTables(sql).markClosedEarly(Math.max(unjudged, first), reset);
+    boolean mayBeDrift = doubtedMs < 0 && seemsExplained && reset.mayUndoDrift(jumps);
+    new PeriodTables(sql).markClosedEarly(mayBeDrift ? unjudged : Math.max(unjudged, first), reset);
     if (reset.undoesWrongClocks()) {
       sql.update("DELETE FROM ledgerview_time_jumps");
       TimeStep left = reset.leftOf(jumps);
