@@ -21,7 +21,6 @@ final class LeaderPipelineHost implements PipelineHost {
   /** Payloads that have yet to be queued for the core thread. No later one may pass them. */
   private final AtomicInteger unproposed = new AtomicInteger();
 
-  private final Runnable wake = () -> runOnPipeline(() -> {});
   private final Leadership leadership;
   private final WritePath.Threads threads;
   private final Clock clock;
@@ -108,7 +107,7 @@ final class LeaderPipelineHost implements PipelineHost {
 
   @Override
   public boolean knowsTime() {
-    return leadership.clocks().knowsTime(wake);
+    return leadership.clocks().knowsTime(() -> runOnPipeline(() -> {}));
   }
 
   @Override
