@@ -7,11 +7,24 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A migration drops a user's view](migration-drops-a-users-view.md) |
+| fixed | [A refusal was forgotten when the last leader of 0.4.0 went](refusal-is-forgotten-when-the-old-leader-goes.md) |
+| fixed | [A rescue takes a bad sector for a torn write, and does not warn](bad-sector-beside-zeros-passes-for-a-tear.md) |
+| fixed | [An SDK's retry removes a later bucket after a restore](retry-removes-a-later-bucket.md) |
+| fixed | [An archiver did not repeat a first block that a copy already had](first-block-is-not-repeated.md) |
+| fixed | [One flipped bit in the only long log left a gap in the archive](flipped-bit-leaves-a-gap.md) |
+| fixed | [One operation's attributes turn off the guard for a whole batch](batch-erases-attributes-of-a-put-back-record.md) |
+| fixed | [The second call with an SDK's id is forgotten with the first](second-call-of-an-id-is-forgotten-early.md) |
+| narrowed | [A forked worker's equal S3 write is acknowledged and not made](forked-workers-equal-write-is-skipped.md) |
+| narrowed | [A kept log lacked its last writes, or refused a cursor that had lost its hash](kept-log-lacks-its-last-write.md) |
+| narrowed | [A new client wrote to an earlier restore that still ran among its seeds](old-cluster-among-the-seeds.md) |
+| narrowed | [An untrue `--writers-stopped` brings back a deleted key in silence](untrue-writers-stopped-revives-keys.md) |
+| narrowed | [`bootstrap` founded a lost cluster again from an unused admin folder](bootstrap-founds-a-lost-cluster.md) |
 | fixed | [`import` trusts indexes from before the voters went back to old disks](import-trusts-indexes-of-a-lost-branch.md) |
 | fixed | [A repeated `import` turns `countBlobs` back on](import-turns-count-blobs-back-on.md) |
 | fixed | [An S3 put is made twice when the lead passes from 0.4.0](put-is-made-twice-across-an-upgrade.md) |
 | narrowed | [A put could name a blob that was already free](put-names-a-freed-blob.md) |
-| open | [An export of a lost branch is trusted where no log can check it](unchecked-export-of-a-lost-branch.md) |
+| narrowed | [An export of a lost branch is trusted where no log can check it](unchecked-export-of-a-lost-branch.md) |
 | fixed | [Undoing a mass delete beside a node of 0.4.0 brings back deleted keys](undo-beside-an-old-node-revives-keys.md) |
 | fixed | [An early `--as-of` hides a manifest's renames and undeletes](earlier-as-of-hides-a-manifests-undelete.md) |
 | fixed | [`import` left the upload of a very large row behind](import-leaves-its-upload-behind.md) |
@@ -22,7 +35,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A backup reports success although one of its writes failed](backup-reports-success-after-a-failed-write.md) |
 | fixed | [A batch that swapped two keys by copies lost one of them](batch-copies-a-changed-source.md) |
 | narrowed | [A batch that moved a multipart object had its blobs freed](batch-moves-lose-parts.md) |
-| narrowed | [Some tools take one disk result for proof](disk-results-taken-for-proof.md) |
+| fixed | [Some tools take one disk result for proof](disk-results-taken-for-proof.md) |
 | fixed | [The example's sweep deleted blobs that it had not named](example-sweeps-other-blobs.md) |
 | fixed | [A flipped bit in `identity` or `state/live` defeats a rescue](flipped-bit-in-a-small-file-defeats-the-rescue.md) |
 | fixed | [Forked workers' S3 writes were acknowledged and dropped](forked-workers-writes-are-dropped.md) |
@@ -30,10 +43,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [`import` frees the blob of a renamed object](import-frees-a-renamed-objects-blob.md) |
 | narrowed | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
 | fixed | [`import` confuses two lives of a bucket](import-knows-buckets-by-name.md) |
-| open | [`import` misorders rows and files that have no times](import-misorders-files-without-times.md) |
+| narrowed | [`import` misorders rows and files that have no times](import-misorders-files-without-times.md) |
 | fixed | [`import` takes an object's time for the order of writes](import-takes-times-for-order.md) |
 | fixed | [A killed `rm -r` went on deleting](killed-command-goes-on.md) |
-| narrowed | [Programs of 0.3.0 drop what they cannot see](old-programs-drop-what-they-cannot-see.md) |
+| narrowed | [Programs of 0.3.0 dropped what they could not see](old-programs-drop-what-they-cannot-see.md) |
 | fixed | [One failed read deletes a segment of the cold log](one-failed-read-deletes-a-cold-segment.md) |
 | fixed | [A rename through the proxy erases metadata and encryption](rename-erases-unknown-headers.md) |
 | fixed | [The S3 port judged copies and lists of etags by a stat](s3-port-judges-writes-by-a-stat.md) |
@@ -43,7 +56,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An unfinished upload to S3 passes for a backup](unfinished-s3-upload-passes-for-a-backup.md) |
 | fixed | [Delta's `VACUUM` deletes the log of a table at a bucket's root](vacuum-at-a-buckets-root-deletes-the-log.md) |
 | narrowed | [Voters serve an old log despite evidence of later writes](voters-ignore-evidence-of-later-writes.md) |
-| narrowed | [A write that was meant for one cluster takes effect in another](write-reaches-another-cluster.md) |
+| narrowed | [A write that was meant for one cluster took effect in another](write-reaches-another-cluster.md) |
 | fixed | [Undoing a mass delete lost parts and the bucket's properties](undone-delete-loses-blobs.md) |
 | fixed | [Undoing a mass delete took a later bucket's rules for blobs](undone-delete-takes-later-blob-rules.md) |
 | fixed | [Undoing a mass delete brought back a key that a batch had moved](undone-delete-shares-a-moved-blob.md) |
@@ -63,8 +76,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
 | assumed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
 | fixed | [A bucket was made without its `countBlobs`](bucket-made-without-its-properties.md) |
-| fixed | [An emptied bucket kept a line of zero on its bills](emptied-account-stays-on-bills.md) |
-| fixed | [`import` replaced an object that a rename brought with an older time](import-replaces-a-renamed-object.md) |
 | assumed | [`import` lets older data win](import-lets-older-data-win.md) |
 | fixed | [The proxy let listeners answer for a bucket that was not fully recorded](proxy-answers-for-incomplete-bucket.md) |
 | fixed | [A PostgreSQL setting garbled the meter's pages](postgres-strings-garbled-the-meter.md) |
@@ -89,7 +100,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An adopted log's first entries are asked for only once](adopt-stores-no-gap.md) |
 | narrowed | [An archive, or its copy, cannot give moments that it should hold](archive-cannot-give-its-moments.md) |
 | fixed | [An earlier export beats a later one](earlier-export-beats-later-one.md) |
-| narrowed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
+| fixed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
 | fixed | [Copies from before the first election passed a roll call](early-images-pass-a-roll-call.md) |
 | fixed | [Copies from the first moments of a restore lost every later write](early-images-of-a-restore.md) |
 | fixed | [Folders that voters had left, or that were refused once, passed a roll call](former-folders-pass-a-roll-call.md) |
@@ -97,7 +108,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One `voter add` takes effect twice](voter-add-takes-effect-twice.md) |
 | narrowed | [Readers gave up history that a node still had](history-given-up-before-every-node-is-asked.md) |
 | fixed | [The archiver deletes an archive that it took for empty](archiver-deletes-archive-it-took-for-empty.md) |
-| fixed | [The archiver records a gap though a node has the entries](archiver-records-gap-that-a-node-could-fill.md) |
+| narrowed | [The archiver records a gap though a node has the entries](archiver-records-gap-that-a-node-could-fill.md) |
 | fixed | [The filling of a billing gap stops early](filling-a-gap-stops-early.md) |
 | fixed | [The next backup overwrites a finished one](next-backup-overwrites-finished-one.md) |
 | fixed | [Two clients shared a write session after the voters went back to old disks](session-shared-after-old-disks.md) |
@@ -118,15 +129,26 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| narrowed | [Small steps and drift of most clocks leave wrong bills exact](small-steps-and-drift-leave-bills-exact.md) |
+| fixed | [A repeated S3 put named a later log index](s3-retry-names-a-later-index.md) |
+| fixed | [An S3 copy accepted an ACL, and kept its source's](s3-copy-ignores-its-acl.md) |
+| fixed | [An S3 write with a weak etag got two different refusals in an upgrade](weak-etag-gets-two-refusals-in-an-upgrade.md) |
+| fixed | [One S3 write got two different refusals in an upgrade](etag-list-gets-two-refusals-in-an-upgrade.md) |
+| fixed | [The connector pairs Spark's seeds with a bucket's endpoint in Hadoop's file](connector-pairs-settings-of-two-files.md) |
+| fixed | [`cp -r --if-absent` took a target with another body for a copy](copy-passes-over-another-body.md) |
+| fixed | [A leap of the leader's own clocks voids a month of exact bills](one-machines-clock-voids-past-bills.md) |
+| open | [An idle old cluster's archive completes its successor's periods](idle-old-cluster-completes-its-successors-periods.md) |
+| open | [Another branch of the log fills a billing gap](lost-branch-fills-a-gap.md) |
+| fixed | [An emptied bucket kept a line of zero on its bills](emptied-account-stays-on-bills.md) |
 | open | [Clocks that nobody watched left wrong bills exact](clocks-that-nobody-watched.md) |
 | fixed | [`compare` lets any later write explain another body](compare-excuses-another-body.md) |
-| narrowed | [The connector cannot list a path while it turns into a directory](connector-cannot-list-a-changing-path.md) |
+| fixed | [The connector cannot list a path while it turns into a directory](connector-cannot-list-a-changing-path.md) |
 | fixed | [`import` takes a bucket that a restore lost for new](import-takes-a-lost-bucket-for-new.md) |
 | fixed | [A later page goes to Quarry because of its headers](later-page-goes-to-quarry-for-its-headers.md) |
 | fixed | [A lost cluster could not confirm a power cut](lost-cluster-cannot-confirm-an-outage.md) |
 | fixed | [A lost page of PostgreSQL makes doubtful periods exact](lost-page-makes-periods-exact.md) |
 | fixed | [`rm -r` answers from a listing](recursive-rm-answers-from-a-listing.md) |
-| open | [SQL readers see a damaged period as complete](sql-readers-see-damaged-periods.md) |
+| narrowed | [SQL readers see a damaged period as complete](sql-readers-see-damaged-periods.md) |
 | fixed | [`compare` passes a stale imported key, and another body](compare-passes-stale-keys-and-other-bodies.md) |
 | fixed | [`import` stores `NA` as an etag, and refuses objects named like subtotals](csv-words-for-nothing-are-stored.md) |
 | fixed | [A gap hides the wrong bills of an old mirror](gap-hides-an-old-mirrors-wrong-bills.md) |
@@ -150,10 +172,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A retry of a refused write took effect](retry-of-a-refused-write-takes-effect.md) |
 | fixed | [A retry with its metadata in another order got 422](retry-with-reordered-metadata-gets-422.md) |
 | fixed | [`rm` answered from a stat](rm-answers-from-a-stat.md) |
-| open | [Some sound periods can never be billed](sound-periods-cannot-be-billed.md) |
+| fixed | [Some sound periods can never be billed](sound-periods-cannot-be-billed.md) |
 | fixed | [`verify --archive` proved a month that the archive doubted](verify-proves-a-doubted-month.md) |
 | fixed | [A listing of version 1 changes sides and skips keys](version-1-listing-changes-sides.md) |
-| narrowed | [Wrong clocks are misjudged during an upgrade, or at an adoption](wrong-clocks-in-an-upgrade-or-adoption.md) |
+| fixed | [Wrong clocks are misjudged during an upgrade, or at an adoption](wrong-clocks-in-an-upgrade-or-adoption.md) |
 | fixed | [A filtered watch's cursor passes the rest of its entry](filtered-watch-passes-rest-of-entry.md) |
 | fixed | [A watch's cursor means another place under another credential](watch-cursor-depends-on-credential.md) |
 | fixed | [`watch` skips changes when it resumes inside an entry with another filter](watch-counts-changes-of-another-entry.md) |
@@ -166,11 +188,11 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
 | fixed | [Periods that a reset under 0.2.0 left unmarked stayed exact](periods-left-unmarked-by-0.2.0.md) |
 | assumed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |
-| fixed; an assumption remains | [Through the proxy, a HEAD lacks headers that the store's GET has](head-lacks-the-stores-headers.md) |
+| fixed | [Through the proxy, a HEAD lacks headers that the store's GET has](head-lacks-the-stores-headers.md) |
 | fixed | [A client reports another history where there is none](false-wrong-cluster.md) |
 | fixed | [A leader answers an operator from what it knew before the request](admin-answer-from-old-knowledge.md) |
 | fixed | [A listing of over 10,000 buckets mixes moments](listing-of-many-buckets-mixes-moments.md) |
-| narrowed | [A meter that is damaged soon after `adopt` drops whole periods](damage-after-adopt-drops-periods.md) |
+| fixed | [A meter that is damaged soon after `adopt` drops whole periods](damage-after-adopt-drops-periods.md) |
 | fixed | [SQLite's log was repaired under its readers](sqlite-log-repaired-under-readers.md) |
 | fixed | [A mirror wrote into a PostgreSQL database that was still being restored](mirror-wrote-into-a-restore.md) |
 | fixed | [A node installs a copy whose sync failed, or a conversion with rows missing](copy-trusted-unchecked.md) |
@@ -188,7 +210,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An archive gives an older namespace for a moment that the clocks jumped over](archive-answers-for-a-moment-that-a-clock-jumped-over.md) |
 | fixed | [An earlier export gave a bucket its time](earlier-export-dates-a-bucket.md) |
 | fixed | [An exit code or a reply says what did not happen](exit-code-says-what-did-not-happen.md) |
-| narrowed | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
+| fixed | [Gauges and alerts miss four failures](alerts-miss-failures.md) |
 | fixed | [In a container, a command that ran out of heap exited with "no such key"](first-process-cannot-kill-itself.md) |
 | fixed | [The `backup` of 0.1.0 makes a short backup with a tenant's credential](old-backup-with-tenant-credential.md) |
 | narrowed | [The proxy gives a listing's token to the other side](proxy-gives-token-to-other-side.md) |
@@ -214,6 +236,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A malformed database address shows its password](malformed-address-shows-its-password.md) |
 | fixed | [An archive's manifest shows keys to every user](archive-manifest-shows-keys-to-every-user.md) |
 | fixed | [A flood of `/healthz` fails `/readyz`](flood-of-probes-fails-readiness.md) |
 | fixed | [HTTP/2 lets a caller with no key fill a node](http2-memory-outside-the-budget.md) |
@@ -246,6 +269,9 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A passing read fault sets a whole folder aside](passing-read-fault-empties-a-folder.md) |
+| fixed | [A remembered 504 stalls the writes of a node of 0.4.0](remembered-504-stalls-an-old-node.md) |
+| narrowed | [A corrupt page of the records of clocks stops billing](corrupt-page-of-clock-records-stops-billing.md) |
 | fixed | [`replace-authority` hands out a revocation that was never confirmed](unconfirmed-revocation-stops-the-cluster.md) |
 | fixed | [A discarded proof stops a later roll call](discarded-proof-stops-a-later-roll-call.md) |
 | fixed | [An interrupted `credentials renew` is refused when repeated](interrupted-renewal-is-refused.md) |
@@ -270,7 +296,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A spare voter lifted the refusal of new keys](spare-voter-lifts-the-refusal-of-new-keys.md) |
 | fixed | [A stopping voter kept the lead and refused all writes](stopping-voter-stops-writes.md) |
 | fixed | [A trained node crashed on another processor](trained-node-crashes-on-another-processor.md) |
-| open | [An upgrade can stop a cluster or a listener](upgrade-stops-a-cluster-or-listener.md) |
+| narrowed | [A listener's conversion can fill its disk](upgrade-stops-a-cluster-or-listener.md) |
 | fixed | [A voter exits if its whole disk fails for a moment](voter-exits-if-its-whole-disk-fails-for-a-moment.md) |
 | fixed | [Batches of copies exhausted the leader's heap](waiting-copies-exhaust-the-leader.md) |
 | fixed | [A client's queued reads shut out its writes](queued-reads-shut-out-writes.md) |
@@ -355,19 +381,28 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A seed's dead addresses delayed a listener](dead-addresses-delay-a-listener.md) |
 | fixed | [`helm upgrade` replaces a voter while others are down](helm-replaces-a-voter-while-others-are-down.md) |
 | fixed | [One mistaken `--create` stopped a cluster in mid-upgrade](mistaken-create-raises-the-level.md) |
+| fixed | [Many connections made the proxy mark every listener down](proxy-marks-every-listener-down.md) |
 
 ## Other
 
 | State | Bug |
 |---|---|
+| fixed | [A bad sector in a small file that it does not need stops a rescue](bad-sector-in-a-needless-file-stops-the-rescue.md) |
+| fixed | [After a stopped import, a bucket never frees a blob again](stopped-import-ends-all-frees.md) |
+| fixed | [Leaders that each lasted under 30 s never aged the remembered answers](short-leaders-never-age-answers.md) |
+| fixed | [Steady deletes keep a leader from freeing older parts](steady-deletes-starve-old-parts.md) |
+| fixed | [Three places drop a failure of the store](failures-of-the-store-are-dropped.md) |
+| fixed | [`bootstrap` failed for a user without a home](bootstrap-needs-a-home.md) |
+| fixed | [`cp -r --if-absent` cannot be run again for objects without etags](copy-without-etags-never-finishes.md) |
+| fixed | [`rm -r` ends a migration, and then exits as if nothing had happened](failed-rm-ends-a-migration.md) |
 | fixed | [A short outage among nodes of 0.3.0 made the archive refuse later moments](short-outage-stops-the-archives-times.md) |
 | fixed | [The launcher's archive of classes made commands crash or fail](archive-of-classes-fails-commands.md) |
-| open | [Confirming a refusal can take a lock that nobody then holds](confirmed-refusal-takes-a-lock.md) |
+| fixed | [Confirming a refusal can take a lock that nobody then holds](confirmed-refusal-takes-a-lock.md) |
 | fixed | [The example store failed a stale read of a replaced object](example-store-fails-a-stale-read.md) |
 | fixed | [A listener did not report voters that went back past a promotion](listener-hides-voters-that-went-back.md) |
 | fixed | [A collector that followed a prefix missed a tenant's withheld blobs](prefix-collector-misses-withheld-blobs.md) |
 | narrowed | [Three S3 requests get another status than the manual gives](s3-port-differs-from-its-manual.md) |
-| open | [Undoing deletes that 0.4.0 archived needs the cluster's log](undo-from-an-old-archive-needs-the-log.md) |
+| fixed | [Undoing deletes that 0.4.0 archived needs the cluster's log](undo-from-an-old-archive-needs-the-log.md) |
 | fixed | [A mirror of 0.4.0 spoiled a renewed checksum](old-mirror-spoils-a-renewed-checksum.md) |
 | fixed | [A bad sector in an old segment stops a rescue](bad-sector-in-an-unneeded-segment-stops-the-rescue.md) |
 | fixed | [The Java client ignores its zone, and takes a distant node for silent](client-misjudges-distance.md) |
@@ -386,9 +421,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A stopping voter dropped HTTP requests](stopping-voter-drops-requests.md) |
 | fixed | [`upgrade` called a listener old that had just moved](upgrade-calls-moved-listener-old.md) |
 | fixed | [A copy in the old format can be far larger than its estimate](old-format-copy-exceeds-estimate.md) |
-| fixed | [`import` refuses an object with very many parts and long locations](import-refuses-the-largest-multipart-objects.md) |
+| fixed | [`import` refused an object with very many parts and long locations](import-refuses-the-largest-multipart-objects.md) |
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
-| narrowed | [A fifth of reads go on failing after a long surge](reads-fail-after-a-long-surge.md) |
 | open | [A restarted one-core listener takes up to a minute to serve](restarted-small-listener-is-slow-to-serve.md) |
 | fixed | [Every large fault run fails for want of a log line](large-fault-run-misses-a-log-line.md) |
 | fixed | [A log time that was stuck ahead ended a secret's overlap](stuck-time-ends-an-overlap.md) |
@@ -409,7 +443,6 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [History that 0.2.0 let expire is listed as a gap](expired-history-is-listed-as-a-gap.md) |
 | fixed | [S3's CreateBucket accepted a dot next to a hyphen](s3-accepts-dot-next-to-hyphen.md) |
 | fixed | [The client mishandled a creation time of 1970 and a wait of a month](client-mishandles-extreme-times.md) |
-| fixed | [Many connections made the proxy mark every listener down](proxy-marks-every-listener-down.md) |
 | fixed | [The proxy gives 502 for an object with many metadata entries](proxy-refuses-many-headers.md) |
 | fixed | [The simulator did not count entries on a swapped disk](simulator-misses-swapped-entries.md) |
 | fixed | [The simulator passed `--trust-disk` for an old voter file](simulator-trusts-an-old-voter-file.md) |

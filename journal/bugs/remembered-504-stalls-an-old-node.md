@@ -1,7 +1,7 @@
 # A remembered 504 stalls the writes of a node of 0.4.0
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to retries
 - **Cases:** testing/cases/resends/remembered-504-stalls-an-old-nodes-writes
 
@@ -15,6 +15,10 @@ Each attempt took 5 s, and 47 of 200 unrelated puts through that node failed.
 `LeaderAnswers.rememberUnknown` stores the code `OUTCOME_UNKNOWN`. A leader of 0.4.0 repeats it, and a node of 0.4.0 answers that code by backing off from the leader and sending the write again.
 `Decider.AMBIGUOUS_RETRY` has the code `INTERNAL` for this very reason.
 
-## What remains
+## Fix
 
-In a trial build, `rememberUnknown` stored `INTERNAL`. None of the case's 200 puts failed, and `LostAnswersTest` passed.
+`rememberUnknown` stores `INTERNAL`.
+
+## Test and cost
+
+`LostAnswersTest.anUnknownOutcomeIsStoredWithACodeThatOldNodesDoNotRetry`. It costs nothing.

@@ -1,7 +1,7 @@
 # An SDK's retry removes a later bucket after a restore
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to retries
 - **Cases:** testing/cases/resends/retry-after-a-raise-removes-a-later-bucket
 
@@ -14,6 +14,10 @@ Only an empty bucket can go, with its quota and other settings.
 
 [The guard against retries whose answers are lost](sdk-retry-is-a-new-write.md#after-a-restore-or-a-raised-level), in `Decider.decideNew`, looks only at the rows of objects.
 
-## What remains
+## Fix
 
-No fix has been tried. The guard should count the removal of a bucket's row too.
+The guard counts the removal of a bucket's row too.
+
+## Test and cost
+
+`LostAnswersTest.anSdksRetryAfterTheLevelWasRaisedSparesALaterBucket`. For 15 minutes after a restore, an unknown retry of DeleteBucket gets 504.

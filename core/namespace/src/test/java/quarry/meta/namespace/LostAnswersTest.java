@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -64,6 +65,28 @@ class LostAnswersTest {
 
     assertThat(send("id", write, LATER_ATTEMPT).getCause()).isEqualTo(Cause.REPEATED);
     assertThat(node.stat("k").getEtag()).isEqualTo("later");
+  }
+
+  @Test
+  void anSdksRetryAfterTheLevelWasRaisedSparesALaterBucket() {
+    node.formatLevel = FormatLevel.SECOND;
+    node.write(delete("k"));
+    send("id", Requests.deleteBucket(), FIRST_ATTEMPT);
+    node.formatLevel = FormatLevel.THIRD;
+    node.write(Requests.createBucket());
+
+    assertThat(send("id", Requests.deleteBucket(), LATER_ATTEMPT).getCause())
+        .isEqualTo(Cause.REPEATED);
+    assertThat(node.write(put("k", "later")).getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void anUnknownOutcomeIsStoredWithACodeThatOldNodesDoNotRetry() {
+    restore();
+    send("id", delete("k"), LATER_ATTEMPT);
+
+    var answers = Payload.decode(node.log.getLast().bytes()).extension().answers();
+    assertThat(answers.getFirst().outcome().error()).isEqualTo(ErrorCode.INTERNAL);
   }
 
   @Test

@@ -129,11 +129,15 @@ final class BufferedTransaction implements Transaction {
             before, Records.restamp(after, Records.version(before), Records.modifiedMs(before)));
   }
 
-  /** Whether it would remove an object, or replace one with other data. */
-  boolean destroysObject() {
+  /** Whether it would remove an object or a bucket, or replace an object with other data. */
+  boolean destroysData() {
     return !onlyRepeats()
         && changes.stream()
-            .anyMatch(change -> change.before() != null && change.key().kind() == RowKind.OBJECT);
+            .filter(change -> change.before() != null)
+            .anyMatch(
+                change ->
+                    change.key().kind() == RowKind.OBJECT
+                        || (change.key().kind() == RowKind.BUCKET && change.after() == null));
   }
 
   /**

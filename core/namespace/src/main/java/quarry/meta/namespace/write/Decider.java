@@ -181,7 +181,7 @@ final class Decider {
     if (read != null
         && decision.succeeds()
         && answers.mayHaveLostAnswer(request.getIdempotency(), drafts.open())
-        && decision.txn().destroysObject()) {
+        && decision.txn().destroysData()) {
       answers.rememberUnknown(read, request.getIdempotency(), drafts.open());
       return WriteReplies.of(AMBIGUOUS_RETRY);
     }

@@ -145,10 +145,13 @@ final class LeaderAnswers {
     return sinceMs != 0 && ageMs >= 0 && ageMs < AnswerClock.KEPT.toMillis();
   }
 
-  /** Keeps every later attempt under this id from taking effect. */
+  /**
+   * Keeps every later attempt under this id from taking effect. A leader of 0.4.0 repeats the
+   * stored code, and its nodes take only INTERNAL for a final unknown outcome.
+   */
   void rememberUnknown(AnswerRead read, Idempotency key, Draft draft) throws WriteRefusal {
     requireRoom();
-    remember(read, key, new LoggedOutcome(0, NO_OUTCOME, 0), draft);
+    remember(read, key, new LoggedOutcome(0, Outcome.refused(ErrorCode.INTERNAL), 0), draft);
   }
 
   /** For a write that frees no room for its answer. */
