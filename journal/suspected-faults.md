@@ -13,8 +13,6 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | open | It still happens. "No fix" means that its entry states it, and that no change for it was found |
 | not tried | Nobody knows |
 
-A † marks a loss or wrong answer that still holds, wholly or in part, and is in neither the README's known issues nor the assumptions.
-
 ## Lost data and wrong answers
 
 | Row | Fault | State | Evidence |
@@ -52,7 +50,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kL21 | A Java write that ended as unknown overwrites a later one | fixed | [Its entry](bugs/abandoned-native-write-overwrites-a-later-one.md) |
 | kL20, kJ18 | Below format level 3, an HTTP retry is a new write | narrowed | An `Idempotency-Key` [is refused there](bugs/idempotency-key-is-ignored-before-the-upgrade.md). An SDK's retry [is still made twice](bugs/s3-retry-is-made-twice.md) |
 | kL20, kJ18 | An HTTP retry is a new write after 15 to 30 minutes, or after a restore | narrowed | After a restore an SDK's retry destroys no object. Expiry has no fix: [its entry](bugs/sdk-retry-is-a-new-write.md). [The manual](../docs/concepts/retries.md#retries-over-http) states it |
-| kL20, http | Some SDKs send no invocation id, so each retry is a new write | open † | Seen with s5cmd 2.3, and with [AWS's JavaScript SDK 2](../testing/cases/clients/FINDS.md#seen-once-with-no-script). The manual names no such SDK |
+| kL20, http | Some SDKs send no invocation id, so each retry is a new write | open | Seen with s5cmd 2.3, and with [AWS's JavaScript SDK 2](../testing/cases/clients/FINDS.md#seen-once-with-no-script). The manual names no such SDK |
 | kL16 | Without TLS, a client or mirror takes another cluster at a reused seed for its own | narrowed | [Its entry](bugs/write-reaches-another-cluster.md), `SeedComparisonTest` |
 | kJ23, kT3 | An old cluster runs on among the seeds of its restored one, and a new client keeps to it | narrowed | [Its entry](bugs/old-cluster-among-the-seeds.md), `SeedComparisonTest` |
 | kL22 | Versions repeat in a cluster that is made again, so a stale `ifVersion` matches | fixed | [Its entry](bugs/write-reaches-another-cluster.md), `ClusterMadeAgainTest` |
@@ -88,10 +86,10 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kL14 | Another cluster's later export silently loses to its earlier one | fixed | [Its entry](bugs/earlier-export-beats-later-one.md). The row is reported |
 | kW15 | A zeroed end of a gzip file passes for padding | fixed | [Its entry](bugs/import-guesses-facts-about-files.md) |
 | kJ14 | Below format level 3, an untrue `--writers-stopped` brings back a deleted key with no report | narrowed | [Its entry](bugs/untrue-writers-stopped-revives-keys.md), `ImportRaceTest` |
-| kJ15 | The `import` of 0.3.0 brings back deleted keys | narrowed † | [Its entry](bugs/old-programs-drop-what-they-cannot-see.md). It remains for rows with no time, and under a leader of 0.4.0 |
+| kJ15 | The `import` of 0.3.0 brings back deleted keys | narrowed | [Its entry](bugs/old-programs-drop-what-they-cannot-see.md). It remains for rows with no time, and under a leader of 0.4.0 |
 | kJ16 | `compare` and `import` check only the number of an object's parts | fixed | `ImportOrderTest.aNewUploadOfTheSameBytesNeverGetsTheOldParts` |
 | transfer | `NULL` is stored as an etag, or a quote in a TSV file swallows rows | fixed | [Its entry](bugs/import-guesses-facts-about-files.md) |
-| transfer | A line of totals becomes an object | narrowed † | [Its entry](bugs/import-guesses-facts-about-files.md). It remains for totals in other words, with no etag |
+| transfer | A line of totals becomes an object | narrowed | [Its entry](bugs/import-guesses-facts-about-files.md). It remains for totals in other words, with no etag |
 | transfer | Two whole exports in one command bring back keys that were deleted between them | fixed | [Its entry](bugs/import-takes-times-for-order.md) |
 | transfer | A manifest that is dated in seconds makes `compare` excuse every unlisted record | fixed | [Its entry](bugs/compare-misjudges-times-and-buckets.md) |
 | transfer | After a restore, an older file fills a bucket that was made since the backup, deleted keys included | fixed | [Its entry](bugs/import-takes-a-lost-bucket-for-new.md) |
@@ -121,15 +119,15 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kW12, kJ20 | One voter, or two with two faults, follow a wrong clock | assumption | [The voters cannot tell](bugs/small-steps-and-drift-leave-bills-exact.md#what-remains) |
 | ledger | A jump back within a longer outage goes unrecorded | fixed | [Its entry](bugs/jump-at-an-election-leaves-a-bill-exact.md), `TrueTimeTest` |
 | ledger | A jump of years fills the database, and its alert hides real gaps | not tried | Only reasoned |
-| kW14 | Wrong periods from a reset under 0.2.0 stay exact until the mirror and a node are upgraded | open † | No fix: [its entry](bugs/periods-left-unmarked-by-0.2.0.md). The upgrade ends it |
+| kW14 | Wrong periods from a reset under 0.2.0 stay exact until the mirror and a node are upgraded | open | No fix: [its entry](bugs/periods-left-unmarked-by-0.2.0.md). The upgrade ends it |
 | kW8, ledger | An adopted log bills time that it did not serve, or reopens a confirmed doubt | fixed | [Its entry](bugs/adopted-log-bills-time-it-did-not-serve.md). Some such periods [can now never be billed](bugs/sound-periods-cannot-be-billed.md) |
 | kT25, leads | A filled gap counts as a jump, or a restored cluster is not billed from its start | fixed | [Its entry](bugs/sound-periods-cannot-be-billed.md) |
-| kL25 | Time stays unbilled, and is marked so, although its entries exist | open † | No fix: [gaps](bugs/billing-gap-is-never-filled.md#what-cannot-be-billed), [a corrupt page of them](bugs/corrupt-index-stops-billing.md#cost) |
+| kL25 | Time stays unbilled, and is marked so, although its entries exist | open | No fix: [gaps](bugs/billing-gap-is-never-filled.md#what-cannot-be-billed), [a corrupt page of them](bugs/corrupt-index-stops-billing.md#cost) |
 | kL27 | After `adopt` of old disks, each damage to the meter leaves a period incomplete | fixed | [Its entry](bugs/damage-after-adopt-drops-periods.md) |
 | kT3 | Two adoptions with no mirror between spoil bills | refuted | [It held](../testing/cases/operator/FINDS.md#what-held) |
 | kT8, kT9 | A detached log of another branch is summed into a bill | open | [Shown on the model's log](bugs/lost-branch-fills-a-gap.md). No real cluster has billed from a detached log |
-| kW6 | A view that was edited, or restored to exactly its index, goes on as `following` | narrowed † | [Its entry](bugs/ledgerview-misjudges-damage.md). Every view is audited about every 10 s, or in a hundredth of the time |
-| kW7 | SQL readers of a replaced file see wrong rows until a mirror starts, and totals from 0.1.0 pass their checksum | open † | No fix: [its entry](bugs/wrong-rows-were-moved-on.md) |
+| kW6 | A view that was edited, or restored to exactly its index, goes on as `following` | narrowed | [Its entry](bugs/ledgerview-misjudges-damage.md). Every view is audited about every 10 s, or in a hundredth of the time |
+| kW7 | SQL readers of a replaced file see wrong rows until a mirror starts, and totals from 0.1.0 pass their checksum | open | No fix: [its entry](bugs/wrong-rows-were-moved-on.md) |
 | disks | A flipped bit in a field that the meter's checksum omits gives a wrong bill | refuted | [Each stalled or ended the mirror](leads.md#the-operators-tools), and no amount was wrong |
 | kT6, disks | Disk faults under the database give wrong bills | narrowed | Failed syncs under SQLite and [failed writes under PostgreSQL](../testing/cases/operator/FINDS.md#what-held) held. [A zeroed page](bugs/lost-page-makes-periods-exact.md) no longer gives a wrong `bill`, but [still misleads SQL readers](bugs/sql-readers-see-damaged-periods.md). Lost writes were not run |
 | kW17 | PostgreSQL with `fsync = off` loses a billed period | fixed | `DatabaseFaultsTest.noPeriodIsClosedInADatabaseThatDoesNotSync` |
@@ -146,7 +144,7 @@ A † marks a loss or wrong answer that still holds, wholly or in part, and is i
 | kJ13 | A Parquet commit misses a folder while the listeners are paused | refuted | By [a reading of the store's log](engines-under-faults.md), SeaweedFS itself listed the emptied folder |
 | kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | [Leads](leads.md#clients-and-connectors) |
 | | **Monitoring** | | |
-| kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | open † | [The lag](bugs/alerts-miss-failures.md) is fixed. No fix: [the disk](bugs/voter-with-hung-disk-counts.md#what-remains) |
+| kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | open | [The lag](bugs/alerts-miss-failures.md) is fixed. No fix: [the disk](bugs/voter-with-hung-disk-counts.md#what-remains) |
 | operator | In a partial partition, `spare_voters` or `status` misjudges the quorum. A refused listener is shown nowhere | not tried | Only reasoned |
 
 ## Security
