@@ -58,11 +58,13 @@ public record TimeStep(long position, long fromMs, long toMs) {
 
   /**
    * For a reset: whether the jumps may all be outages, and the clocks have drifted ahead. That is
-   * so if a drift can be as large, and it fits neither one jump nor the latest together.
+   * so if a drift can be as large, and it fits neither one jump nor the latest together. Only jumps
+   * from {@link #firstInDoubt} on count, since the time after an earlier one stays exact.
    */
   public boolean mayUndoDrift(List<TimeStep> jumps) {
+    long first = firstInDoubt(jumps);
     long sumMs = 0;
-    for (int i = jumps.size() - 1; i >= 0; i--) {
+    for (int i = jumps.size() - 1; i >= 0 && jumps.get(i).position >= first; i--) {
       long jumpMs = jumps.get(i).toMs - jumps.get(i).fromMs;
       sumMs += jumpMs;
       if (undoesMostOf(jumpMs) || undoesMostOf(sumMs)) {
