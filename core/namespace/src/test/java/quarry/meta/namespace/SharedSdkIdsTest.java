@@ -128,6 +128,21 @@ class SharedSdkIdsTest {
   }
 
   @Test
+  void noAttemptRestampsAnObjectThatWasReplacedAndMadeAgain() {
+    for (Write.Builder write : List.of(put("k", "marker"), copy())) {
+      Request twin = attempt(write, FIRST_ATTEMPT);
+      node.write(twin);
+      node.write(put("k", "between"));
+      node.write(write);
+      long version = node.stat("k").getVersion();
+
+      assertUnknown(node.write(twin));
+      assertUnknown(send(write, LATER_ATTEMPT));
+      assertThat(node.stat("k").getVersion()).isEqualTo(version);
+    }
+  }
+
+  @Test
   void aRetryIsUnknownAfterItsObjectWasRenamedAwayAndBack() {
     send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT);
     node.write(Requests.write().setRename(Rename.newBuilder().setKey(utf8("k")).setTo(utf8("j"))));
