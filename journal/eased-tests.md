@@ -80,6 +80,17 @@ Independent model-run testing of [deferred frees](bugs/import-frees-a-renamed-ob
 
 Running that model under a leader of 0.4.0 was tried first. It cannot pass, since that leader leaves later rows unsettled.
 
+An independent model-run review checked the tests that changed with [the 504 after other data](bugs/forked-workers-equal-write-is-skipped.md#fix), and ran them with and without that fix.
+
+| Test | Verdict |
+|---|---|
+| `SharedSdkIdsTest`, an object renamed away and back | As strict. It demands exactly the 504 that the manual now gives, and fails without the fix. That a true retry loses its answer there is the fix's recorded cost |
+| `SharedSdkIdsTest.anEqualWriteByAnotherCallLeavesTheEffectInPlace` | Slightly eased. Its old history moved to a test that sent no numbered retry there, and did not check that the version stays. `noAttemptRestampsAnObjectThatWasReplacedAndMadeAgain` does both again |
+| `callers/forked-workers-write-gets-an-old-index` | As strict. It newly accepts only a 504, which acknowledges nothing, and not in its control. It fails without the fix |
+| `callers/forked-workers-put-keeps-an-old-version` | Eased. Any failure of the second worker counted as a pass, in the control too. It now accepts only `OutcomeUnknown`, and its control none. Without the fix both histories lose five markers of five, and with it only the default one does |
+
+Both cases would pass if every twin got 504. `anEqualWriteByAnotherCallLeavesTheEffectInPlace` rules that out. Nobody else has reviewed the two repairs.
+
 ## Not done
 
 - Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, and the fault rig's undo without moved locations.

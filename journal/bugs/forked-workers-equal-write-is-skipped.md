@@ -33,7 +33,7 @@ Asking again does not part them. If A's first answer was lost, A reacts to a 503
 | A's answer, if the key holds other data or the write undid its condition | True | A dropped write, or a second winner |
 | A's answer, if other data has come and gone since *i* | True | The data is true. Index, version and time are not |
 | A's answer, if the key has held that data since *i* | True | Data and index are true. A put's version and time are not |
-| 504, with no change | True | True, but the worker fails, since its SDK's retries get the same |
+| 504, with no change | True | True, but the worker fails, since any retry gets the same |
 
 **No rule is right for both and lets the twin's put succeed.** Let a cleaner read the version between A and the attempt. A successful twin must change that version, and a resend must not. The leader does the same in both, so only 504 is true of both.
 But every job whose forked workers write one `_SUCCESS` or one folder's marker would then fail, with no fault. So the fifth row keeps A's answer. It harms only a caller that takes an unchanged version or time to mean that nobody has put the same bytes again.
