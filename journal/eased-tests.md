@@ -76,7 +76,7 @@ Independent model-run testing of [deferred frees](bugs/import-frees-a-renamed-ob
 | Test | Verdict |
 |---|---|
 | `UndoHistory` | As strict. It draws the same numbers and stores the same parts. They are sent as an import's, but each enters a new upload and drops nothing, so no free is deferred |
-| `ImportModelTest` | Eased in effect, though its seeds and assertions stayed. Deferral hid the order of an import's writes, on which a leader of 0.4.0 relies: with `HeldBack`'s chains switched off, all eight seeds of changes passed. It now also counts as freed each blob that loses its last record, and four seeds then fail. Nobody else has reviewed that addition |
+| `ImportModelTest` | Eased in effect, though its seeds and assertions stayed. Deferral hid the order of an import's writes, on which a leader of 0.4.0 relies: with `HeldBack`'s chains switched off, all eight seeds of changes passed. It now also counts as freed each blob that loses its last record, and four seeds then fail. A second review follows below |
 
 Running that model under a leader of 0.4.0 was tried first. It cannot pass, since that leader leaves later rows unsettled.
 
@@ -90,6 +90,14 @@ An independent model-run review checked the tests that changed with [the 504 aft
 | `callers/forked-workers-put-keeps-an-old-version` | Eased. Any failure of the second worker counted as a pass, in the control too. It now accepts only `OutcomeUnknown`, and its control none. Without the fix both histories lose five markers of five, and with it only the default one does |
 
 Both cases would pass if every twin got 504. `anEqualWriteByAnotherCallLeavesTheEffectInPlace` rules that out. Nobody else has reviewed the two repairs.
+
+Independent model-run testing of [kept logs](bugs/kept-log-lacks-its-last-write.md) checked three more:
+
+| Test | Verdict |
+|---|---|
+| `ColdLogTest` | As strict. Its test of damage flips two bits where it flipped one, which is now mended, and keeps every assertion. New tests demand the exact entries after one flip. They fail without the mending, and another fails if unproven entries are served |
+| `SharedChangesTest` | As strict. Its pages now have a hash, as real ones do, and no assertion changed. With the fix undone, the new test fails, and so does the older one of a shared refusal if requests are shared by index alone |
+| `ImportModelTest` | Stricter, by reading alone. The added pass keeps every announced blob that it reads, and adds those that lose their last record. Both callers demand that no record names any of them |
 
 ## Not done
 
