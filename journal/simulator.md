@@ -156,3 +156,7 @@ At first both looked like the operator's fault, since it restarts the voters wit
 
 Both seeds now pass. The product's fix alone cures 38533. For 62938 the operator follows the advice at most every 8 s, and the deadline for progress is unchanged.
 The wait is right to begin anew in each process: what listeners told an earlier one is gone, and it guards against trusting an old disk.
+
+## A first sweep of 0.5.0
+
+At `ba944c03`, seeds 5,000,000 to 5,015,999 all passed. Every second block of 2,000 ran with `--voters`. The sweep was meant to reach 100,000 seeds, and was stopped to free the machine.

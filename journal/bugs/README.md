@@ -129,6 +129,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A restart of months ago hides a drift, and a wrong bill stays exact](old-restart-hides-a-drift.md) |
 | narrowed | [Small steps and drift of most clocks leave wrong bills exact](small-steps-and-drift-leave-bills-exact.md) |
 | fixed | [A repeated S3 put named a later log index](s3-retry-names-a-later-index.md) |
 | fixed | [An S3 copy accepted an ACL, and kept its source's](s3-copy-ignores-its-acl.md) |
@@ -269,6 +270,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [Forked workers that retry a 504 hold up their own write for good](retries-hold-up-a-write-for-good.md) |
 | fixed | [A passing read fault sets a whole folder aside](passing-read-fault-empties-a-folder.md) |
 | fixed | [A remembered 504 stalls the writes of a node of 0.4.0](remembered-504-stalls-an-old-node.md) |
 | narrowed | [A corrupt page of the records of clocks stops billing](corrupt-page-of-clock-records-stops-billing.md) |
@@ -387,6 +389,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A small correction after a reboot voids a month of exact bills](correction-after-a-reboot-voids-past-bills.md) |
 | fixed | [A bad sector in a small file that it does not need stops a rescue](bad-sector-in-a-needless-file-stops-the-rescue.md) |
 | fixed | [After a stopped import, a bucket never frees a blob again](stopped-import-ends-all-frees.md) |
 | fixed | [Leaders that each lasted under 30 s never aged the remembered answers](short-leaders-never-age-answers.md) |
