@@ -28,3 +28,9 @@ So a rule that admits the worker also lets some original take effect after its c
 | Renewing only the retry's date, and admitting first attempts that are signed later | The same, for a caller whose clock went back |
 
 The write succeeds again after 30 minutes without a retry, or under another id. Workers that are spawned, not forked, do not share ids.
+
+A third option is to renew the note only for a retry that gets a definite answer. The held original of a call that got 504 could then replace a later write, which `everyReplyBindsItsCallHoweverOldItsTwinsAre` forbids. That would trade a loud failure for a silent loss.
+
+## Tests
+
+`SharedSdkIdsTest.workersThatRetryDoNotProlongWhatARetryHoldsUp` is expected to fail.

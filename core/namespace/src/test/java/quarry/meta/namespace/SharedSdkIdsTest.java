@@ -224,6 +224,23 @@ class SharedSdkIdsTest {
     assertThat(send(put("k", "mine"), FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/retries-hold-up-a-write-for-good.md",
+      withExceptions = AssertionError.class)
+  void workersThatRetryDoNotProlongWhatARetryHoldsUp() {
+    send(put("k", "mine"), LATER_ATTEMPT);
+    for (int minute = 0; minute < 60; minute += 10) {
+      node.write(put("k", "later"));
+      if (send(put("k", "mine"), FIRST_ATTEMPT).getError() != ErrorCode.OK) {
+        send(put("k", "mine"), LATER_ATTEMPT);
+      }
+      passMinutes(10);
+    }
+
+    assertThat(held()).isEqualTo("mine");
+  }
+
   /** Calls with one id come for hours. None takes effect within 15 minutes after a reply to it. */
   @Test
   void everyReplyBindsItsCallHoweverOldItsTwinsAre() {

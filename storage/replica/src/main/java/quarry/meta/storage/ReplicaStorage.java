@@ -36,7 +36,7 @@ import quarry.meta.storage.state.WatermarkFile;
  * consensus fetches the rest from peers. After a failure, close this and open it again.
  */
 public final class ReplicaStorage implements AutoCloseable {
-  /** With less free, a listener gives up its unfinished download so that its folder can open. */
+  /** With less free, a listener gives up its unfinished download and its spool. */
   private static final long OPENING_BYTES = 64 << 10;
 
   /**
@@ -92,7 +92,9 @@ public final class ReplicaStorage implements AutoCloseable {
     try {
       this.folder = keep(new DataFolder(machine, options));
       Disk disk = folder.disk();
-      if (!options.voter() && disk.freeBytes(options.folder()) < OPENING_BYTES && folder.isOwn()) {
+      boolean isFullListener =
+          !options.voter() && disk.freeBytes(options.folder()) < OPENING_BYTES && folder.isOwn();
+      if (isFullListener) {
         StateFolder.deleteDownloads(disk, folder.path(DataFolder.STATE));
       }
       folder.claim();
@@ -106,6 +108,10 @@ public final class ReplicaStorage implements AutoCloseable {
       this.checkpoints =
           keep(new FileCheckpoints(disk, state.folder(), state, host.core(), host.onFailure()));
       this.log = openLog(disk, options, host);
+      if (isFullListener && log.base().getIndex() > stateIndex()) {
+        // These entries are all committed, and of no use here without a checkpoint.
+        log.compact(log.last().getIndex(), 0);
+      }
       CommitNote.read(options.folder())
           .ifPresent(note -> log.noteCommitted(note.getIndex(), note.getHash()));
     } catch (IOException | RuntimeException e) {
@@ -247,17 +253,20 @@ public final class ReplicaStorage implements AutoCloseable {
         path -> LiveStore.create(disk, path, options, empty -> {}));
   }
 
+  private long stateIndex() {
+    StateMetadata converting = checkpoints.unfinishedConversion();
+    return converting == null ? state.openedAt() : converting.getPosition().getIndex();
+  }
+
   private FileLog openLog(Disk disk, StorageOptions options, Host host) throws IOException {
     FileLog.Counters counters = voterStore != null ? voterStore : FileLog.Counters.IGNORED;
     FileLog.Host logHost = new FileLog.Host(disk, host.core(), counters, host.onFailure());
-    StateMetadata converting = checkpoints.unfinishedConversion();
-    long stateIndex = converting == null ? state.openedAt() : converting.getPosition().getIndex();
     LogOptions sizes = options.log().within(space.latest().maxUnflushedBytes());
     return openPart(
         DataFolder.LOG,
         () -> {
           try {
-            return new FileLog(folder.path(DataFolder.LOG), stateIndex, sizes, logHost);
+            return new FileLog(folder.path(DataFolder.LOG), stateIndex(), sizes, logHost);
           } catch (DamagedDataException damage) {
             salvageLog(disk, options);
             throw damage;

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.consensus.Checkpoints;
 import quarry.meta.consensus.wire.CheckpointFile;
 import quarry.meta.consensus.wire.CheckpointManifest;
+import quarry.meta.consensus.wire.Position;
+import quarry.meta.storage.log.Logs;
 
 /** A listener whose disk holds its old store or the new one, but not both. */
 class CopyWithoutRoomTest {
@@ -62,6 +64,39 @@ class CopyWithoutRoomTest {
     }
 
     assertThat(catchesUp(folder)).isTrue();
+  }
+
+  @Test
+  void aSpoolThatHasFilledTheDiskIsGivenUp() throws IOException {
+    assertThat(logKeptOnAFullDisk(1000)).isLessThan(0.25);
+  }
+
+  @Test
+  void aLogThatLeadsOnFromTheStoreIsKeptOnAFullDisk() throws IOException {
+    assertThat(logKeptOnAFullDisk(TestReplica.INDEX)).isEqualTo(1);
+  }
+
+  /** The share that outlasts an opening, of a log that begins after an index. */
+  private double logKeptOnAFullDisk(long base) throws IOException {
+    Path folder = temp.resolve("late");
+    List<String> rows;
+    try (TestReplica listener = listenerWith("late", 100)) {
+      listener.storage.log().reset(Position.newBuilder().setIndex(base).build());
+      Logs.fill(listener.storage.log(), 300);
+      rows = listener.rows();
+    }
+    Disk full =
+        new Disk() {
+          @Override
+          public long freeBytes(Path anywhere) {
+            return 0;
+          }
+        };
+    try (TestReplica listener = new TestReplica(folder, false, full)) {
+      assertThat(listener.rows()).isEqualTo(rows);
+      assertThat(listener.storage.log().last().getIndex()).isEqualTo(base + 300);
+      return (base + 300 - listener.storage.log().base().getIndex()) / 300.0;
+    }
   }
 
   @Test

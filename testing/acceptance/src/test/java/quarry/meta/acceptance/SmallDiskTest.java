@@ -166,25 +166,28 @@ class SmallDiskTest {
 
   @Test
   void aListenerWithNoRoomForASecondCopyDropsItsStoreAndComesBack() throws Exception {
+    assertThat(comeBackWithRoomFor(45)).contains("the old store was dropped");
+  }
+
+  /** Whether it must drop its store depends on how much log it has spooled when it looks. */
+  @Test
+  void aListenerWithBarelyRoomForASecondCopyComesBack() throws Exception {
+    assertThat(comeBackWithRoomFor(75)).contains("installed the checkpoint");
+  }
+
+  /** Leaves a listener with a store of 50 batches behind the voters' logs. Returns the logs. */
+  private String comeBackWithRoomFor(int batches) throws Exception {
     try (SecureCluster cluster = start("");
         QuarryClient client = cluster.client("admin")) {
       client.createBucket("data");
       IntStream.range(0, 50).forEach(batch -> client.batch("data", puts(batch)));
       // The listener flushes and trims its log as its room shrinks, so the filler grows in steps.
-      Path filler = diskOf(cluster, "listener").resolve("filler");
       for (int step = 0; step < 3; step++) {
-        int spare =
-            (int)
-                (diskOf(cluster, "listener").toFile().getUsableSpace()
-                    - bytesOf(step < 2 ? 110 : 75));
-        Files.write(
-            filler,
-            new byte[Math.max(0, spare)],
-            StandardOpenOption.CREATE,
-            StandardOpenOption.APPEND);
+        leaveListenerRoomFor(cluster, step < 2 ? 110 : 75);
         LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
       }
       signalListener(cluster, "-STOP");
+      leaveListenerRoomFor(cluster, batches);
       for (int batch = 0; bytesOf(batch) < SMALL_BYTES * 2 / 3; batch++) {
         client.batch("data", puts(0));
         LockSupport.parkNanos(PAUSE.toNanos());
@@ -193,10 +196,20 @@ class SmallDiskTest {
 
       await()
           .atMost(MixedCluster.PATIENCE)
-          .until(() -> cluster.logs().contains("the old store was dropped"));
+          .until(() -> cluster.logs().contains("installed the checkpoint"));
       cluster.awaitReady("listener");
       assertThat(client.at(cluster.listener()).stat("data", "49/0").exists()).isTrue();
+      return cluster.logs();
     }
+  }
+
+  private static void leaveListenerRoomFor(SecureCluster cluster, int batches) throws IOException {
+    Path disk = diskOf(cluster, "listener");
+    Files.write(
+        disk.resolve("filler"),
+        new byte[(int) Math.max(0, disk.toFile().getUsableSpace() - bytesOf(batches))],
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
   }
 
   private static void signalListener(SecureCluster cluster, String signal) throws Exception {
