@@ -2,12 +2,13 @@ package quarry.meta.hadoop;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.s3a.S3AFileSystem;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.client.ListQuery;
@@ -16,7 +17,8 @@ import quarry.meta.client.Session;
 
 /**
  * Chooses between quarry-meta and S3A for each call on one bucket. The node checks the bucket's
- * mark in every read, so only a refusal is remembered here. Thread-safe.
+ * mark in every read, so only a refusal is remembered here. quarry-meta answers only for an
+ * endpoint that is named as Quarry's, or at which the same cluster has answered. Thread-safe.
  */
 final class Routing implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QuarryFileSystem.class);
@@ -27,17 +29,20 @@ final class Routing implements AutoCloseable {
   private final SharedClient client;
   private final Session session;
   private final String bucket;
+  private final Retries retries;
   private final FileTree tree;
+  private final AtomicBoolean isRechecking = new AtomicBoolean();
   private final AtomicBoolean refused = new AtomicBoolean();
-  private final AtomicLong checkedNanos = new AtomicLong(System.nanoTime());
+  private volatile long checkedNanos = System.nanoTime();
+  private volatile @Nullable Endpoint unconfirmed;
 
   Routing(Settings settings, S3AFileSystem fs) throws IOException {
     this.client = SharedClient.acquire(settings);
     this.session = client.newSession().requiringCompleteBuckets();
     this.bucket = fs.getBucket();
-    this.tree =
-        new FileTree(
-            session, client.snapshots(), new Statuses(fs), new Retries(settings.retryFor()));
+    this.retries = new Retries(settings.retryFor());
+    this.tree = new FileTree(session, client.snapshots(), new Statuses(fs), retries);
+    this.unconfirmed = Settings.unconfirmedEndpoint(fs.getConf());
     logNative();
   }
 
@@ -52,7 +57,9 @@ final class Routing implements AutoCloseable {
       return plainS3a.apply();
     }
     try {
-      return natively.apply(tree);
+      if (isEndpointConfirmed()) {
+        return natively.apply(tree);
+      }
     } catch (QuarryException e) {
       switch (e.code()) {
         case PRECONDITION_FAILED,
@@ -70,7 +77,43 @@ final class Routing implements AutoCloseable {
           onRefused(e);
         }
       }
-      return plainS3a.apply();
+    }
+    return plainS3a.apply();
+  }
+
+  /** Asks the endpoint if need be, and leaves the bucket to S3A unless it names this cluster. */
+  private boolean isEndpointConfirmed() throws IOException {
+    Endpoint endpoint = unconfirmed;
+    if (endpoint == null) {
+      return true;
+    }
+    Optional<String> named;
+    try {
+      named = endpoint.askClusterId();
+    } catch (IOException first) {
+      // The proxy cannot say while the cluster is down, and an outage must not switch to S3A.
+      retries.run(() -> session.list(firstKey()));
+      try {
+        named = endpoint.askClusterId();
+      } catch (IOException second) {
+        onUnconfirmed(endpoint, "could not be asked for its cluster: " + second);
+        return false;
+      }
+    }
+    if (named.isEmpty() || !named.get().equals(retries.run(client::clusterId))) {
+      onUnconfirmed(endpoint, "does not name the cluster of the seeds");
+      return false;
+    }
+    unconfirmed = null;
+    return true;
+  }
+
+  private void onUnconfirmed(Endpoint endpoint, String problem) {
+    if (!refused.getAndSet(true)) {
+      logPlainS3a(
+          bucket,
+          "%s %s. If it is Quarry's endpoint, name it in %s"
+              .formatted(endpoint.url(), problem, Settings.SEEDS_ENDPOINT));
     }
   }
 
@@ -82,19 +125,29 @@ final class Routing implements AutoCloseable {
 
   /** Does not wait, so a bucket that is on S3A does not depend on the cluster. */
   private void recheckIfDue() {
-    long checked = checkedNanos.get();
-    long now = System.nanoTime();
-    if (now - checked >= RECHECK_INTERVAL.toNanos() && checkedNanos.compareAndSet(checked, now)) {
+    if (System.nanoTime() - checkedNanos >= RECHECK_INTERVAL.toNanos()
+        && isRechecking.compareAndSet(false, true)) {
+      checkedNanos = System.nanoTime();
       session
           .async()
-          .list(ListQuery.of(bucket).maxKeys(1))
-          .thenRun(
-              () -> {
-                if (refused.getAndSet(false)) {
-                  logNative();
-                }
-              });
+          .list(firstKey())
+          .thenRunAsync(this::resumeIfConfirmed, Workers.ENDPOINTS)
+          .whenComplete((done, failure) -> isRechecking.set(false));
     }
+  }
+
+  private void resumeIfConfirmed() {
+    try {
+      if (isEndpointConfirmed() && refused.getAndSet(false)) {
+        logNative();
+      }
+    } catch (IOException e) {
+      LOG.debug("Bucket {} stays on plain S3A until the next check", bucket, e);
+    }
+  }
+
+  private ListQuery firstKey() {
+    return ListQuery.of(bucket).maxKeys(1);
   }
 
   private void logNative() {

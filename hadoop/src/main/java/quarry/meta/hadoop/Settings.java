@@ -2,9 +2,7 @@ package quarry.meta.hadoop;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
@@ -21,7 +19,7 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
   static final String PREFIX = "fs.s3a.quarry.";
   private static final String SEEDS = PREFIX + "seeds";
   private static final String ENDPOINT = "fs.s3a.endpoint";
-  private static final String SEEDS_ENDPOINT = PREFIX + "endpoint";
+  static final String SEEDS_ENDPOINT = PREFIX + "endpoint";
 
   static Settings of(Configuration conf) {
     long retryMs =
@@ -49,49 +47,33 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
         .equalsIgnoreCase("versionid")) {
       return Optional.of("the job reads by version ids");
     }
-    // Another store's bucket may have the same name as a bucket of Quarry's.
-    String quarrys = endpointOfSeeds(conf, "fs.s3a.bucket." + fs.getBucket());
-    return conf.getTrimmed(ENDPOINT, "").equals(quarrys)
-        ? Optional.empty()
-        : Optional.of(SEEDS_ENDPOINT + " does not name its endpoint");
+    return reasonForAnotherStore(conf, "fs.s3a.bucket." + fs.getBucket());
+  }
+
+  private static Optional<String> reasonForAnotherStore(Configuration conf, String ofBucket) {
+    if (!isSet(conf, ENDPOINT)) {
+      return Optional.of(ENDPOINT + " is not set");
+    } else if (isSet(conf, SEEDS_ENDPOINT)) {
+      return conf.getTrimmed(ENDPOINT).equals(conf.getTrimmed(SEEDS_ENDPOINT))
+          ? Optional.empty()
+          : Optional.of(SEEDS_ENDPOINT + " does not name its endpoint");
+    } else if (isSet(conf, ofBucket + ".endpoint") && !isSet(conf, ofBucket + ".quarry.seeds")) {
+      return Optional.of("it has its own endpoint, and not its own seeds");
+    }
+    return Optional.empty();
   }
 
   /**
-   * The endpoint whose store the seeds describe, or null if that is unknown. Unless it is named, it
-   * is the one that was set beside them: for the bucket, in the site's files, or by the job.
+   * The job's endpoint, or null if the settings name Quarry's. That an endpoint stands beside the
+   * seeds shows nothing, since engines merge a site's settings with a job's own.
    */
-  private static @Nullable String endpointOfSeeds(Configuration conf, String ofBucket)
-      throws IOException {
+  static @Nullable Endpoint unconfirmedEndpoint(Configuration conf) {
     if (isSet(conf, SEEDS_ENDPOINT)) {
-      return conf.getTrimmed(SEEDS_ENDPOINT);
+      return null;
     }
-    String ownSeeds = ofBucket + ".quarry.seeds";
-    Configuration site = new Configuration();
-    Map<String, String> spark = SparkDefaults.read(System.getenv());
-    if (givesTheSeeds(spark, ownSeeds, isSet(site, ownSeeds))) {
-      hidingOtherEndpoints(spark, ofBucket).forEach(site::set);
-    }
-    String ownEndpoint = ofBucket + ".endpoint";
-    if (isSet(site, ownSeeds) && site.get(ownSeeds).equals(conf.get(ownSeeds))) {
-      return site.getTrimmed(isSet(site, ownEndpoint) ? ownEndpoint : ENDPOINT, "");
-    } else if (isSet(conf, ownEndpoint)) {
-      return isSet(conf, ownSeeds) ? conf.getTrimmed(ENDPOINT) : null;
-    }
-    return (isSet(site, SEEDS) || isSet(site, ownSeeds) ? site : conf).getTrimmed(ENDPOINT, "");
-  }
-
-  /** An endpoint in the file that has the seeds comes before another file's for the bucket. */
-  static Map<String, String> hidingOtherEndpoints(Map<String, String> file, String ofBucket) {
-    Map<String, String> settings = new HashMap<>(file);
-    if (file.containsKey(ENDPOINT)) {
-      settings.putIfAbsent(ofBucket + ".endpoint", "");
-    }
-    return settings;
-  }
-
-  /** Spark's defaults may name another store than the one beside the seeds in Hadoop's files. */
-  static boolean givesTheSeeds(Map<String, String> spark, String ownSeeds, boolean hadoopHasOwn) {
-    return spark.containsKey(ownSeeds) || (spark.containsKey(SEEDS) && !hadoopHasOwn);
+    String endpoint = conf.getTrimmed(ENDPOINT);
+    String scheme = conf.getBoolean("fs.s3a.connection.ssl.enabled", true) ? "https://" : "http://";
+    return new Endpoint(endpoint.contains("://") ? endpoint : scheme + endpoint);
   }
 
   private static boolean hasTemporaryKeys(Configuration conf) throws IOException {

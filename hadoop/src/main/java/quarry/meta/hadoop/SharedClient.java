@@ -42,6 +42,11 @@ final class SharedClient {
     return client.newSession();
   }
 
+  /** Blocks if no node has been reached yet. */
+  String clusterId() {
+    return client.clusterId();
+  }
+
   Snapshots snapshots() {
     return snapshots;
   }

@@ -15,6 +15,9 @@ final class Workers {
   /** Renews and closes snapshots. A close waits for its node, for up to a second. */
   static final ScheduledExecutorService SNAPSHOTS = pool("snapshots", 4);
 
+  /** Asks endpoints again which cluster they lead to. */
+  static final ScheduledExecutorService ENDPOINTS = pool("endpoints", 4);
+
   private Workers() {}
 
   private static ScheduledExecutorService pool(String name, int threads) {

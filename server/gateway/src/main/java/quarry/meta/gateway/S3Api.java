@@ -19,7 +19,7 @@ public final class S3Api {
    * @param hosts the names, {@code *.wildcards} and addresses that the node was given; asked for
    *     each connection, so that a renewed certificate takes effect
    */
-  public record Node(String id, Supplier<List<String>> hosts) {}
+  public record Node(String id, String clusterId, Supplier<List<String>> hosts) {}
 
   private final Node node;
   private final RequestHandler handler;
@@ -42,7 +42,7 @@ public final class S3Api {
     List<String> hosts = node.hosts().get();
     S3FrontEnd frontEnd = ofLoop.get();
     if (frontEnd == null || !frontEnd.hostNames().equals(hosts)) {
-      frontEnd = new S3FrontEnd(node.id(), hosts, credentials, clock);
+      frontEnd = new S3FrontEnd(node.id(), node.clusterId(), hosts, credentials, clock);
       ofLoop.set(frontEnd);
     }
     HttpPipeline.install(pipeline, budget, handler, frontEnd);

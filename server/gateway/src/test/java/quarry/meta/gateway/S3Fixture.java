@@ -31,7 +31,7 @@ abstract class S3Fixture {
   final URI endpoint =
       node.listen(
           new S3Api(
-                  new S3Api.Node("listener-1", hosts::get),
+                  new S3Api.Node("listener-1", "cluster", hosts::get),
                   node,
                   credentials,
                   () -> Instant.now().plus(nodeClockAhead.get()))

@@ -27,7 +27,7 @@ class S3Http2Test {
     EmbeddedChannel channel = new EmbeddedChannel();
     Budget budget = new Budget(BudgetLimits.of(256 << 20, 64));
     new S3Api(
-            new S3Api.Node("n", List::of),
+            new S3Api.Node("n", "cluster", List::of),
             calls::add,
             new TestCredentials(),
             InstantSource.system())

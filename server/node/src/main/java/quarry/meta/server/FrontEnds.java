@@ -218,7 +218,9 @@ final class FrontEnds {
   private S3Api.Node s3Node(Access access) {
     List<String> own = config.ownHosts();
     return new S3Api.Node(
-        config.id(), () -> Stream.concat(own.stream(), access.hosts().stream()).toList());
+        config.id(),
+        config.clusterId(),
+        () -> Stream.concat(own.stream(), access.hosts().stream()).toList());
   }
 
   private static BiConsumer<ChannelPipeline, ConnectionBudget> http(

@@ -66,6 +66,7 @@ class ConnectorFaultTest {
     cluster.awaitReady("listener");
     String endpoint = "https://127.0.0.1:" + (cluster.listenerPort() + 2);
     settings = HadoopFiles.withConnector(HadoopFiles.s3a(endpoint, "no", "key"), cluster.seeds());
+    settings.set("fs.s3a.quarry.endpoint", "${fs.s3a.endpoint}");
     settings.set("fs.s3a.quarry.credentials", cluster.folder("jobs").toString());
     files = HadoopFiles.open(BUCKET, settings);
   }

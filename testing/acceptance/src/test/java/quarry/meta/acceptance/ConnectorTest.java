@@ -10,9 +10,6 @@ import static quarry.meta.acceptance.HadoopFiles.s3Reads;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.Method;
-import java.net.URL;
-import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -340,34 +336,6 @@ class ConnectorTest {
       var page = (S3ListResult) list.invoke(files, S3ListRequest.v2(request.build()), null);
 
       assertThat(page.getS3Objects()).map(S3Object::key).containsExactly(prefix + "part-0");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBucketsSeedsInTheSitesFileDescribeTheSitesEndpoint(
-      boolean jobHasOwnEndpoint, @TempDir java.nio.file.Path dir) throws IOException {
-    mark(true);
-    String own = "fs.s3a.bucket." + bucket;
-    Configuration site = new Configuration(false);
-    site.set("fs.s3a.endpoint", settings.get("fs.s3a.endpoint"));
-    site.set(own + ".quarry.seeds", settings.get("fs.s3a.quarry.seeds"));
-    try (var out = Files.newOutputStream(dir.resolve("core-site.xml"))) {
-      site.writeXml(out);
-    }
-    settings.unset("fs.s3a.quarry.seeds");
-    site.forEach(each -> settings.set(each.getKey(), each.getValue()));
-    if (jobHasOwnEndpoint) {
-      settings.set(own + ".endpoint", cluster.describe().listeners().getLast().s3());
-    }
-    ClassLoader usual = Thread.currentThread().getContextClassLoader();
-    try (var withSite = new URLClassLoader(new URL[] {dir.toUri().toURL()}, usual)) {
-      Thread.currentThread().setContextClassLoader(withSite);
-      try (S3AFileSystem files = HadoopFiles.open(bucket, settings)) {
-        assertThat(usesS3(files)).isEqualTo(jobHasOwnEndpoint);
-      }
-    } finally {
-      Thread.currentThread().setContextClassLoader(usual);
     }
   }
 }

@@ -21,15 +21,26 @@ public final class S3FrontEnd implements FrontEnd {
   private static final Map<String, String> S3_CODES =
       Map.of("Unavailable", "ServiceUnavailable", "BucketAlreadyExists", "BucketAlreadyOwnedByYou");
 
+  /** By these, the Hadoop connector learns whether a job's endpoint leads to its own cluster. */
+  private static final AsciiString WHICH_CLUSTER = AsciiString.cached("x-quarry-which-cluster");
+
+  private static final AsciiString CLUSTER = AsciiString.cached("x-quarry-cluster");
+
   private final String nodeId;
+  private final String clusterId;
   private final List<String> hostNames;
   private final Hosts hosts;
   private final SignatureChecker checker;
   private final CommonHeaders commonHeaders;
 
   public S3FrontEnd(
-      String nodeId, List<String> hostNames, Credentials credentials, InstantSource clock) {
+      String nodeId,
+      String clusterId,
+      List<String> hostNames,
+      Credentials credentials,
+      InstantSource clock) {
     this.nodeId = nodeId;
+    this.clusterId = clusterId;
     this.hostNames = hostNames;
     this.hosts = new Hosts(hostNames);
     this.checker = new SignatureChecker(credentials, clock);
@@ -85,6 +96,9 @@ public final class S3FrontEnd implements FrontEnd {
             ? Response.head(refusal.status(), HttpHeaderValues.APPLICATION_XML, 0)
             : explain(refusal, requestId.toString());
     commonHeaders.addTo(response, requestId);
+    if (exchange.head().headers().contains(WHICH_CLUSTER)) {
+      response.add(CLUSTER, PercentCoding.encodePath(clusterId));
+    }
     return response;
   }
 
