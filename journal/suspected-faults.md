@@ -139,7 +139,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kL12 | The proxy gives 404 for an unrecorded object in a bucket that is marked complete | assumption | [Its entry](bugs/proxy-answers-for-incomplete-bucket.md) |
 | kW13, kJ26, engines | A HEAD through the proxy lacks the store's headers or class, so a rename erases them | fixed | [Its entry](bugs/rename-erases-unknown-headers.md), `ProxiedAnswersTest`. Listings [still say `STANDARD`](bugs/proxy-differs-from-the-store.md) for an unrecorded class |
 | engines | HeadBucket through the proxy always says `us-east-1` | fixed | [Its entry](bugs/proxy-differs-from-the-store.md) |
-| engines | A job for another store is answered from Quarry's bucket | narrowed | [Its entry](bugs/connector-answers-for-another-store.md) |
+| engines | A job for another store is answered from Quarry's bucket | fixed | [Its entry](bugs/connector-answers-for-another-store.md) |
 | engines | The connector gives stale or torn answers in a partition | refuted | None of 8,528 calls over 23 partitions did. No bug was planted to test that checker |
 | kJ13 | A Parquet commit misses a folder while the listeners are paused | refuted | By [a reading of the store's log](engines-under-faults.md), SeaweedFS itself listed the emptied folder |
 | kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | [Leads](leads.md#clients-and-connectors) |
@@ -171,7 +171,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | security | A flood of `/healthz` fails `/readyz` | fixed | [Its entry](bugs/flood-of-probes-fails-readiness.md) |
 | security | One tenant's refused batch holds up a node's HTTP writes | fixed | [Its entry](bugs/refused-call-stops-other-writes.md) |
 | security | A revoked token keeps its connections, or counts anew in each spelling | fixed | [Its entry](bugs/one-token-takes-every-connection.md) |
-| security | Unread pages take all of the proxy's connections for listings | open | [Its entry](bugs/tenants-share-pools-and-queues.md) |
+| security | Unread pages take all of the proxy's connections for listings | narrowed | [Its entry](bugs/tenants-share-pools-and-queues.md) |
 | security | `ledgerview status` prints the password of a malformed address | fixed | [Its entry](bugs/malformed-address-shows-its-password.md) |
 | security | Log files follow the umask | open | Seen on 0.4.0. The launcher sets no umask |
 | security | A second restore from read-only folders forgets revocations | not tried | Only reasoned |

@@ -1,9 +1,9 @@
 # The connector answers for another store's bucket
 
 - **Kind:** wrong answer
-- **State:** narrowed; seeds that are in no local file need the new setting
+- **State:** fixed
 - **Found by:** independent model-run testing of analytics jobs
-- **Cases:** `engines/other-stores-bucket-is-listed-from-quarry`, `leads/job-for-another-store-is-answered-from-quarry`
+- **Cases:** `engines/other-stores-bucket-is-listed-from-quarry`, `leads/job-for-another-store-is-answered-from-quarry`, testing/cases/proxy/sparks-seeds-answer-for-a-jobs-endpoint
 
 ## How it showed
 
@@ -15,28 +15,36 @@ Nothing tied the seeds to an endpoint. The connector only compared the endpoint 
 
 ## Fix
 
-`fs.s3a.quarry.endpoint` names the endpoint of the seeds. Its default is the endpoint that was set beside them.
+The invariant: the connector answers only for an endpoint that `fs.s3a.quarry.endpoint` names, or at which a node of the same cluster has answered.
 
-Requiring it was rejected: every job of 0.4.0 would have fallen back to S3A, and silently lost its listings of one moment.
-Spark merges `spark-defaults.conf` with a job's own endpoint, so the connector reads that file too (`SparkDefaultsTest`).
+Without that setting, a file system's first call sends an unsigned HEAD with `x-quarry-which-cluster` to the job's endpoint. The proxy gives it to a listener, whose refusal has the cluster's id.
+Any other answer leaves the bucket to S3A, and the connector asks again with each check of the mark. If the endpoint cannot say and the cluster is down, the call fails as in any outage.
+A job with no endpoint uses plain S3A.
+
+| Rejected | Why |
+|---|---|
+| Require the setting | Every job of 0.4.0 would lose its listings of one moment |
+| Compare a sample of keys with the store | The usual other store holds a copy |
+| Trust `server: quarry-meta` | The other store may have a cluster of its own |
+| Compare a continuation token, which is tied to its cluster | It needs two keys in the bucket, and a call into each AWS SDK |
+
+## What failed first
+
+The first fix took the endpoint that was set beside the seeds, in `core-site.xml` or `spark-defaults.conf`. Independent model-run testing broke it four times:
+
+- A job set a bucket's endpoint over the site's seeds for it (testing/cases/proxy/jobs-bucket-endpoint-is-listed-from-quarry).
+- Spark's endpoint was paired with Hadoop's seeds (testing/cases/proxy/sparks-endpoint-is-listed-from-quarry), and then [the reverse](connector-pairs-settings-of-two-files.md).
+- An executor has only the merged settings, and no file.
+
+Where a setting stands is a guess at what was meant, so the connector no longer reads those files.
 
 ## Cost
 
-One more setting.
+One more request for each file system whose endpoint is not named. A job that goes straight to Quarry, or through a proxy or listeners of 0.4.0, uses plain S3A until the setting names its endpoint.
+So does one that starts while no listener is ready, until one is. The request does not use `fs.s3a.proxy.host`. Anyone who can reach the proxy can learn the cluster's id.
 
 ## Tests
 
-`ConnectorTest.someJobsStayOnPlainS3a` and `aBucketWithItsOwnEndpointNeedsItsOwnSeeds`. `aBucketsSeedsInTheSitesFileDescribeTheSitesEndpoint` covers `core-site.xml`.
-
-## What the first fix missed
-
-Independent model-run testing of it found another way (jobs-bucket-endpoint-is-listed-from-quarry). `core-site.xml` had a bucket's seeds, and a job set that bucket's endpoint to another store.
-`Settings` took the job's endpoint without asking where the seeds were set. It now looks at the site's files first.
-
-Reading Spark's file opened one more, which independent model-run testing found (testing/cases/proxy/sparks-endpoint-is-listed-from-quarry). Another store's endpoint in that file was paired with the seeds in `core-site.xml`.
-The file now counts only if the seeds come from it (`SparkDefaultsTest.theEndpointComesFromTheFileWhoseSeedsCount`).
-
-## What remains
-
-Seeds may reach a process only in the job's merged settings, as on an executor without Spark's file. Nothing then says which endpoint they were set beside. testing/cases/proxy/sparks-seeds-answer-for-a-jobs-endpoint shows it.
-Comparing a sample of keys with the store was rejected, since the usual other store holds a copy.
+`ConnectorEndpointTest` tries 16 layouts of the settings against the same cluster, another cluster and a plain store, and checks whose object the job sees.
+It replaces `SparkDefaultsTest`, which checked only helper methods and passed without its fix, and `ConnectorTest`'s test of `core-site.xml`, whose other store was a listener of the same cluster.
+`ProxiedListingsTest.theConnectorCanLearnWhichClusterListsHere` and `SparkTest` cover the proxy.

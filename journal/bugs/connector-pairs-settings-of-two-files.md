@@ -12,12 +12,12 @@ A job read from the other store, which had three files, and listed Quarry's one 
 
 ## Cause
 
-`Settings.endpointOfSeeds` lays Spark's file over Hadoop's, and then prefers the bucket's endpoint, whichever file it came from. [The opposite pairing](connector-answers-for-another-store.md) is fixed.
+The connector laid Spark's file over Hadoop's, and then preferred the bucket's endpoint, whichever file it came from.
 
 ## Fix
 
-An endpoint in the file that has the seeds hides those of the other file (`Settings.hidingOtherEndpoints`).
+The connector reads neither file, and [asks the endpoint](connector-answers-for-another-store.md).
 
 ## Test and cost
 
-`SparkDefaultsTest`. Such a job uses plain S3A.
+`ConnectorEndpointTest`. Such a job uses plain S3A.

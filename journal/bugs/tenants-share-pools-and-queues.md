@@ -7,11 +7,11 @@
 
 ## How it showed
 
-These come from reading, and were not run.
+The first two come from reading, and were not run.
 
 - A credential with many connections gets many shares of a pool of memory.
 - A flood of discovery or status requests can fill the queue that administrative requests use.
-- Through the proxy, 64 unread pages for each listener delay other tenants' listings.
+- Through the proxy, 64 unread pages for each listener delay other tenants' listings. Beside 220 of them, another tenant's listing got 503 after 10 s.
 
 ## Cause
 
@@ -21,15 +21,21 @@ A pool is shared out by connection. Neither `ControlRequests`' queue nor the pro
 
 - A pool counts what each credential has drawn. One that holds over a sixteenth can fill the pool only to 14/16, so another sixteenth is left for the others. Its small requests still rank above its large ones.
 - A credential gets no more places in `ControlRequests`' queue than it leaves free.
+- The proxy counts each access key's pages in flight. No page waits for a place while its key has under 64. Beyond that, or once all 128 places for first pages are taken, Quarry answers first pages.
+  Quarry cannot give a page with a listener's token, so a key's further ones have a queue of their own.
+
+Refusing those with `SlowDown` would fail a large job that does nothing wrong. A shorter timeout would not stop a job that asks again.
 
 ## Tests
 
-`CredentialShareTest` and `PlacesTest`.
+`CredentialShareTest`, `PlacesTest` and `ProxiedListingsTest`.
 
 ## Cost
 
-A cluster whose callers share one credential can use a sixteenth less of each pool.
+A cluster whose callers share one credential can use a sixteenth less of each pool. Quarry serves the bursts of listings that the proxy used to queue. A proxy may open 512 connections for listings to a listener, where it opened 64.
 
 ## What remains
 
-Long replies wait for room in the order of their connections, so a credential with many can make another's listing wait, or be refused after 2 s. The proxy's places for listings are not shared out by credential.
+Long replies wait for room in the order of their connections, so a credential with many can make another's listing wait, or be refused after 2 s.
+
+The proxy knows keys, and not tenants. Eight keys for each listener can still hold up later pages, and two keys that are both beyond their shares wait in one queue. Its 9,000 connections from jobs are not shared out.

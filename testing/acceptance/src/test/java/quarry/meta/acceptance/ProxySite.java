@@ -54,6 +54,7 @@ final class ProxySite implements AutoCloseable {
     Cli.PLAIN.ok("init", folder(""), "--voters", address(0), "--host", hosts);
     Cli.PLAIN.ok(
         "credentials", "add", folder(""), "tenant", "--role=write", "--bucket=" + BUCKET + "*");
+    Cli.PLAIN.ok("credentials", "add", folder(""), "other", "--role=read", "--bucket=" + BUCKET);
   }
 
   void start() throws IOException {
@@ -91,6 +92,8 @@ final class ProxySite implements AutoCloseable {
     List<String> lines =
         List.of(
             String.join(" ", "tenant", ACCESS_KEY, SECRET, "whole"),
+            String.join(" ", "tenant", ACCESS_KEY + "B", SECRET, "whole"),
+            String.join(" ", "other", ACCESS_KEY + "C", SECRET, "whole"),
             String.join(" ", "tenant", LIMITED_KEY, SECRET, "limited"));
     Path keys = Files.write(dir.resolve("keys"), lines);
     Cli.PLAIN.ok("credentials", "adopt", folder(""), keys);
@@ -115,7 +118,10 @@ final class ProxySite implements AutoCloseable {
         {"identities": [{"name": "tenant", "actions": ["Admin"],
                          "credentials": [{"accessKey": "%s", "secretKey": "%s"}]},
                         {"name": "limited", "actions": ["Read:lake/table/*"],
-                         "credentials": [{"accessKey": "%s", "secretKey": "%2$s"}]}]}
+                         "credentials": [{"accessKey": "%s", "secretKey": "%2$s"}]},
+                        {"name": "readers", "actions": ["Read", "List"],
+                         "credentials": [{"accessKey": "%1$sB", "secretKey": "%2$s"},
+                                         {"accessKey": "%1$sC", "secretKey": "%2$s"}]}]}
         """
             .formatted(ACCESS_KEY, SECRET, LIMITED_KEY));
     spawn(
@@ -185,6 +191,11 @@ final class ProxySite implements AutoCloseable {
     return script("proxy_answers.py", arguments);
   }
 
+  /** Likewise for proxy_listings.py. */
+  String listings(Object... arguments) throws IOException {
+    return script("proxy_listings.py", arguments);
+  }
+
   private String script(String name, Object... arguments) throws IOException {
     return run(pythonCommand(name, arguments).stream());
   }
@@ -243,6 +254,10 @@ final class ProxySite implements AutoCloseable {
     return Files.readString(out);
   }
 
+  String clusterId() throws IOException {
+    return new Authority(folder("")).clusterId();
+  }
+
   long pid(String name) {
     return Objects.requireNonNull(processes.get(name)).pid();
   }
@@ -296,7 +311,7 @@ final class ProxySite implements AutoCloseable {
   @Override
   public void close() throws IOException {
     processes.values().forEach(process -> process.destroyForcibly().onExit().join());
-    String mark = StorageOptions.markName(new Authority(folder("")).clusterId(), "voter-1");
+    String mark = StorageOptions.markName(clusterId(), "voter-1");
     Files.deleteIfExists(StorageOptions.defaultMarkFolder().resolve(mark));
   }
 }

@@ -1,0 +1,100 @@
+package quarry.meta.acceptance;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A listing through the proxy is the store's own, whatever other tenants do. */
+@Tag("slow")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ProxiedListingsTest {
+  private ProxySite site;
+
+  @BeforeAll
+  void start(@TempDir Path dir) throws IOException {
+    site = new ProxySite(dir);
+    site.start();
+    site.admin("mb", ProxySite.BUCKET, "--timeout", 120);
+    site.python("await_store");
+    String row = "long/%04d" + "x".repeat(1000) + ",1,e\n";
+    String rows = IntStream.range(0, 1001).mapToObj(row::formatted).collect(joining());
+    Path file = Files.writeString(dir.resolve("long.csv"), "key,size,etag\n" + rows);
+    site.admin("import", file, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
+    site.admin("update-bucket", ProxySite.BUCKET, "--complete");
+  }
+
+  @BeforeEach
+  void restartProxy() throws IOException {
+    site.startProxy(1, UnaryOperator.identity());
+    site.python("await_listeners", ProxySite.BUCKET);
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    site.close();
+  }
+
+  @Test
+  void theConnectorCanLearnWhichClusterListsHere() throws IOException {
+    assertThat(site.listings("which_cluster")).isEqualTo(site.clusterId() + "\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "later"})
+  void oneKeysUnreadPagesLeaveListenersToOtherKeys(String pages) throws IOException {
+    assertThat(site.listings("beside_unread_pages", pages))
+        .isEqualTo(
+            """
+            another key: listener listener
+            the same key, once it has hung up: listener listener
+            """);
+  }
+
+  @Test
+  void aKeysLaterPagesBeyondItsShareAreServed() throws IOException {
+    assertThat(site.listings("beyond_the_share")).isEqualTo("first: store, later: listener\n");
+  }
+
+  @Test
+  void theStoreAnswersOnceSeveralKeysHoldEveryPlace() throws IOException {
+    assertThat(site.listings("with_no_place_left")).isEqualTo("first: store, later: listener\n");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/proxy-differs-from-the-store.md")
+  void aClassThatNobodyRecordedIsListedAsTheStoreHasIt() throws IOException {
+    site.admin("put", ProxySite.BUCKET + "/cold", "--size=1", "--etag=e");
+
+    assertThat(site.listings("class_of_a_cold_object")).isEqualTo("STANDARD_IA\n");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/proxy-differs-from-the-store.md")
+  void pagingByStartAfterGivesEachKeyOnceThoughTheStoreHasAnotherOrder() throws IOException {
+    site.admin("put", ProxySite.BUCKET + "/order/a/x", "--size=1", "--etag=e");
+    site.admin("put", ProxySite.BUCKET + "/order/a-b", "--size=1", "--etag=e");
+
+    assertThat(site.listings("page_by_start_after")).isEqualTo("order/a-b order/a/x\n");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/proxy-gives-token-to-other-side.md")
+  void theStoresTokenReachesItThoughItLooksLikeAListeners() throws IOException {
+    assertThat(site.listings("page_after_a_lookalike")).isEqualTo("B\n");
+  }
+}
