@@ -13,11 +13,11 @@ class Machine(Process):
         super().__init__(site.rig, f"{site.name}-{name}", [PRODUCT, *words], site.rig.clock_env())
         site.copies.append((self.credential, self.etc))
 
-    def http(self, method, path, body=None, token=None, timeout=10):
+    def http(self, method, path, body=None, token=None, timeout=10, headers={}):
         link = http.client.HTTPSConnection("127.0.0.1", self.port + 1, timeout=timeout, context=ssl._create_unverified_context())
         try:
             link.request(method, path, body and json.dumps(body),
-                         {"Content-Type": "application/json", "Authorization": "Bearer " + (token or self.site.token("admin"))})
+                         {"Content-Type": "application/json", "Authorization": "Bearer " + (token or self.site.token("admin"))} | headers)
             reply = link.getresponse()
             return reply.status, json.loads(reply.read())
         except (OSError, ValueError, http.client.HTTPException) as e:
