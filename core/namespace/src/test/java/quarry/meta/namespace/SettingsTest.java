@@ -89,6 +89,36 @@ class SettingsTest {
   }
 
   @Test
+  void anOverlapEndsByTheVotersClocksThoughNobodyLogsItsEnd() {
+    long end = node.wallMillis + 60_000;
+    node.edit(
+        now ->
+            now.with(Settings.SECRET + "old", utf8(Long.toString(end)))
+                .with(Settings.SECRET + "new", utf8(Long.toString(Long.MAX_VALUE))));
+    node.wallMillis = end - 1;
+    assertThat(putWith("old")).isEqualTo(ErrorCode.OK);
+
+    node.wallMillis = end;
+    assertThat(putWith("old")).isEqualTo(ErrorCode.ACCESS_DENIED);
+    assertThat(putWith("new")).isEqualTo(ErrorCode.OK);
+
+    node.clocksAgree = false;
+    assertThat(putWith("old")).as("by one clock").isEqualTo(ErrorCode.OK);
+    node.clocksAgree = true;
+    node.wallMillis = end - 1000;
+    assertThat(putWith("old")).as("by a log time that is ahead").isEqualTo(ErrorCode.OK);
+  }
+
+  private ErrorCode putWith(String secret) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    Request put =
+        Requests.request(Requests.put("k", secret)).toBuilder().setCallerSecret(secret).build();
+    node.pipeline.submit(WriteOps.prepare(put, reply::complete));
+    node.settle();
+    return reply.join().getError();
+  }
+
+  @Test
   void noWriteOfAnAdoptedKeyIsDecidedAfterItsSetHasEnded() {
     List<ErrorCode> outcomes = new ArrayList<>();
     node.pipeline.submit(

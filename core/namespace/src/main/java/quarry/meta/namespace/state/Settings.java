@@ -93,6 +93,12 @@ public final class Settings {
     return end == null ? !under(SECRET).isEmpty() : end.toStringUtf8().equals(RETIRED);
   }
 
+  /** When a root secret stops being accepted, in milliseconds since 1970. */
+  public long endOfSecret(String fingerprint) {
+    ByteString end = values.get(SECRET + fingerprint);
+    return end == null ? Long.MAX_VALUE : Long.parseLong(end.toStringUtf8());
+  }
+
   public Settings with(String name, ByteString value) {
     return apply(List.of(new PayloadExtension.Setting(name, value)));
   }

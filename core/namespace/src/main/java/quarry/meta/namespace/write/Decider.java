@@ -162,7 +162,16 @@ final class Decider {
     String keyId = request.getCallerKeyId();
     String secret = request.getCallerSecret();
     return (!keyId.isEmpty() && settings.decided().get(Settings.REVOKED + keyId) != null)
-        || (!secret.isEmpty() && settings.decided().isRetired(secret));
+        || (!secret.isEmpty() && hasEnded(secret));
+  }
+
+  /** An overlap ends on time, though its end is logged only once its start has been applied. */
+  private boolean hasEnded(String secret) {
+    long end = settings.decided().endOfSecret(secret);
+    return settings.decided().isRetired(secret)
+        || (end != Long.MAX_VALUE
+            && drafts.open().timeMs() >= end
+            && host.majorityMillis().orElse(0) >= end);
   }
 
   private @Nullable LoggedOutcome screen(Request request) {
