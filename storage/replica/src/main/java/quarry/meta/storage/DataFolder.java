@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import quarry.meta.files.FolderLock;
 import quarry.meta.files.Presence;
 import quarry.meta.listenerstore.io.HeldFolder;
@@ -25,6 +26,11 @@ final class DataFolder implements AutoCloseable {
   static final String IDENTITY = "identity";
   private static final String UNFINISHED = "quarry-meta.unfinished";
   private static final List<String> PARTS = List.of(VOTER, LOG, STATE, IDENTITY);
+
+  private static final int OTHERS_RIGHTS = 0b111;
+
+  /** Marks a folder that all users share, such as {@code /tmp}. */
+  private static final int STICKY = 1 << 9;
 
   /** The identity's version keeps out a release that could misread any part of the folder. */
   static final StoredFile<Identity> FORMAT = formatAt(FormatLevel.NEWEST);
@@ -53,6 +59,7 @@ final class DataFolder implements AutoCloseable {
             .setVoter(options.voter())
             .build();
     refuseForeignParts(root);
+    closeToOtherUsers(root);
     this.lock =
         FolderLock.tryLock(root.resolve(LOCK))
             .orElseThrow(
@@ -85,6 +92,22 @@ final class DataFolder implements AutoCloseable {
             "%s holds '%s', but is not a quarry-meta data folder. Use a new or empty folder"
                 .formatted(root, part));
       }
+    }
+  }
+
+  /**
+   * The umask decides the modes of the files, RocksDB's included, and those hold every tenant's
+   * keys. The group's rights stay, since a pod reaches its volume through them.
+   */
+  private static void closeToOtherUsers(Path root) {
+    try {
+      int mode = (int) Files.getAttribute(root, "unix:mode");
+      if ((mode & OTHERS_RIGHTS) != 0 && (mode & STICKY) == 0) {
+        Files.setAttribute(root, "unix:mode", mode & ~OTHERS_RIGHTS);
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(DataFolder.class)
+          .info("Cannot close {} to other users: {}", root, e.toString());
     }
   }
 

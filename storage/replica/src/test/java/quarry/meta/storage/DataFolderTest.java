@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.VoterState;
@@ -34,6 +35,17 @@ class DataFolderTest {
     try (TestReplica voter = TestReplica.create(data, 100)) {
       Logs.fill(voter.storage.log(), 60);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"755, 750", "2775, 2770", "700, 700", "1777, 1777"})
+  void aNodeClosesItsFolderToOtherUsersUnlessAllShareIt(String before, String after)
+      throws IOException {
+    Files.setAttribute(data, "unix:mode", Integer.parseInt(before, 8));
+
+    new TestReplica(data, true).close();
+
+    assertThat(Integer.toOctalString((int) Files.getAttribute(data, "unix:mode"))).endsWith(after);
   }
 
   @ParameterizedTest
