@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.check.HandGate;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
@@ -81,6 +82,26 @@ class ClientConnectionTest {
     answer(Replies.ok(1));
 
     assertThat(socket.reading).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/processor-shared-by-connection.md",
+      withExceptions = AssertionError.class)
+  void noConnectionOfACredentialIsReadWhileManyOfItsReadsAwaitItsTurn() throws IOException {
+    route =
+        new LoopTurns(socket, new LoadShedder(() -> false, new RequestCounters()), atWorkers::add);
+    HandSocket second = new HandSocket();
+    ConnectionBudget ofSecond = budget.open("caller", second);
+    assertThat(held.admitClient("hog") && ofSecond.admitClient("hog")).isTrue();
+    ClientConnection other = new ClientConnection(socket, second, ofSecond, route::accept);
+    while (socket.reading) {
+      send(LIST);
+    }
+
+    other.onInput(Unpooled.EMPTY_BUFFER);
+
+    assertThat(second.reading).isFalse();
   }
 
   @Test

@@ -64,7 +64,8 @@ public final class ConnectionBudget {
     this.requests = new Account(node.requests, this::credential);
     this.replies = new Account(node.replies, this::credential);
     this.anonymous = new Account(node.anonymous, () -> "");
-    this.reservations = new Reservations(node.replies, replies, () -> host.execute(this::grant));
+    this.reservations =
+        new Reservations(node.replies, replies, this::credential, () -> host.execute(this::grant));
   }
 
   /** As the next, for a connection that is closed when its credential is revoked. */

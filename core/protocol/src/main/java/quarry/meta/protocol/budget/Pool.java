@@ -1,7 +1,6 @@
 package quarry.meta.protocol.budget;
 
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -28,8 +27,11 @@ final class Pool {
 
   private final long capacity;
 
-  /** Who waits for how many bytes, the longest wait first. */
-  private final Map<Runnable, Long> line = new LinkedHashMap<>();
+  /**
+   * Who waits for how many bytes. Credentials are in the order of their turns, and each has its
+   * longest wait first. None is empty.
+   */
+  private final Map<String, Map<Runnable, Long>> line = new LinkedHashMap<>();
 
   /** What the connections of each credential have drawn. None is zero. */
   private final Map<String, Long> byCredential = new HashMap<>();
@@ -78,18 +80,27 @@ final class Pool {
    * Takes bytes in turn with others who wait. If this returns false the waiter is in line, until it
    * succeeds or leaves, and is run whenever it should ask again.
    */
-  synchronized boolean takeInTurn(long bytes, Runnable waiter) {
-    boolean isTurn = line.isEmpty() || line.keySet().iterator().next().equals(waiter);
+  synchronized boolean takeInTurn(long bytes, String credential, Runnable waiter) {
+    boolean isTurn = line.isEmpty() || first().getKey().equals(waiter);
     if (isTurn && take(bytes, Priority.LARGE)) {
-      leaveLine(waiter);
+      Map<Runnable, Long> own = line.remove(credential);
+      if (own != null) {
+        // Its other connections go behind every other credential.
+        line.put(credential, own);
+        leaveLine(credential, waiter);
+      }
       return true;
     }
-    line.put(waiter, bytes);
+    line.computeIfAbsent(credential, absent -> new LinkedHashMap<>()).put(waiter, bytes);
     return false;
   }
 
-  synchronized void leaveLine(Runnable waiter) {
-    if (line.remove(waiter) != null) {
+  synchronized void leaveLine(String credential, Runnable waiter) {
+    Map<Runnable, Long> own = line.get(credential);
+    if (own != null && own.remove(waiter) != null) {
+      if (own.isEmpty()) {
+        line.remove(credential);
+      }
       wakeFirst();
     }
   }
@@ -111,10 +122,13 @@ final class Pool {
     return line.isEmpty() ? denials : ++denials;
   }
 
+  private Map.Entry<Runnable, Long> first() {
+    return line.values().iterator().next().entrySet().iterator().next();
+  }
+
   private void wakeFirst() {
-    Iterator<Map.Entry<Runnable, Long>> waiters = line.entrySet().iterator();
-    if (waiters.hasNext()) {
-      Map.Entry<Runnable, Long> first = waiters.next();
+    if (!line.isEmpty()) {
+      Map.Entry<Runnable, Long> first = first();
       if (used + first.getValue() <= ceiling(Priority.LARGE)) {
         first.getKey().run();
       }

@@ -1,16 +1,19 @@
 package quarry.meta.protocol.budget;
 
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 
 /**
  * One connection's reads that wait for room for their replies. A connection stands in the pool's
- * line once, for its oldest read, so connections take turns however many reads each has.
+ * line once, for its oldest read, so a credential's connections share its turns however many reads
+ * each has.
  */
 final class Reservations {
   private record Claim(long bytes, Runnable onGranted, Runnable onRefused) {}
 
   private final Pool pool;
   private final Account unsent;
+  private final Supplier<String> credential;
   private final Runnable wake;
   private final ArrayDeque<Claim> waiting = new ArrayDeque<>(0);
   private long reserved;
@@ -18,8 +21,12 @@ final class Reservations {
   private boolean inLine;
   private boolean granting;
 
+  /** Whose name it stands in line under. An HTTP connection may change its credential. */
+  private String inLineFor = "";
+
   /** {@code wake} is run, on any thread, when {@link #grant} should be called. */
-  Reservations(Pool pool, Account unsent, Runnable wake) {
+  Reservations(Pool pool, Account unsent, Supplier<String> credential, Runnable wake) {
+    this.credential = credential;
     this.pool = pool;
     this.unsent = unsent;
     this.wake = wake;
@@ -88,7 +95,10 @@ final class Reservations {
       leaveLine();
       return false;
     }
-    inLine = !pool.takeInTurn(bytes, wake);
+    if (!inLine) {
+      inLineFor = credential.get();
+    }
+    inLine = !pool.takeInTurn(bytes, inLineFor, wake);
     if (!inLine) {
       reserved += bytes;
       ticksInLine = 0;
@@ -98,7 +108,7 @@ final class Reservations {
 
   private void leaveLine() {
     if (inLine) {
-      pool.leaveLine(wake);
+      pool.leaveLine(inLineFor, wake);
     }
     inLine = false;
     ticksInLine = 0;
