@@ -92,6 +92,11 @@ class Rehearsal:
         for pod, own in zip(self.voters, keys):
             assert pod.files().intersection(keys) == {own}, f"{pod.name} has the wrong keys"
 
+    def expected_to_fail_a_voters_machine_fetches_only_its_own_key(self):
+        volumes = self.voters[0].set["template"]["spec"]["volumes"]
+        secrets = {volume["secret"]["secretName"] for volume in volumes if "secret" in volume}
+        assert len(secrets) > 1, "it passes now, so close journal/bugs/voters-pods-share-their-keys.md"
+
     def only_an_eviction_replaces_a_voter(self):
         assert self.voters[0].set.get("updateStrategy") == {"type": "OnDelete"}
 
@@ -201,6 +206,7 @@ def main():
     rehearsal = Rehearsal()
     steps = [rehearsal.empty_pods_wait_for_bootstrap,
              rehearsal.a_voter_holds_no_other_voters_key,
+             rehearsal.expected_to_fail_a_voters_machine_fetches_only_its_own_key,
              rehearsal.only_an_eviction_replaces_a_voter,
              rehearsal.a_rolling_restart_fails_no_call,
              rehearsal.data_and_revocations_outlast_the_loss_of_every_pod,
