@@ -92,6 +92,11 @@ final class FolderTrust implements NodeTrust {
   }
 
   @Override
+  public String clusterId() {
+    return clusterId;
+  }
+
+  @Override
   public Set<String> revoked() {
     return revoked;
   }

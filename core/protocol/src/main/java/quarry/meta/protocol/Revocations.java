@@ -36,6 +36,11 @@ public record Revocations(Set<String> keyIds, String text) {
    */
   private static final String CLUSTER = "cluster:";
 
+  /**
+   * Begins the id by which the authority says that a root secret is its own. It revokes nothing.
+   */
+  private static final String SECRET = "secret:";
+
   private static final String HEADER = "quarry-meta revocations 1\n";
 
   public boolean includes(Revocations other) {
@@ -47,9 +52,14 @@ public record Revocations(Set<String> keyIds, String text) {
     return CLUSTER + clusterId;
   }
 
+  /** Returns the id that ties a root secret to the list's cluster. */
+  public static String idOfSecret(String fingerprint) {
+    return SECRET + fingerprint;
+  }
+
   /** How many credentials and sets of adopted keys it revokes. */
   public long revokedCount() {
-    return keyIds.stream().filter(id -> !id.startsWith(CLUSTER)).count();
+    return keyIds.stream().filter(id -> !id.startsWith(CLUSTER) && !id.startsWith(SECRET)).count();
   }
 
   /** Returns this list, unless it names another cluster. An empty or older list names none. */

@@ -236,7 +236,7 @@ public final class Node {
       try {
         UpgradePath.check(config, access);
         host = new ReplicaHost(config, watermarkFolder, access, vouching, openParts);
-        access.keepIn(Path.of(config.dataDir()));
+        access.keepIn(Path.of(config.dataDir()), watermarkFolder);
       } catch (UnusableFolderException e) {
         throw e;
       } catch (IOException | StoreException e) {

@@ -80,6 +80,11 @@ public final class AccessKeys {
     return roots.getFirst().fingerprint();
   }
 
+  /** False if the newest secret was made by hand, or before release 0.3.0. */
+  boolean namesItsCluster() {
+    return roots.getFirst().namesItsCluster();
+  }
+
   /** Returns the fingerprint that an access key names; empty if it names none. */
   public static String fingerprintIn(String accessKey) {
     Matcher parts = ACCESS_KEY.matcher(accessKey);

@@ -72,6 +72,7 @@ public final class Authority {
         folder, Revocations.FILE, Revocations.sign(Set.of(), key.getPrivate()).text());
     // Copied over the folder of an earlier cluster's node, this replaces that cluster's keys.
     PrivateFiles.write(folder, AdoptedKeys.FILE, AdoptedKeys.none().text(clusterId));
+    new LeakedSecrets(folder).inherit();
     return new Authority(root);
   }
 
@@ -152,6 +153,7 @@ public final class Authority {
    */
   private void clearFolder(Holder holder) throws IOException {
     Path folder = root.resolve(holder.name());
+    new LeakedSecrets(own.path()).noteHeldIn(folder, clusterId);
     if (holder.role().isNode()) {
       Files.deleteIfExists(folder.resolve(KEYS_FILE));
     } else if (Presence.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
@@ -245,9 +247,22 @@ public final class Authority {
     Set<String> keyIds = new HashSet<>(revocations().keyIds());
     keyIds.addAll(more);
     keyIds.add(Revocations.idOfCluster(clusterId));
+    unmarkedSecret().map(Revocations::idOfSecret).ifPresent(keyIds::add);
     Revocations list = Revocations.sign(keyIds, Signer.of(own).key());
     PrivateFiles.write(own.path(), Revocations.FILE, list.text());
     return list;
+  }
+
+  /** The fingerprint of this folder's root secret, if that does not name its cluster itself. */
+  private Optional<String> unmarkedSecret() {
+    try {
+      return Optional.of(AccessKeys.read(own, clusterId))
+          .filter(keys -> !keys.namesItsCluster())
+          .map(AccessKeys::newestFingerprint);
+    } catch (IOException | IllegalArgumentException unusable) {
+      // It must not hold up a revocation, and the next 'add' reports it.
+      return Optional.empty();
+    }
   }
 
   /** Puts a list that the cluster has confirmed in each node's folder, where it takes effect. */

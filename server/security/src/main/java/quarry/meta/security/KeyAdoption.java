@@ -29,6 +29,7 @@ public final class KeyAdoption {
         .forEach(credential -> holders.put(credential.holder().name(), credential.holder()));
     Set<String> revoked = authority.revocations().keyIds();
     AdoptedKeys last = AdoptedKeys.read(own, authority.clusterId());
+    leakedSecrets.inherit();
     Set<String> leaked = leakedSecrets.update(last, revoked);
     AdoptedKeys.Listed keys =
         AdoptedKeys.parse(AdoptedKeys.idAfter(revoked), list, holders, leaked);
@@ -49,6 +50,11 @@ public final class KeyAdoption {
 
   /** As {@link Authority#revoke}, for all the keys adopted so far. Later ones are not affected. */
   public Revocations revokeAdoptedKeys() throws IOException {
+    for (Authority.Issued each : authority.issued()) {
+      if (each.holder().role().isNode()) {
+        leakedSecrets.noteHeldIn(authority.folderOf(each.holder()), authority.clusterId());
+      }
+    }
     AdoptedKeys last = AdoptedKeys.read(own, authority.clusterId());
     Revocations list = authority.revokeIds(List.of(last.id()));
     leakedSecrets.update(last, list.keyIds());

@@ -13,6 +13,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.protocol.Revocations;
@@ -156,11 +157,27 @@ public final class NodeSecurity {
     return accessKeys;
   }
 
-  /** Takes up a root secret that has been replaced on disk, and returns whether there was one. */
-  public boolean reloadAccessKeys() throws IOException {
+  /** Whether the newest secret names this cluster, or the authority has signed for it. */
+  public boolean isOwn(AccessKeys keys) {
+    return keys.namesItsCluster()
+        || revocations.keyIds().contains(Revocations.idOfSecret(keys.newestFingerprint()));
+  }
+
+  /**
+   * Takes up a root secret that has been replaced on disk, and returns whether there was one.
+   *
+   * @param isLogged whether the cluster's log names a fingerprint
+   */
+  public boolean reloadAccessKeys(Predicate<String> isLogged) throws IOException {
     AccessKeys found = AccessKeys.read(folder, self.clusterId());
     boolean changed = !found.fingerprints().equals(accessKeys.fingerprints());
     if (changed) {
+      if (!isOwn(found) && !isLogged.test(found.newestFingerprint())) {
+        throw new IOException(
+            folder.path().resolve(AccessKeys.FILE)
+                + " may be another cluster's. If you made it by hand, write it into the authority's"
+                + " folder too, and then revoke the clients");
+      }
       accessKeys = found;
     }
     return changed;
@@ -215,6 +232,11 @@ public final class NodeSecurity {
       revocations = offered;
     }
     return news;
+  }
+
+  /** Whether this is the folder to which {@link #saveRevocations} writes. */
+  public boolean isIn(Path path) {
+    return path.toAbsolutePath().normalize().equals(folder.path().toAbsolutePath().normalize());
   }
 
   /** Stores the list for the next start. Blocks; call it from one thread at a time. */

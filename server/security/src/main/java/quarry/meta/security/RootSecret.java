@@ -40,7 +40,11 @@ final class RootSecret {
 
   /** One that was made by hand, or by an earlier release, may be any cluster's. */
   boolean mayBelongTo(String clusterId) {
-    return !label.startsWith(MARK) || label.equals(labelOf(clusterId));
+    return !namesItsCluster() || label.equals(labelOf(clusterId));
+  }
+
+  boolean namesItsCluster() {
+    return label.startsWith(MARK);
   }
 
   private static String labelOf(String clusterId) {

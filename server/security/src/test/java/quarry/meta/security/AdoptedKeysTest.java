@@ -7,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdoptedKeysTest {
@@ -117,18 +121,16 @@ class AdoptedKeysTest {
 
   @Test
   void aNewAuthorityRefusesTheLeakedSecretsOnceItHasTheOldOnesFile() throws IOException {
-    Authority restored = newAuthorityAfterALeak();
+    adoption.revokeAdoptedKeys();
+    Authority restored = newAuthorityIn("far/c2");
     String leaked = "authority/leaked-secrets.sha256";
-    Files.copy(temp.resolve("c1").resolve(leaked), temp.resolve("c2").resolve(leaked));
+    Files.copy(temp.resolve("c1").resolve(leaked), temp.resolve("far/c2").resolve(leaked));
 
     assertThatThrownBy(() -> new KeyAdoption(restored).adopt("acme AKIA1 hush/hush+1 whole"))
         .hasMessageContaining("may have leaked");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/new-authority-forgets-leaked-secrets.md",
-      withExceptions = AssertionError.class)
   void aNewAuthorityRefusesTheLeakedSecretsByItself() throws IOException {
     Authority restored = newAuthorityAfterALeak();
 
@@ -136,9 +138,98 @@ class AdoptedKeysTest {
         .hasMessageContaining("may have leaked");
   }
 
+  @Test
+  void aLeakOutlastsEachFolderInARowOfRestores() throws IOException {
+    newAuthorityAfterALeak();
+    Path bin = Files.createDirectory(temp.resolve("bin"));
+    Files.move(temp.resolve("c1"), bin.resolve("c1"));
+    Authority third = newAuthorityIn("c3");
+    Files.move(temp.resolve("c2"), bin.resolve("c2"));
+
+    assertRefuses(third, "hush/hush+1");
+    assertThat(new KeyAdoption(third).adopt("acme AKIA1 changed-1 whole").adopted().count())
+        .isOne();
+  }
+
+  @Test
+  void aLeakThatIsFoundAfterTheRestoreCountsFromThen() throws IOException {
+    Authority restored = newAuthorityIn("c2");
+    new KeyAdoption(restored).adopt("acme AKIA1 hush/hush+1 whole");
+
+    adoption.revokeAdoptedKeys();
+
+    assertRefuses(restored, "hush/hush+1");
+  }
+
+  @Test
+  void aNeighboursDamagedRecordGivesWhatIsLeftOfIt() throws IOException {
+    adoption.revokeAdoptedKeys();
+    Path record = temp.resolve("c1/authority/leaked-secrets.sha256");
+    Files.write(record, new byte[] {-1, 0, -2}, StandardOpenOption.APPEND);
+    Files.writeString(temp.resolve("notes.txt"), "not a folder");
+
+    assertRefuses(newAuthorityIn("c2"), "hush/hush+1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/new-authority-forgets-leaked-secrets.md",
+      withExceptions = AssertionError.class)
+  void aNewAuthorityFarFromTheOldOneRefusesTheLeakedSecrets() throws IOException {
+    adoption.revokeAdoptedKeys();
+
+    assertRefuses(newAuthorityIn("far/c2"), "hush/hush+1");
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @EnumSource(
+      value = Role.class,
+      names = {"LISTENER", "READ"})
+  void anUnrecordedSecretInARevokedNodesFolderHasLeaked(@Nullable Role nextHolder)
+      throws IOException {
+    adoptAsTheSecondRelease();
+    authority.revoke("listener");
+    adoption.adopt("# none");
+    if (nextHolder != null) {
+      authority.add("listener", nextHolder, List.of(), DAY);
+    }
+
+    adoption.revokeAdoptedKeys();
+
+    assertRefuses(authority, "hush-hush");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/leaked-adopted-key-comes-back.md",
+      withExceptions = AssertionError.class)
+  void aSecretThatTheSecondReleaseDroppedFromEveryFolderIsRefused() throws IOException {
+    adoptAsTheSecondRelease();
+    Files.writeString(file, "quarry-meta-adopted-keys 1\nend\n");
+
+    adoption.revokeAdoptedKeys();
+
+    assertRefuses(authority, "hush-hush");
+  }
+
+  private void adoptAsTheSecondRelease() throws IOException {
+    Files.writeString(
+        file, "quarry-meta-adopted-keys 1\nAKIA7 hush-hush acme read 0123456789ABCDEF\nend\n");
+  }
+
+  private static void assertRefuses(Authority authority, String secret) {
+    assertThatThrownBy(() -> new KeyAdoption(authority).adopt("acme AKIA1 " + secret + " whole"))
+        .hasMessageContaining("may have leaked");
+  }
+
   private Authority newAuthorityAfterALeak() throws IOException {
     adoption.revokeAdoptedKeys();
-    Authority restored = Authority.create(temp.resolve("c2"), "c2");
+    return newAuthorityIn("c2");
+  }
+
+  private Authority newAuthorityIn(String folder) throws IOException {
+    Authority restored = Authority.create(temp.resolve(folder), "c2");
     restored.add("acme", Role.READ, List.of(), DAY);
     return restored;
   }
@@ -183,8 +274,7 @@ class AdoptedKeysTest {
 
   @Test
   void keysOfTheFirstVersionMayBeLimitedAndWorkOnlyOnceAdoptedAgain() throws IOException {
-    Files.writeString(
-        file, "quarry-meta-adopted-keys 1\nAKIA7 hush-hush acme read 0123456789ABCDEF\nend\n");
+    adoptAsTheSecondRelease();
 
     assertThat(node.reloadAdoptedKeys()).isTrue();
     assertThat(node.adoptedKeys().find("AKIA7")).isNull();

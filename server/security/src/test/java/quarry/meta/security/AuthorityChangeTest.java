@@ -13,6 +13,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.protocol.Revocations;
 
@@ -128,6 +129,17 @@ class AuthorityChangeTest {
     Files.writeString(node.path().resolve(Revocations.FILE), foreign);
     assertThatThrownBy(() -> new NodeSecurity(node.path()))
         .hasMessageContaining("of cluster other");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/revocations-name-no-cluster.md",
+      withExceptions = AssertionError.class)
+  void anotherClustersListFromBeforeListsNamedTheirClusterIsRefused() throws Exception {
+    String foreign = Revocations.sign(List.of("adopted-0"), authority.own().key()).text();
+    NodeSecurity running = new NodeSecurity(node.path());
+
+    assertThatThrownBy(() -> running.adopt(foreign)).hasMessageContaining("cluster");
   }
 
   @Test

@@ -80,14 +80,14 @@ class CredentialsTest {
   }
 
   @Test
-  void aNodeDoesNotTakeAnotherClustersSecret() throws IOException {
+  void aNodeDoesNotTakeAnotherClustersSecret() throws Exception {
     Authority other = Authority.create(temp.resolve("theirs"), "c2");
     Path theirs = other.add("voter-1", Role.VOTER, List.of("a.b"), DAY).resolve(AccessKeys.FILE);
     String token = token(new CredentialFolder(other.add("stranger", Role.WRITE, List.of(), DAY)));
     Path folder = temp.resolve("ours/voter-1");
 
     Files.writeString(folder.resolve(AccessKeys.FILE), Files.readString(theirs));
-    Throwable refusal = catchThrowable(node::reloadAccessKeys);
+    Throwable refusal = catchThrowable(() -> node.reloadAccessKeys(_ -> false));
 
     assertThat(node.accessKeys().checkToken(token)).as("the other cluster's token").isNull();
     assertThat(grantOf(token(reader)).name()).isEqualTo("reports");
@@ -98,13 +98,12 @@ class CredentialsTest {
     assertThatThrownBy(() -> new NodeSecurity(folder)).hasMessageContaining("another cluster");
 
     Files.writeString(folder.resolve(AccessKeys.FILE), "AB".repeat(32));
-    assertThat(node.reloadAccessKeys()).as("one that was made by hand").isTrue();
+    Files.writeString(authority.own().path().resolve(AccessKeys.FILE), "AB".repeat(32));
+    node.adopt(authority.revoke("reports").text());
+    assertThat(node.reloadAccessKeys(_ -> false)).as("one that was made by hand").isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/secret-names-no-cluster.md",
-      withExceptions = AssertionError.class)
   void aNodeDoesNotTakeAnotherClustersSecretFromAnEarlierRelease() throws IOException {
     Path theirs = temp.resolve("theirs");
     Authority.create(theirs, "c2");
@@ -113,7 +112,32 @@ class CredentialsTest {
 
     Files.writeString(temp.resolve("ours/voter-1/" + AccessKeys.FILE), Files.readString(secret));
 
-    assertThatThrownBy(node::reloadAccessKeys).hasMessageContaining("another cluster");
+    assertThatThrownBy(() -> node.reloadAccessKeys(_ -> false))
+        .hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void aSecretThatNamesNoClusterNeedsTheLogOrTheAuthorityToNameIt() throws Exception {
+    Files.writeString(authority.own().path().resolve(AccessKeys.FILE), "AB".repeat(32));
+    node.adopt(authority.revoke("reports").text());
+    Files.writeString(temp.resolve("ours/voter-1/" + AccessKeys.FILE), "CD".repeat(32));
+
+    assertThatThrownBy(() -> node.reloadAccessKeys(_ -> false))
+        .hasMessageContaining("another cluster");
+    assertThat(node.reloadAccessKeys(new RootSecret("CD".repeat(32)).fingerprint()::equals))
+        .isTrue();
+    assertThat(node.revocations().revokedCount()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/secret-names-no-cluster.md",
+      withExceptions = AssertionError.class)
+  void aNewClusterDoesNotStartOnAnotherClustersSecretFromAnEarlierRelease() throws IOException {
+    Path folder = temp.resolve("ours/voter-1");
+    Files.writeString(folder.resolve(AccessKeys.FILE), Certificates.randomHex(32));
+
+    assertThatThrownBy(() -> new NodeSecurity(folder)).hasMessageContaining("another cluster");
   }
 
   @Test
@@ -308,16 +332,16 @@ class CredentialsTest {
                         }))
         .hasMessage("no leader");
     assertThat(token(reader)).isEqualTo(before);
-    assertThat(node.reloadAccessKeys()).isFalse();
+    assertThat(node.reloadAccessKeys(_ -> false)).isFalse();
 
     assertThat(new SecretRotation(authority).rotate(true, announced::contains, announced::add))
         .isFalse();
-    assertThat(node.reloadAccessKeys()).isTrue();
+    assertThat(node.reloadAccessKeys(_ -> false)).isTrue();
     assertThat(announced).hasSize(2).containsOnly(grantOf(token(reader)).secret());
     assertThat(grantOf(before).secret()).isEqualTo(grantOf(shortToken).secret()).isNotIn(announced);
 
     new SecretRotation(authority).rotate(false, _ -> false, announced::add);
-    node.reloadAccessKeys();
+    node.reloadAccessKeys(_ -> false);
     assertThat(Stream.of(before, shortToken))
         .allMatch(t -> node.accessKeys().checkToken(t) == null);
   }

@@ -123,6 +123,8 @@ class RevocationTest {
       Files.writeString(cluster.folder(folder).resolve(SECRET), replacement + "\n");
     }
     cluster.credentials("add", "newcomer", "--role", "write");
+    admin("credentials", "revoke", cluster.folder(""), "newcomer");
+    cluster.credentials("add", "newcomer", "--role", "write");
     awaitStatus("voter-1", cluster.token("newcomer"), 200);
     cluster.kill("listener");
     cluster.start("listener", Build.NEW);

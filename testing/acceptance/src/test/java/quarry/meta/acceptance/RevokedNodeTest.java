@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -28,9 +30,13 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.security.Authority;
+import quarry.meta.security.AuthorityChange;
+import quarry.meta.security.Role;
 
 /** What a node's credential is worth once it is revoked, and what the commands may touch. */
 @Tag("slow")
@@ -107,6 +113,58 @@ class RevokedNodeTest {
         }
       }
     }
+  }
+
+  @Test
+  void aReaderLeavesRevokedSeedsThoughTheValidOnesCountIsLost() throws IOException {
+    withReadersOfRevokedSeeds(
+        new byte[0],
+        5,
+        reader ->
+            await()
+                .atMost(MixedCluster.PATIENCE)
+                .ignoreExceptionsInstanceOf(QuarryException.class)
+                .until(() -> reader.stat("photos", "k").object().isPresent()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/count-of-revocations-is-unsigned.md",
+      withExceptions = AssertionError.class)
+  void aReaderLeavesRevokedSeedsThoughTheValidOnesCountIsWrong() throws IOException {
+    withReadersOfRevokedSeeds(
+        new byte[] {'Q', 0, 0, 0, 0},
+        40,
+        reader -> assertThat(reader.stat("photos", "k").object()).isPresent());
+  }
+
+  /** Half of the readers begin with two revoked seeds, which say that every key is missing. */
+  private void withReadersOfRevokedSeeds(byte[] count, int readers, Consumer<QuarryClient> check)
+      throws IOException {
+    try (QuarryClient writer = cluster.client("writer")) {
+      writer.put("photos", PUT);
+    }
+    try (PosingNode a = poseAsEmpty();
+        PosingNode b = poseAsEmpty();
+        PosingNode c = poseAsEmpty();
+        CountRelay valid = new CountRelay(cluster.address("voter-1"), count)) {
+      cluster.kill("voter-3");
+      assumeThat(credentials("revoke", "voter-3", "--not-leaked").code()).isZero();
+      Files.delete(cluster.folder("writer").resolve(Revocations.FILE));
+      for (int i = 0; i < readers; i++) {
+        try (QuarryClient reader = client(a.address(), b.address(), c.address(), valid.address())) {
+          check.accept(reader);
+        }
+      }
+    }
+  }
+
+  private PosingNode poseAsEmpty() throws IOException {
+    Reply missing = Replies.error(ErrorCode.NO_SUCH_KEY, "").toBuilder().setIndex(1).build();
+    return new PosingNode(
+        cluster.jdkTls("voter-3").getServerSocketFactory(),
+        new Authority(cluster.folder("")).clusterId(),
+        request -> request.hasStat() ? Optional.of(missing) : Optional.empty());
   }
 
   @Test
@@ -238,6 +296,42 @@ class RevokedNodeTest {
             cluster.post("listener", "create-bucket", body, cluster.token("writer")).statusCode())
         .isNotEqualTo(200);
     assertThat(createBucket(cluster.token("writer"))).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/revoked-nodes-folder-makes-keys.md",
+      withExceptions = AssertionError.class)
+  void aTokenThatAListenerCouldDeriveEndsEvenIfItsFolderIsSaidNotToHaveLeaked() throws Exception {
+    String derivable = cluster.token("writer");
+    assumeThat(credentials("revoke", "listener", "--not-leaked").code()).isZero();
+
+    assertThat(createBucket(derivable)).isIn(401, 403);
+  }
+
+  @Test
+  void anUntrueNotLeakedIsMendedByRevokingAgainWithARotation() throws Exception {
+    String derivable = cluster.token("writer");
+    assertThat(credentials("revoke", "listener", "--not-leaked").code()).isZero();
+
+    assertThat(credentials("revoke", "listener", "--rotate").code()).isZero();
+
+    assertThat(createBucket(derivable)).isIn(401, 403);
+  }
+
+  @Test
+  void noClientBelievesAVoterOfAnotherClusterUnderTheSameAuthority() throws IOException {
+    Authority other = Authority.create(temp.resolve("other"), "other");
+    Path shared = cluster.folder("authority");
+    AuthorityChange change = new AuthorityChange(other);
+    change.trust(shared.resolve("ca.pem"), shared.resolve("key.pem"));
+    change.issue(Duration.ofDays(1));
+    Path stranger = other.add("voter-3", Role.VOTER, List.of(), Duration.ofDays(1));
+
+    try (PosingNode voter = pose(stranger.toString())) {
+      assertRefusesToWrite(voter, "another cluster's");
+      assertThat(voter.confirmedWrites()).isZero();
+    }
   }
 
   @Test

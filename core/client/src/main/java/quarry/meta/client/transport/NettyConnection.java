@@ -192,6 +192,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   }
 
   private void onWelcome(Welcome welcome) {
+    if (trust != null && node != null && !node.clusterId().equals(trust.clusterId())) {
+      fail(Network.UNKNOWN_AUTHORITY + ": another cluster's, which has the same signer");
+      return;
+    }
     learn(welcome.getRevocations());
     if (!welcome.getRefusal().isEmpty()) {
       if (welcome.getDenied() && !failIfRevoked()) {

@@ -9,7 +9,7 @@ import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** What the certificate that a node has shown says of it. */
-record NodeCertificate(String keyId, boolean isVoter) {
+record NodeCertificate(String clusterId, String keyId, boolean isVoter) {
   static NodeCertificate of(SslHandler tls)
       throws SSLPeerUnverifiedException, InvalidNameException {
     Map<String, String> parts = new HashMap<>();
@@ -17,6 +17,9 @@ record NodeCertificate(String keyId, boolean isVoter) {
     for (Rdn part : new LdapName(subject).getRdns()) {
       parts.put(part.getType(), part.getValue().toString());
     }
-    return new NodeCertificate(parts.getOrDefault("UID", ""), "voter".equals(parts.get("OU")));
+    return new NodeCertificate(
+        parts.getOrDefault("O", ""),
+        parts.getOrDefault("UID", ""),
+        "voter".equals(parts.get("OU")));
   }
 }

@@ -6,6 +6,9 @@ import java.util.function.Supplier;
 
 /** TLS for calling nodes, with what is known of the revoked ones. Thread-safe. */
 public interface NodeTrust extends Supplier<SslContext> {
+  /** The cluster that a node's certificate must name, since an authority may sign for several. */
+  String clusterId();
+
   /** The key ids that are revoked. Never blocks. */
   Set<String> revoked();
 

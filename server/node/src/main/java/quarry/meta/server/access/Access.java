@@ -23,8 +23,10 @@ public interface Access extends AutoCloseable {
   /**
    * Reads what earlier starts kept in the data folder, which must be open, and keeps news there.
    * Alone of these methods, it blocks.
+   *
+   * @param watermarkFolder a voter's, which outlasts its data folder
    */
-  void keepIn(Path dataFolder) throws IOException;
+  void keepIn(Path dataFolder, @Nullable Path watermarkFolder) throws IOException;
 
   /**
    * Ties this to the node's replica, before any request is served. Returns the handler, with the

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import quarry.meta.namespace.write.SettingsEdit;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.security.AccessKeys;
 import quarry.meta.security.NodeSecurity;
 
 /**
@@ -32,7 +33,8 @@ final class CredentialLogger {
     LoggedCredentials log = new LoggedCredentials(cluster.settings());
     Set<String> revoked = security.revocations().keyIds();
     Map<String, Long> ends = log.secretEnds();
-    String held = security.accessKeys().newestFingerprint();
+    AccessKeys keys = security.accessKeys();
+    String held = keys.newestFingerprint();
     OptionalLong now = cluster.agreedMillis();
     if (!revoked.stream().allMatch(log::isRevoked)) {
       step = change(settings -> new LoggedCredentials(settings).revoke(revoked));
@@ -40,7 +42,7 @@ final class CredentialLogger {
         && ends.values().stream()
             .anyMatch(end -> end != LoggedCredentials.RETIRED && end <= now.getAsLong())) {
       step = change(settings -> new LoggedCredentials(settings).retireEnded(now.getAsLong()));
-    } else if (!ends.containsKey(held)) {
+    } else if (ends.isEmpty() || (!ends.containsKey(held) && security.isOwn(keys))) {
       step = cluster.askVoters().thenCompose(voters -> logIfMostHold(held, voters));
     }
   }

@@ -63,7 +63,7 @@ final class CredentialReloader {
   }
 
   private void reloadSecret() throws IOException {
-    if (security.reloadAccessKeys()) {
+    if (security.reloadAccessKeys(gatekeeper::isLogged)) {
       LOG.info("Now holding the root secrets {}", security.accessKeys().fingerprints());
     }
   }

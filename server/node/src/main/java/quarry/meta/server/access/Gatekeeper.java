@@ -167,6 +167,10 @@ final class Gatekeeper {
     return (int) security.revocations().keyIds().stream().filter(id -> !inLog.contains(id)).count();
   }
 
+  boolean isLogged(String fingerprint) {
+    return logged().secretEnds().containsKey(fingerprint);
+  }
+
   /** Whether a secret that this node holds is known to be accepted no more. */
   boolean isRetired(String fingerprint) {
     return Objects.equals(objectionToHeld(fingerprint), WITHDRAWN);

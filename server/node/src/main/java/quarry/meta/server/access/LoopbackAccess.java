@@ -13,7 +13,7 @@ import quarry.meta.protocol.Revocations;
 /** For a node that listens on loopback only: it trusts every process on its machine. */
 public record LoopbackAccess(Credentials httpCredentials) implements Access {
   @Override
-  public void keepIn(Path dataFolder) {}
+  public void keepIn(Path dataFolder, @Nullable Path watermarkFolder) {}
 
   @Override
   public RequestHandler attach(ClusterState cluster, RequestHandler requests) {

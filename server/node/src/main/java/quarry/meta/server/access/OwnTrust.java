@@ -13,6 +13,11 @@ record OwnTrust(NodeSecurity security, RevocationList list) implements NodeTrust
   }
 
   @Override
+  public String clusterId() {
+    return security.self().clusterId();
+  }
+
+  @Override
   public Set<String> revoked() {
     return security.revocations().keyIds();
   }

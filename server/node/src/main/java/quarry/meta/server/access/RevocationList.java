@@ -10,17 +10,20 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.files.WholeFile;
 import quarry.meta.protocol.Revocations;
+import quarry.meta.security.Holder;
 import quarry.meta.security.NodeSecurity;
 import quarry.meta.server.loop.Periodic;
 
 /**
  * This node's copy of the authority's signed list, which peers pass to each other. It lets a node
  * judge its peers before it has applied the log. It is kept in the data folder, since the
- * credential folder may be old or read-only. Thread-safe.
+ * credential folder may be old or read-only. A voter also keeps it beside its watermark, since a
+ * second restore begins with every data folder empty. Thread-safe.
  */
 final class RevocationList implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationList.class);
@@ -42,17 +45,30 @@ final class RevocationList implements AutoCloseable {
   }
 
   /** Takes up the list in the node's open data folder, and keeps it current from now on. */
-  void keepIn(Path dataFolder) throws IOException {
+  void keepIn(Path dataFolder, @Nullable Path watermarkFolder) throws IOException {
     Path file = dataFolder.resolve(Revocations.FILE);
+    Holder self = security.self();
+    String name = String.join(".", self.clusterId(), self.name(), Revocations.FILE);
+    Path spare =
+        watermarkFolder == null || security.isIn(watermarkFolder)
+            ? null
+            : watermarkFolder.resolve(name);
+    load(file);
+    if (spare != null) {
+      load(spare);
+    }
+    Periodic.start(disk, () -> store(file, spare), 0, STORE_POLL_MS);
+  }
+
+  private void load(Path file) throws IOException {
     try {
       security.adopt(new String(Files.readAllBytes(file), UTF_8));
     } catch (NoSuchFileException none) {
-      LOG.debug("No revocations are stored in {}", dataFolder);
+      LOG.debug("No revocations are stored in {}", file);
     } catch (GeneralSecurityException e) {
       // Such as one of a retired authority, whose successor's list includes it.
       LOG.warn("Ignoring {}: {}", file, e.getMessage());
     }
-    Periodic.start(disk, () -> store(file), 0, STORE_POLL_MS);
   }
 
   void adopt(String signedList) throws GeneralSecurityException {
@@ -76,7 +92,7 @@ final class RevocationList implements AutoCloseable {
     return storedCount;
   }
 
-  private void store(Path file) {
+  private void store(Path file, @Nullable Path spare) {
     Revocations held = security.revocations();
     if (held.text().equals(stored) || held.keyIds().isEmpty()) {
       return;
@@ -92,11 +108,23 @@ final class RevocationList implements AutoCloseable {
     }
     failing = false;
     stored = held.text();
+    if (spare != null) {
+      storeSpare(spare);
+    }
     storedCount = held.keyIds().size();
     try {
       security.saveRevocations();
     } catch (IOException e) {
       LOG.info("The credential folder keeps its older revocations: {}", e.toString());
+    }
+  }
+
+  /** A failure must not keep a revocation from being confirmed. The next start tries again. */
+  private void storeSpare(Path spare) {
+    try {
+      WholeFile.PRIVATE.writeText(spare, stored);
+    } catch (IOException e) {
+      LOG.warn("Cannot keep the revocations beside the watermark: {}", e.toString());
     }
   }
 

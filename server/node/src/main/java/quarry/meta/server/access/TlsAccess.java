@@ -83,8 +83,8 @@ public final class TlsAccess implements Access {
   }
 
   @Override
-  public void keepIn(Path dataFolder) throws IOException {
-    list.keepIn(dataFolder);
+  public void keepIn(Path dataFolder, @Nullable Path watermarkFolder) throws IOException {
+    list.keepIn(dataFolder, watermarkFolder);
   }
 
   @Override

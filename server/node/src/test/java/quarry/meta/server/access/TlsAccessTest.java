@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.http.Refusal;
@@ -160,7 +162,7 @@ class TlsAccessTest {
   private void startNode() throws IOException {
     security = new NodeSecurity(folder("voter-1").path());
     access = new TlsAccess(security, () -> now.plus(ownClockError));
-    access.keepIn(temp.resolve("data"));
+    access.keepIn(temp.resolve("data"), Files.createDirectories(temp.resolve("watermark")));
     handler =
         access.attach(
             cluster,
@@ -236,8 +238,10 @@ class TlsAccessTest {
     assertThat(ownStatus().getStoredRevocations()).isZero();
   }
 
-  @Test
-  void aRestartWithAnOldFolderAndNothingAppliedAdmitsNobodyWhoWasRevoked() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"watermark", "data"})
+  void aRestartWithAnOldFolderAndNothingAppliedAdmitsNobodyWhoWasRevoked(String lostFolder)
+      throws Exception {
     authority.add("voter-2", Role.VOTER, List.of(), DAY);
     Path list = folder("voter-1").path().resolve(Revocations.FILE);
     String oldList = Files.readString(list);
@@ -247,6 +251,8 @@ class TlsAccessTest {
     access.close();
 
     Files.writeString(list, oldList);
+    Files.move(temp.resolve(lostFolder), temp.resolve("lost"));
+    Files.createDirectory(temp.resolve(lostFolder));
     cluster.settings = Settings.none();
     startNode();
 
@@ -552,6 +558,25 @@ class TlsAccessTest {
     logger.poll();
     assertThat(new LoggedCredentials(leader.settings).secretEnds())
         .isEqualTo(Map.of("00000000000000AA", 0L, held(), LoggedCredentials.NEVER));
+  }
+
+  @Test
+  void votersThatAllStartOnAStraySecretDoNotRetireTheRightOne() throws IOException {
+    String right = held();
+    cluster.settings = logged().makeCurrent(right, 0);
+    access.close();
+    Files.writeString(folder("voter-1").path().resolve("access-keys.secret"), "AB".repeat(32));
+    cluster.leading = true;
+    startNode();
+
+    new CredentialLogger(security, cluster).poll();
+    assertThat(logged().currentSecret()).isEqualTo(right);
+    assertThat(ownStatus().getProblem()).contains("access-keys.secret");
+
+    Files.writeString(folder("authority").path().resolve("access-keys.secret"), "AB".repeat(32));
+    revoke("writer");
+    new CredentialLogger(security, cluster).poll();
+    assertThat(logged().currentSecret()).isEqualTo(held());
   }
 
   private LoggedCredentials logged() {
