@@ -10,10 +10,12 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,33 @@ class LauncherTest {
 
     assertThat(exitCode(start(List.of(script.toString()), "--version"))).isOne();
     assertThat(output()).contains("more than one release", "an empty folder");
+  }
+
+  @Test
+  void otherUsersCanReadNoneOfANodesFilesWhateverTheUmask() throws Exception {
+    javaOptions = "-Xmx256m";
+    String address = "127.0.0.1:" + LoopbackPorts.findFree(3);
+    Cli.PLAIN.ok("init", dir.resolve("cluster"), "--voters", address);
+    Path data = dir.resolve("data");
+    Process node =
+        start(
+            List.of("sh", "-c", "umask 0 && exec \"$@\"", "sh", SCRIPT.toString()),
+            "listener",
+            "--credentials=" + dir.resolve("cluster/listener"),
+            "--seeds=127.0.0.1:" + LoopbackPorts.findFree(1),
+            "--listen=" + address,
+            "--data-dir=" + data);
+    await().atMost(PATIENCE).until(() -> Files.exists(data.resolve("log")) || !node.isAlive());
+    node.destroyForcibly().waitFor();
+
+    assertThat(data.resolve("log")).as(this::output).exists();
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .as("%s", file)
+            .endsWith("---");
+      }
+    }
   }
 
   @Test
