@@ -153,18 +153,18 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 |---|---|---|---|
 | kS1 | One credential takes most of a node's time | narrowed | [Its entry](bugs/processor-shared-by-connection.md) |
 | kS2 | A new node admits revoked nodes | narrowed | [Its entry](bugs/revocations-are-learnt-once.md). It learns as soon as any valid seed answers |
-| kS3 | A new authority adopts secrets that had leaked | open | [Its entry](bugs/new-authority-forgets-leaked-secrets.md) |
-| kS4 | A node takes another cluster's old root secret | open | [Its entry](bugs/secret-names-no-cluster.md) |
+| kS3 | A new authority adopts secrets that had leaked | narrowed | [Its entry](bugs/new-authority-forgets-leaked-secrets.md) |
+| kS4 | A node takes another cluster's old root secret | narrowed | [Its entry](bugs/secret-names-no-cluster.md) |
 | kS5, kS6 | Keys that 0.2.0 adopted count as `whole`, and work in any cluster | fixed | [Its entry](bugs/proxy-bypasses-quarrys-policies.md). Nodes refuse them |
-| kS7 | Clusters with one authority trust each other's certificates and revocations | narrowed | A foreign certificate was refused when tried. Clients [now check a list's cluster](bugs/revocations-are-learnt-once.md). [Old lists name none](bugs/revocations-name-no-cluster.md) |
+| kS7 | Clusters with one authority trust each other's certificates and revocations | narrowed | Nodes and clients refuse a foreign certificate. [Old lists name no cluster](bugs/revocations-name-no-cluster.md) |
 | kS8 | A leaked node's folder can make tokens and forge answers | assumption | [Its entry](bugs/revoked-nodes-folder-makes-keys.md) |
 | kS9, kS10, kJ32 | Loopback is trusted, tokens never expire, and disks are not encrypted | assumption | Stated limits |
-| kS11 | A leaked secret that 0.2.0 dropped can be adopted again | open | No fix: [its entry](bugs/leaked-adopted-key-comes-back.md) |
-| kS12 | A sole voter whose apply hangs takes old keys past their overlap | open | No fix: [its entry](bugs/overlap-by-one-clock.md) |
+| kS11 | A leaked secret that 0.2.0 dropped can be adopted again | narrowed | [Its entry](bugs/leaked-adopted-key-comes-back.md) |
+| kS12 | A sole voter whose apply hangs takes old keys past their overlap | fixed | [Its entry](bugs/overlap-by-one-clock.md) |
 | kL13, kJ27 | A revoked voter acknowledges the writes of a client that cannot know | assumption | [Its entry](bugs/clients-believe-revoked-node.md) |
-| kJ28 | Whoever forges or drops the count of revocations keeps a client on revoked seeds | not tried | Clients [now keep asking](bugs/revocations-are-learnt-once.md), still without TLS |
+| kJ28 | Whoever forges or drops the count of revocations keeps a client on revoked seeds | open | [Refuted for a dropped count, and shown for a forged one](bugs/count-of-revocations-is-unsigned.md) |
 | kJ29 | Every voter's pod can read every voter's key | narrowed | [Its entry](bugs/voters-pods-share-their-keys.md) |
-| kJ30 | A listener that was revoked with `--not-leaked` can still write | not tried | [A review's lead](review-of-changed-tests.md) |
+| kJ30 | A listener that was revoked with `--not-leaked` can still write | assumption | [Refuted for its certificate, and shown for tokens](bugs/revoked-nodes-folder-makes-keys.md#what-remains) |
 | kJ31 | One tenant's first upload stops readers of 0.3.0 | open | [They are stopped on purpose](bugs/old-programs-drop-what-they-cannot-see.md), since they would drop data |
 | kJ33 | Anyone can learn the count of revocations | open | [By design](review-of-the-last-wrong-answers.md) |
 | kJ34 | A peer that keeps changing its id grows the heap | fixed | [Its entry](bugs/verdicts-on-peers-are-never-forgotten.md) |
@@ -173,8 +173,8 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | security | A revoked token keeps its connections, or counts anew in each spelling | fixed | [Its entry](bugs/one-token-takes-every-connection.md) |
 | security | Unread pages take all of the proxy's connections for listings | narrowed | [Its entry](bugs/tenants-share-pools-and-queues.md) |
 | security | `ledgerview status` prints the password of a malformed address | fixed | [Its entry](bugs/malformed-address-shows-its-password.md) |
-| security | Log files follow the umask | open | Seen on 0.4.0. The launcher sets no umask |
-| security | A second restore from read-only folders forgets revocations | not tried | Only reasoned |
+| security | Log files follow the umask | fixed | [Its entry](bugs/data-files-follow-the-umask.md) |
+| security | A second restore from read-only folders forgets revocations | fixed | [Its entry](bugs/second-restore-forgets-revocations.md) |
 
 ## Crashes and hangs
 

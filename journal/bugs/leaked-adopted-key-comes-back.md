@@ -1,7 +1,7 @@
 # A leaked secret could be adopted again, if it was dropped before the revocation
 
 - **Kind:** security
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** operator7/leaked-adopted-key-comes-back
 
@@ -25,4 +25,9 @@ still serve adopted keys, go by the same record.
 ## Cost
 
 One more file in the authority's folder, with 65 bytes for each secret ever adopted. A secret that was dropped long before a leak is refused too.
-Release 0.2.0 kept no record, so a secret that its `adopt` dropped is not known.
+
+## What remains
+
+Release 0.2.0 kept no record of what its `adopt` dropped. It left the folders of revoked nodes as they were, so `revoke --rotate` now reads those, and so does an `add` that reuses one (`anUnrecordedSecretInARevokedNodesFolderHasLeaked`).
+
+A secret that 0.2.0 dropped while every node was valid was overwritten everywhere, and cannot be told from a new one. `aSecretThatTheSecondReleaseDroppedFromEveryFolderIsRefused` is expected to fail.

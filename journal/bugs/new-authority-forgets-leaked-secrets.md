@@ -18,14 +18,17 @@ The leaked secrets' hashes are in the authority's folder, and a restore begins w
 `revoke --rotate` now writes `leaked-secrets.sha256` at once, where the next `adopt` did, and the manual says to copy the old authority's `*.sha256` files before adopting.
 Keeping the hashes in the log was rejected: a backup from before the leak would lack them, and `adopt` does not reach the cluster.
 
+`init` and each `adopt` now also copy the leaked hashes of every authority whose folder is beside their own, and has the same owner. That finds what earlier releases recorded, an old folder that was renamed, and a leak that is declared after the restore.
+A record in the user's home was rejected. It would lack the leaks of earlier releases, and one rehearsal of `revoke --rotate` would bar its secrets from every later cluster, even after its folder was deleted.
+
 ## Tests
 
-`AdoptedKeysTest.aNewAuthorityRefusesTheLeakedSecretsOnceItHasTheOldOnesFile`. `aNewAuthorityRefusesTheLeakedSecretsByItself` is expected to fail.
+`AdoptedKeysTest.aNewAuthorityRefusesTheLeakedSecretsByItself`, `aLeakOutlastsEachFolderInARowOfRestores`, `aLeakThatIsFoundAfterTheRestoreCountsFromThen` and `aNewAuthorityRefusesTheLeakedSecretsOnceItHasTheOldOnesFile`.
 
 ## Cost
 
-One more step in a restore.
+`init` and `adopt` list the parent folder.
 
 ## What remains
 
-`init` cannot tell a restore from a first cluster, so nothing refuses if the step is left out or the old folder is lost.
+If the old folder is elsewhere or lost, and its files were not copied, nothing that `adopt` can see differs from a first cluster's. `aNewAuthorityFarFromTheOldOneRefusesTheLeakedSecrets` is expected to fail.

@@ -29,6 +29,7 @@ the past. An overlap now begins only while a majority agrees on the time.
 
 An overlap ends up to a second late.
 
-## What remains
+## An overlap that was never applied
 
-A node judges by what it has applied. So a sole voter whose apply hangs takes old keys' writes past the end of an overlap that it has not applied.
+A node judged by what it had applied, and so did the task that logs the end. So a sole voter whose apply hung took old keys' writes past the end.
+`Decider` now refuses such a write once both the entry's time and the voters' agreed time have passed the decided end (`SettingsTest.anOverlapEndsByTheVotersClocksThoughNobodyLogsItsEnd`). That costs each write of a token or S3 key one more lookup.

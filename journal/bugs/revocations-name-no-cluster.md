@@ -1,7 +1,7 @@
 # A node took another cluster's list of revocations
 
 - **Kind:** security
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** a model-labelled review of the code
 
 ## How it showed
@@ -28,7 +28,12 @@ as a key id, so an old voter that lacked the newest revocation would have seemed
 
 The log holds the line as one more revoked id.
 
+## Certificates
+
+Nodes refused another cluster's certificate, but clients believed the cluster that a node's greeting named. A voter of another cluster under the same authority could so acknowledge their writes.
+A client now checks the certificate's cluster before it reads the greeting (`RevokedNodeTest.noClientBelievesAVoterOfAnotherClusterUnderTheSameAuthority`). So no list passes between clusters over the network either.
+
 ## What remains
 
-A list that an earlier release signed names no cluster, and must still open. Clients do not check the line. Clusters that share an authority also trust
-each other's certificates, so the manual still asks for an intermediate authority for each cluster.
+A list from before 0.4.0 names no cluster, and must still open. If another cluster's is copied into a folder, its signature and form are those of this cluster's own.
+`AuthorityChangeTest.anotherClustersListFromBeforeListsNamedTheirClusterIsRefused` is expected to fail. Whoever has a shared authority's key can also sign for any cluster, so the manual still asks for an intermediate for each.

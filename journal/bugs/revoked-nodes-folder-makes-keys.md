@@ -1,7 +1,7 @@
 # A revoked node's folder still made valid tokens
 
 - **Kind:** security
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the known bugs
 - **Cases:** known/revoked-listeners-folder-still-writes, keys/adopted-key-writes-after-revoke-rotate, keys/adopted-key-outlives-revoke-rotate-on-old-node
 
@@ -44,3 +44,8 @@ Revoking the tenants' credentials would reach such nodes, but would end their ce
 ## Fixed in 0.4.0
 
 The sections above describe 0.3.0. The bug went with [the end of support for old programs](../old-releases.md). Voters refuse a node of 0.2.0, so it can confirm no read (`StoppedUpgradeTest`). The two tests that ran such a node beside this release are deleted.
+
+## What remains
+
+With `--not-leaked`, the node's certificate writes nothing (`RevokedNodeTest.aListenerThatIsRevokedWithoutARotationWritesNeitherForItselfNorForOthers`). But its folder can derive the very bytes of a valid client's token, so no rule can refuse one and keep the other.
+`aTokenThatAListenerCouldDeriveEndsEvenIfItsFolderIsSaidNotToHaveLeaked` is expected to fail. Revoking again with `--rotate` ends them (`anUntrueNotLeakedIsMendedByRevokingAgainWithARotation`).

@@ -19,14 +19,21 @@ A new secret begins with a mark and a hash of the cluster's id (`RootSecret`). A
 
 A line with the id would have been plainer, but releases up to 0.2.0 would call the file damaged.
 
+A secret that was made by hand, or before 0.3.0, has no mark. On 0.4.0, a sole voter that was given one retired its own, and refused the cluster's tokens even after the right file was back.
+Now a running node takes such a secret only if the log names it, or the authority has signed for it, and only the latter lets it retire another. The manual's steps for a hand-made secret end with revoking the clients, so `revoke` signs `secret:FINGERPRINT` into the list. Earlier releases take that line for a key id.
+
+Refusing every unmarked secret was rejected, since it would stop old clusters and break those steps.
+
 ## Tests
 
-`CredentialsTest.aNodeDoesNotTakeAnotherClustersSecret`.
+`CredentialsTest.aNodeDoesNotTakeAnotherClustersSecret`, `aNodeDoesNotTakeAnotherClustersSecretFromAnEarlierRelease` and `aSecretThatNamesNoClusterNeedsTheLogOrTheAuthorityToNameIt`. `TlsAccessTest.votersThatAllStartOnAStraySecretDoNotRetireTheRightOne`.
+The first of these and `RevocationTest.aReplacedSecretIsRefusedByAListenerThatStillHoldsIt` replaced a secret by hand without the manual's `revoke`, and now take that step.
 
 ## Cost
 
-A new secret has 192 random bits in place of 256.
+A new secret has 192 random bits in place of 256. After a replacement by hand, the old tokens work until the first `revoke`.
 
 ## What remains
 
-A secret that was made by hand or by an earlier release names no cluster until `credentials rotate` replaces it. `CredentialsTest.aNodeDoesNotTakeAnotherClustersSecretFromAnEarlierRelease` is expected to fail.
+A new or restored cluster's log names no secret, so its voters take the unmarked one that they start on. Their folders cannot show that the authority's own has a mark. `CredentialsTest.aNewClusterDoesNotStartOnAnotherClustersSecretFromAnEarlierRelease` is expected to fail.
+Signing for the secret at `init` would close that. It was not done, because a first list that is not empty makes every new reader shake hands with every seed.

@@ -21,6 +21,7 @@ A pool is shared out by connection. Neither `ControlRequests`' queue nor the pro
 
 - A pool counts what each credential has drawn. One that holds over a sixteenth can fill the pool only to 14/16, so another sixteenth is left for the others. Its small requests still rank above its large ones.
 - A credential gets no more places in `ControlRequests`' queue than it leaves free.
+- Credentials take turns in the line for room for long replies. Connections did, so a credential with many could make another's listing be refused after 2 s.
 - The proxy counts each access key's pages in flight. No page waits for a place while its key has under 64. Beyond that, or once all 128 places for first pages are taken, Quarry answers first pages.
   Quarry cannot give a page with a listener's token, so a key's further ones have a queue of their own.
 
@@ -35,7 +36,5 @@ Refusing those with `SlowDown` would fail a large job that does nothing wrong. A
 A cluster whose callers share one credential can use a sixteenth less of each pool. Quarry serves the bursts of listings that the proxy used to queue. A proxy may open 512 connections for listings to a listener, where it opened 64.
 
 ## What remains
-
-Long replies wait for room in the order of their connections, so a credential with many can make another's listing wait, or be refused after 2 s.
 
 The proxy knows keys, and not tenants. Eight keys for each listener can still hold up later pages, and two keys that are both beyond their shares wait in one queue. Its 9,000 connections from jobs are not shared out.

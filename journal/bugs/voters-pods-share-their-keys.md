@@ -29,4 +29,4 @@ A voter that is issued a new key needs a new pod. A restart of its container is 
 
 ## What remains
 
-The kubelet of a voter's machine still fetches every voter's Secret. If such a machine is stolen, revoke all the voters. Like the rest of the chart, this has not run on Kubernetes.
+The kubelet of a voter's machine still fetches every voter's Secret. If such a machine is stolen, revoke all the voters. The rehearsal shows that in `expected_to_fail_a_voters_machine_fetches_only_its_own_key`. Like the rest of the chart, this has not run on Kubernetes.
