@@ -157,6 +157,12 @@ class Node(Process):
             raise SetupFailed(f"{operation} at {self.id}: {code} {reply}")
         return reply
 
+    def power_off(self):
+        """Stops it, and drops what it keeps on tmpfs, as a reboot does."""
+        self.stop()
+        for file in glob.glob(f"/dev/shm/quarry-meta-{getpass.getuser()}/{self.cluster.id}.{self.id}*"):
+            os.unlink(file)
+
     def ready(self):
         wait_for(f"ready {self.name}", lambda: self.status().get("ready"))
 
