@@ -321,12 +321,16 @@ public final class ChangeFeed {
   }
 
   /** The cursor's hash could not be checked when it arrived, but the next entry's covers it. */
-  private void sendCold(ChangePoll poll, List<Entry> entries, long applied) {
+  private void sendCold(ChangePoll poll, List<Entry> held, long applied) {
     LogPosition cursor = poll.cursor();
-    if (!entries.isEmpty()
-        && Lineage.judgeByNext(cursor, entries.getFirst()) == Verdict.OTHER_LOG) {
+    boolean isJoined = cursor.index() >= log.coldBaseIndex();
+    Lineage lineage = gate.lineage();
+    List<Entry> entries =
+        isJoined ? held : held.stream().takeWhile(entry -> !lineage.contradicts(entry)).toList();
+    if (!held.isEmpty()
+        && (entries.isEmpty()
+            || Lineage.judgeByNext(cursor, entries.getFirst()) == Verdict.OTHER_LOG)) {
       // Of a cursor and a detached entry, either may be the one of another log.
-      boolean isJoined = cursor.index() >= log.coldBaseIndex();
       poll.finish(isJoined ? otherLog(poll) : compacted());
     } else {
       // While a checkpoint is awaited, the log may start beyond what has been applied.

@@ -160,6 +160,28 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
+  void thoseOfAnotherBranchGoToNobody() throws InvalidProtocolBufferException {
+    Payload write = new Payload(Totals.EMPTY, List.of(), List.of(), PayloadExtension.EMPTY);
+    log.add(Entry.Kind.DATA, write.encode());
+    log.add(Entry.Kind.DATA, write.encode());
+    check(8);
+    log.compact(8, 0);
+    log.detachedThrough = 7;
+    // This log has a new term at 7, where the stretch has a write.
+    replica.know(
+        Eras.newBuilder()
+            .addAllFirstIndexes(List.of(1L, 7L))
+            .addAllFingerprints(List.of(11L, 12L))
+            .build(),
+        8);
+
+    poll(after(5).setAfterHash(log.positionAt(5).getHash()));
+    assertThat(ChangePage.parseFrom(take(OK).getBody()).getLastIndex()).isEqualTo(6);
+    poll(after(6).setAfterHash(log.positionAt(6).getHash()));
+    take(CURSOR_COMPACTED);
+  }
+
+  @Test
   void anEmptyPageKeepsTheCursorsHashThoughTheLogHasStartedAfresh()
       throws InvalidProtocolBufferException {
     long hash = log.positionAt(5).getHash();

@@ -134,7 +134,7 @@ public final class EraRecorder {
     return all.subList(Math.max(0, all.size() - LIST_LENGTH), all.size());
   }
 
-  private static long fingerprint(long term, Membership membership) {
+  static long fingerprint(long term, Membership membership) {
     HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(term).putLong(membership.getIndex());
     membership.getMembersList().forEach(each -> hash.putByteArray(each.getStartId().toByteArray()));
     return hash.getAsLong();
