@@ -727,6 +727,32 @@ class WrongClocksTest extends OnEachEngine {
     rig.settlePeriods(mirror);
   }
 
+  @Test
+  void aJumpThatWasResetHidesNoLaterGapFromTheAlert() throws Exception {
+    step(320, 5000);
+    step(5000, 330);
+    confirm(331);
+    tick(335, 520);
+    mirror();
+
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(rig.dialect())) {
+      assertThat(snapshot.lastIncompletePeriodEndMs()).isEqualTo(millis(400));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/jump-of-years-fills-the-database.md",
+      withExceptions = AssertionError.class)
+  void norDoesItLeaveRowsForEachPeriodThatItSpanned() throws Exception {
+    step(320, 5000);
+    step(5000, 330);
+    confirm(331);
+    mirror();
+
+    assertThat(rig.query("SELECT period FROM ledgerview_period_rows")).hasSizeLessThan(10);
+  }
+
   private void mirror() throws Exception {
     rig.settlePeriods(start());
   }

@@ -191,9 +191,17 @@ public final class DatabaseSnapshot implements AutoCloseable {
     return periods != null;
   }
 
-  /** When the newest incomplete billing period ended, or 0. */
+  /**
+   * When the newest incomplete billing period ended, or 0. An end that a reset has undone would
+   * keep the alert firing until then.
+   */
   public long lastIncompletePeriodEndMs() {
-    String query = "SELECT coalesce(max(end_ms), 0) FROM billing_periods WHERE complete = 0";
+    String query =
+        """
+        SELECT coalesce(max(end_ms), 0) FROM billing_periods p WHERE complete = 0 AND NOT EXISTS
+          (SELECT 1 FROM ledgerview_time_resets r
+           WHERE r.period > p.period AND r.to_ms > 0 AND r.to_ms < p.end_ms)
+        """;
     try {
       return periods == null
           ? 0
