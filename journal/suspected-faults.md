@@ -118,14 +118,14 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kW5, kJ20 | Most clocks drift, or move in small steps | narrowed | [Its entry](bugs/small-steps-and-drift-leave-bills-exact.md). Small steps add up. No voter can see a drift of both its clocks |
 | kW12, kJ20 | One voter, or two with two faults, follow a wrong clock | assumption | [The voters cannot tell](bugs/small-steps-and-drift-leave-bills-exact.md#what-remains) |
 | ledger | A jump back within a longer outage goes unrecorded | fixed | [Its entry](bugs/jump-at-an-election-leaves-a-bill-exact.md), `TrueTimeTest` |
-| ledger | A jump of years fills the database, and its alert hides real gaps | not tried | Only reasoned |
+| ledger | A jump of years fills the database, and its alert hides real gaps | narrowed | [Its entry](bugs/jump-of-years-fills-the-database.md). The alert is fixed, and the rows remain |
 | kW14 | Wrong periods from a reset under 0.2.0 stay exact until the mirror and a node are upgraded | open | No fix: [its entry](bugs/periods-left-unmarked-by-0.2.0.md). The upgrade ends it |
 | kW8, ledger | An adopted log bills time that it did not serve, or reopens a confirmed doubt | fixed | [Its entry](bugs/adopted-log-bills-time-it-did-not-serve.md). Some such periods [can now never be billed](bugs/sound-periods-cannot-be-billed.md) |
 | kT25, leads | A filled gap counts as a jump, or a restored cluster is not billed from its start | fixed | [Its entry](bugs/sound-periods-cannot-be-billed.md) |
-| kL25 | Time stays unbilled, and is marked so, although its entries exist | open | No fix: [gaps](bugs/billing-gap-is-never-filled.md#what-cannot-be-billed), [a corrupt page of them](bugs/corrupt-index-stops-billing.md#cost) |
+| kL25 | Time stays unbilled, and is marked so, although its entries exist | narrowed | [A gap whose record is gone is filled](bugs/billing-gap-is-never-filled.md#a-gap-without-a-record). [Some still cannot be](bugs/billing-gap-is-never-filled.md#what-cannot-be-billed) |
 | kL27 | After `adopt` of old disks, each damage to the meter leaves a period incomplete | fixed | [Its entry](bugs/damage-after-adopt-drops-periods.md) |
 | kT3 | Two adoptions with no mirror between spoil bills | refuted | [It held](../testing/cases/operator/FINDS.md#what-held) |
-| kT8, kT9 | A detached log of another branch is summed into a bill | open | [Shown on the model's log](bugs/lost-branch-fills-a-gap.md). No real cluster has billed from a detached log |
+| kT8, kT9 | A detached log of another branch is summed into a bill | narrowed | [Its entry](bugs/lost-branch-fills-a-gap.md). Nodes and the mirror now refuse such a branch. No real cluster has billed from a detached log |
 | kW6 | A view that was edited, or restored to exactly its index, goes on as `following` | narrowed | [Its entry](bugs/ledgerview-misjudges-damage.md). Every view is audited about every 10 s, or in a hundredth of the time |
 | kW7 | SQL readers of a replaced file see wrong rows until a mirror starts, and totals from 0.1.0 pass their checksum | open | No fix: [its entry](bugs/wrong-rows-were-moved-on.md) |
 | disks | A flipped bit in a field that the meter's checksum omits gives a wrong bill | refuted | [Each stalled or ended the mirror](leads.md#the-operators-tools), and no amount was wrong |

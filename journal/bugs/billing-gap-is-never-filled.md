@@ -76,10 +76,22 @@ It costs one more reading of the stretch, and one more small request to each nod
 
 `DetachedLogTest` covers this on the model's log, `ChangeFeedTest` the node's side, and `ReturningListenerTest` the new field on a real cluster. No test bills from such a stretch on a real cluster.
 
+## A gap without a record
+
+A gap's row can be lost with a corrupt page, fail its checksum, or be pushed out by 16 later ones. But the periods show where the gap was, and the meter's present totals can be worked back to it.
+Once a minute, `GapRecovery` looks for a period with missing time that no stored gap covers. If a node has its entries, it stores a gap from there up to the meter, as for a damaged meter.
+The meter must have agreed with the cluster's totals since the period closed. It costs two readings of the log from the gap on, once for each run of a mirror.
+
+Keeping more gaps was rejected: each is a copy of the meter, and that would not bring back a lost one. A first version took every period after the last reset's. It made two periods exact in a gap that held the reset,
+as `WrongClocksTest.aGapThatHeldAResetIsNeverFilledAsExact` showed, so it now begins after the next complete period.
+
+`DetachedLogTest` has a lost record, a damaged one, and 19 gaps. `GapsTest.aGapWhoseRecordIsDamagedIsNotFilled` asserted the bug. Its replacement wants the true sums, and damages the record so that using it would fail.
+
 ## What cannot be billed
 
 - Entries that neither a log nor one archive holds, or that a wrong clock dated.
-- Without an archive, a gap whose record is lost, or is not among the last 16. `DetachedLogTest.aGapWhoseRecordIsLostIsFilledWithoutAnArchive` is expected to fail, and no fix was tried.
+- Without an archive, a gap that has no record, if only a detached log has its entries, wrong clocks have followed it, or the cluster is below format level 3. Likewise periods that a mirror of 0.3.0 misread.
+- A period that spans an `adopt`, since no one log served it.
 - A stretch that reaches neither end of its gap. Entries hold changes, so without totals at one of its ends it gives no amounts, and no hash ties it to this history.
 - The time from a stretch's first entry to its second. The first one supplies the hash with which the rest is read.
 - A stretch before an adopted log's first measured entry, if no hash is known there and the other logs have moved on. That kind of gap stores no later hash.

@@ -44,7 +44,7 @@ which fails for `ledgerview_meter` if `PageRepair` leaves that table out. `onPos
 
 ## Cost
 
-A repair waits for the transactions that have read its table, and new readers and the views may wait behind it. A corrupt page of the gaps gives up all of them.
+A repair waits for the transactions that have read its table, and new readers and the views may wait behind it. A corrupt page of the gaps gives up all of them, except those that [a node's log still reaches](billing-gap-is-never-filled.md#a-gap-without-a-record).
 With the meter's row goes the periods' length, which is a day again unless `--billing-period` is given.
 
 ## What remains

@@ -1,7 +1,7 @@
 # An idle old cluster's archive completes its successor's periods
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to Ledgerview
 - **Cases:** evidence/idle-old-cluster-completes-its-successors-periods
 
@@ -19,9 +19,27 @@ It did so even with `--served-until` and the true time of the move.
 
 ## Fix
 
-With `--served-until`, no period that ends later is completed. `PeriodRepairTest.theOldArchiveCompletesNothingAfterTheCallersLeft` shows it, and so does the case with `--until`.
+Callers moved at some time between the new log's first entry and `adopt`. Without the operator's word, the old log completes only periods that ended before the first, and the new log only those that began after the second.
 
-## What remains
+A restored or loaded cluster logs the time of its first entry as the setting `time-restored`, and pins tell it. `adopt` stores it. For a cluster that was created empty, it reads the first entry if that is still there.
+If the time is unknown, `repair` asks for `--served-until`. If the new cluster has doubted its clocks since, the start of that doubt counts.
 
-Without the flag, the bill is still wrong. No fix has been tried. `repair` could ask for the flag unless the old archive has a write after the period.
-A quiet cluster that is lost would then need the flag too, where 0.4.0's manual needs none. That could be avoided if a cluster told `adopt` when it was restored.
+| Option | Result |
+|---|---|
+| Complete nothing that ends after `--served-until` | The first fix. It stays, but left the default wrong |
+| Always ask for the flag | An ordinary restore would need it |
+| Trust the old log up to its last write | One stray write defeats it, and a quiet cluster that is lost would need the flag |
+| Take the first entry that the mirror reads | Nothing says whether the log was cut before it |
+
+The same mistake had a second form. After a return to old disks, both logs have the same ids, so the archive of one that ran on could fill a later gap of the other.
+There `repair` now wants the hash at the gap's end to be in the archive, or else `--served-since`.
+
+## Tests
+
+`TrueBillsTest.theOldArchiveCompletesJustThePeriodsThatItsClusterServed` checks both directions. `PeriodRepairTest` has `norAnythingAfterTheNewClusterMayHaveBegun` and `ofTwoLogsWithTheSameIdsOnlyTheAdoptedOneFillsALaterGap`,
+and `ClockStepRecordTest` has `aRestoredLogTellsForGoodWhenItBegan`.
+
+## Cost
+
+One setting, one field of pins, and one column of `ledgerview_adoptions`. If 0.4.0 first ran the new cluster, or ran `adopt`, the old archive completes the periods between the two only with `--served-until`.
+Periods that 0.4.0 completed wrongly stay as they are.

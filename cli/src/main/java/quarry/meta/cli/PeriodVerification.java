@@ -59,7 +59,8 @@ final class PeriodVerification {
     long differences = 0;
     long damaged = 0;
     long unchecked = 0;
-    try (PeriodVerifier verifier = new PeriodVerifier(Archive.open(location))) {
+    try (PeriodVerifier verifier =
+        new PeriodVerifier(Archive.open(location), snapshot.periods().clockChecks())) {
       List<StoredPeriod> all = choose(snapshot);
       for (StoredPeriod stored : all) {
         PeriodUsage own = snapshot.periods().rows(stored.period());

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Detached;
 import quarry.meta.ledgerview.FakeCluster.Op;
+import quarry.meta.ledgerview.billing.GapStore;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.view.BucketUsage;
 
@@ -110,16 +111,26 @@ class DetachedLogTest extends OnEachEngine {
   }
 
   @Test
+  void norAreThoseOfABranchThatForksAfterTheMeter() throws Exception {
+    assertNothingIsSummedOfABranchUpTo(110);
+  }
+
+  /** The model's nodes have no eras by which to refuse it. */
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/lost-branch-fills-a-gap.md",
       withExceptions = AssertionError.class)
-  void norAreThoseOfABranchThatForksAfterTheMeter() throws Exception {
+  void norThoseOfOneThatEndsWithinTheGap() throws Exception {
+    assertNothingIsSummedOfABranchUpTo(90);
+  }
+
+  private void assertNothingIsSummedOfABranchUpTo(long lastIndex) throws Exception {
     assertThat(completePeriods()).isEqualTo(9);
     rig.stopCheckingPeriods();
     FakeCluster branch = new FakeCluster(cluster.clusterId(), rig.random);
     write(branch, 30, 1);
     write(branch, ENTRIES, 1000);
-    cluster.detached = new Detached(branch, 5, 110);
+    cluster.detached = new Detached(branch, 5, lastIndex);
 
     completePeriods();
 
@@ -129,15 +140,42 @@ class DetachedLogTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/billing-gap-is-never-filled.md",
-      withExceptions = AssertionError.class)
   void aGapWhoseRecordIsLostIsFilledWithoutAnArchive() throws Exception {
     completePeriods();
     Engine.execute(rig.url, "DELETE FROM ledgerview_gaps");
     cluster.regain(0);
 
     assertThat(completePeriods()).isEqualTo(20);
+  }
+
+  @Test
+  void soIsOneWhoseRecordIsDamagedAsFarAsTheLogsReach() throws Exception {
+    completePeriods();
+    Engine.execute(rig.url, "UPDATE ledgerview_gaps SET checksum = 1");
+
+    cluster.regain(25);
+    assertThat(completePeriods()).isEqualTo(17);
+    cluster.regain(0);
+    assertThat(completePeriods()).isEqualTo(20);
+  }
+
+  @Test
+  void soAreMoreGapsThanAreRecorded() throws Exception {
+    for (int gap = 0; gap < GapStore.MAX_GAPS + 2; gap++) {
+      try (MirrorProcess mirror = start()) {
+        rig.settlePeriods(mirror);
+      }
+      write(cluster, (int) cluster.head() + 12, 1);
+      cluster.compact();
+      write(cluster, (int) cluster.head() + 18, 1);
+    }
+    completePeriods();
+    cluster.regain(0);
+    try (MirrorProcess mirror = start()) {
+      rig.pollUnchecked(2000, mirror);
+    }
+
+    assertThat(completePeriods()).isEqualTo(cluster.head() / 10);
   }
 
   /** The rig checks each period's sums against the writes. */

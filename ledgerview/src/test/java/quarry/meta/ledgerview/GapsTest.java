@@ -351,13 +351,16 @@ class GapsTest extends OnEachEngine {
   }
 
   @Test
-  void aGapWhoseRecordIsDamagedIsNotFilled() throws Exception {
+  void aGapWhoseRecordIsDamagedIsFilledWithoutIt() throws Exception {
     skipEntries(null).close();
-    Engine.execute(rig.url, "UPDATE ledgerview_gaps SET checksum = checksum + 1");
+    Engine.execute(rig.url, "UPDATE ledgerview_gaps SET meter = substr(meter, 1, 9)");
     cluster.regain(0);
-    run(start(null));
+    MirrorProcess mirror = start(null);
+    run(mirror);
 
-    assertThat(incomplete()).containsExactly("2", "3", "4");
+    assertThat(mirror.failures).as("failures, as from decoding the record").isEmpty();
+    assertThat(incomplete()).isEmpty();
+    rig.step();
   }
 
   @Test

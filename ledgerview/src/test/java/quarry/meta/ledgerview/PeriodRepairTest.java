@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,9 +18,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchiveOfPage;
+import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.audit.PeriodRepair;
 import quarry.meta.ledgerview.audit.PeriodVerifier;
 import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.host.Adoption;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable.Served;
@@ -236,6 +239,63 @@ class PeriodRepairTest extends OnEachEngine {
     }
 
     assertThat(incomplete()).containsExactly("5", "6", "7", "8", "9");
+  }
+
+  /** The old cluster runs until 6.5 s, and the new one's log has lost its beginning. */
+  @ParameterizedTest
+  @CsvSource({"4500, 5", ", 3"})
+  void norAnythingAfterTheNewClusterMayHaveBegun(@Nullable Long restoredMs, String first)
+      throws Exception {
+    rig.stopCheckingPeriods();
+    missEntries(0);
+    cluster.writeRandom(30);
+    Archive old = archiveUpTo(cluster.head());
+    cluster = new FakeCluster("cluster-b", rig.random);
+    cluster.inPins.setRestoredMs(restoredMs == null ? 0 : FakeCluster.START_MS + restoredMs);
+    cluster.clockMs = FakeCluster.START_MS + 4500;
+    cluster.writeRandom(30);
+    cluster.compact();
+    cluster.writeRandom(20);
+    try (Database database = new Database(rig.dialect())) {
+      Adoption.adopt(database, "cluster-a", new SourceReader(cluster));
+    }
+    run();
+
+    assertThat(repair(old))
+        .anyMatch(result -> String.valueOf(result.problem()).contains("--served-until"));
+
+    assertThat(incomplete()).startsWith(first).contains("5", "6");
+  }
+
+  @Test
+  void ofTwoLogsWithTheSameIdsOnlyTheAdoptedOneFillsALaterGap() throws Exception {
+    rig.stopCheckingPeriods();
+    missEntries(0);
+    FakeCluster left = cluster;
+    cluster = new FakeCluster(left.clusterId(), rig.random);
+    cluster.clockMs = left.clockMs;
+    try (Database database = new Database(rig.dialect())) {
+      database.adopt(left.clusterId(), 0, cluster.clockMs);
+    }
+    cluster.writeRandom(20);
+    run();
+    cluster.writeRandom(30);
+    cluster.compact();
+    run();
+    cluster.writeRandom(20);
+    run();
+    left.writeRandom(100);
+    List<String> before = incomplete();
+
+    repair(
+        ArchiveOfPage.write(
+            archives.resolve("a"), left.clusterId(), left.changePage(0, left.head())));
+    assertThat(incomplete()).hasSizeGreaterThan(3).isEqualTo(before);
+
+    repair(
+        ArchiveOfPage.write(
+            archives.resolve("b"), left.clusterId(), cluster.changePage(0, cluster.head())));
+    assertThat(incomplete()).containsExactly("3");
   }
 
   @Test

@@ -41,7 +41,7 @@ final class Rig implements AutoCloseable {
   static final List<View> VIEWS =
       List.of(new BucketUsage(), new PrefixUsage(2), new SizeHistogram(), new ObjectInventory());
 
-  private static final long STEP_MS = 50;
+  static final long STEP_MS = 50;
   private static final int MAX_STEPS = 3000;
 
   final Random random;

@@ -15,8 +15,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.archive.Archive;
+import quarry.meta.archive.ArchiveOfPage;
+import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.FakeCluster.Op;
+import quarry.meta.ledgerview.audit.PeriodRepair;
 import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.host.Adoption;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.protocol.ClockDoubt;
@@ -60,11 +65,7 @@ class TrueBillsTest {
   @MethodSource("seeds")
   void exactPeriodsAreTrueAndUntouchedOnesAreExact(long seed) throws Exception {
     random = new Random(new Random(seed).nextLong());
-    try (Rig opened = new Rig(Engine.SQLITE, folder)) {
-      rig = opened;
-      rig.stopCheckingPeriods();
-      cluster = rig.cluster;
-      log(Op.put("held", 1));
+    try (Rig _ = open()) {
       run(50);
       check();
       for (int round = 0; round < 6; round++) {
@@ -83,6 +84,101 @@ class TrueBillsTest {
         }
       }
     }
+  }
+
+  /**
+   * The voters reboot, and their clocks are then set back. Either those came up ahead, or they had
+   * been ahead all along. Only a mirror that ran through the outage, or an operator, can tell.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCorrectionAfterARebootVoidsThePastUnlessThatIsKnownToBeRight(long seed) throws Exception {
+    random = new Random(new Random(seed).nextLong());
+    long aheadMs = 6000L + random.nextInt(20_000);
+    boolean hasDrifted = seed % 2 == 0;
+    boolean isWatched = seed % 4 < 2;
+    boolean isVouchedFor = !hasDrifted && !isWatched && seed % 8 < 4;
+    errorMs = hasDrifted ? aheadMs : 0;
+    try (Rig _ = open()) {
+      run(70);
+      long rebootMs;
+      try (MirrorProcess mirror = startMirror()) {
+        catchUp(mirror);
+        for (int second = 0; second < 5; second++) {
+          pass(1000, mirror);
+          log();
+        }
+        rebootMs = trueMs;
+        pass(60_000 + 1000L * random.nextInt(30), mirror);
+        errorMs = aheadMs;
+        cluster.clocks = cluster.clocks.unwatched(logMs, clockMs());
+        log();
+        pass(1000L * random.nextInt(10), mirror);
+        measuredOutage(0, -aheadMs, -aheadMs);
+        pass(1000L * random.nextInt(30), mirror);
+        cluster.clocks = isVouchedFor ? cluster.clocks.vouchedFor() : cluster.clocks;
+        resetTime(false);
+        pass(isWatched ? 1000 : 0, mirror);
+      }
+      run(50);
+
+      assertThat(check())
+          .contains(startOf(trueMs) - PERIOD_MS)
+          .filteredOn(start -> start < rebootMs)
+          .hasSize(!hasDrifted && (isWatched || isVouchedFor) ? 3 : 0);
+    }
+  }
+
+  /** The old cluster may run on without callers, and the new one's log may be cut before adopt. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theOldArchiveCompletesJustThePeriodsThatItsClusterServed(long seed) throws Exception {
+    random = new Random(new Random(seed).nextLong());
+    try (Rig _ = open()) {
+      run(50);
+      check();
+      run(random.nextInt(80));
+      long movedMs = trueMs;
+      FakeCluster old = cluster;
+      restore("cluster-b");
+      run(random.nextInt(80));
+      if (seed % 2 == 0) {
+        cluster.compact();
+      }
+      run(1 + random.nextInt(30));
+      old.entryGapMs = TICK_MS;
+      for (int idle = random.nextInt(100); idle > 0; idle--) {
+        old.write();
+      }
+      Archive archive =
+          ArchiveOfPage.write(
+              folder.resolve("old"), old.clusterId(), old.changePage(0, old.head()));
+      try (Database database = new Database(rig.dialect())) {
+        Adoption.adopt(database, old.clusterId(), new SourceReader(cluster));
+        run(50);
+        check();
+        new PeriodRepair(database).run(archive, _ -> {});
+      }
+
+      Set<Long> exact = check();
+      for (long start = FakeCluster.START_MS; start < startOf(movedMs); start += PERIOD_MS) {
+        assertThat(exact).contains(start);
+      }
+    }
+  }
+
+  private Rig open() throws Exception {
+    rig = new Rig(Engine.SQLITE, folder);
+    rig.stopCheckingPeriods();
+    cluster = rig.cluster;
+    log(Op.put("held", 1));
+    return rig;
+  }
+
+  /** For a mirror whose own clock keeps true time. */
+  private void pass(long millis, MirrorProcess mirror) {
+    trueMs += millis;
+    rig.pollUnchecked((int) (millis / Rig.STEP_MS), mirror);
   }
 
   /** Afterwards an operator sets the clocks and runs {@code reset-time}, and tells the truth. */
@@ -163,14 +259,19 @@ class TrueBillsTest {
   private void restoreAndAdopt(String clusterId) {
     long fromMs = trueMs;
     trueMs += 1000L * random.nextInt(400);
-    var inBackup = cluster.clocks;
-    cluster = new FakeCluster(clusterId, rig.random);
-    cluster.clocks = inBackup.unwatched(0, trueMs);
-    log(writes.stream().flatMap(written -> written.ops().stream()).toArray(Op[]::new));
+    restore(clusterId);
     try (Database database = new Database(rig.dialect())) {
       database.adopt(clusterId, 0, trueMs);
     }
     touchSince(fromMs);
+  }
+
+  private void restore(String clusterId) {
+    var inBackup = cluster.clocks;
+    cluster = new FakeCluster(clusterId, rig.random);
+    cluster.clocks = inBackup.unwatched(0, trueMs);
+    cluster.inPins.setRestoredMs(trueMs);
+    log(writes.stream().flatMap(written -> written.ops().stream()).toArray(Op[]::new));
   }
 
   private void touchSince(long fromMs) {
@@ -181,13 +282,8 @@ class TrueBillsTest {
 
   /** Lets a new mirror catch up, and returns the starts of the exact periods. */
   private Set<Long> check() throws Exception {
-    try (MirrorProcess mirror = new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))) {
-      mirror.withMeter(new PeriodLength(PERIOD_MS), null);
-      String caughtUp = "SELECT 1 FROM view_progress WHERE applied_index = " + cluster.head();
-      for (int polls = 0; rig.query(caughtUp).size() < 2; polls += 10) {
-        assertThat(polls).as("polls, with %s", mirror.failures).isLessThan(3000);
-        rig.pollUnchecked(10, mirror);
-      }
+    try (MirrorProcess mirror = startMirror()) {
+      catchUp(mirror);
     }
     Set<Long> exact = new HashSet<>();
     for (String view : List.of("usage_periods", "repeated_usage_periods")) {
@@ -202,6 +298,19 @@ class TrueBillsTest {
       }
     }
     return exact;
+  }
+
+  private MirrorProcess startMirror() {
+    return new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))
+        .withMeter(new PeriodLength(PERIOD_MS), null);
+  }
+
+  private void catchUp(MirrorProcess mirror) throws Exception {
+    String caughtUp = "SELECT 1 FROM view_progress WHERE applied_index = " + cluster.head();
+    for (int polls = 0; rig.query(caughtUp).size() < 2; polls += 10) {
+      assertThat(polls).as("polls, with %s", mirror.failures).isLessThan(3000);
+      rig.pollUnchecked(10, mirror);
+    }
   }
 
   private void run(int ticks) {

@@ -206,7 +206,8 @@ public final class ClusterAdmin {
    * As {@link #resetTime()}.
    *
    * @param wereRight the clocks were right throughout, so provisional periods become exact even
-   *     after several jumps or restarts. It is refused if the clocks are seen to have gone back
+   *     after several jumps or restarts. If the clocks have gone back, it covers the time until the
+   *     restart that explains that, and is refused unless the status offers it
    */
   public String resetTime(boolean wereRight) {
     ResetTime.Builder reset = ResetTime.newBuilder().setWereRight(wereRight);

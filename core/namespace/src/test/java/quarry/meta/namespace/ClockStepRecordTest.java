@@ -7,10 +7,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.write.op.ResetTimeOp;
+import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.UnwatchedTime;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
@@ -96,9 +98,25 @@ class ClockStepRecordTest {
     assertThat(pinnedUnwatchedTime().isEmpty()).isTrue();
   }
 
+  @Test
+  void aRestoredLogTellsForGoodWhenItBegan() {
+    assertThat(pin().getRestoredMs()).isZero();
+    node.restore(loader -> loader.add(BucketRecord.newBuilder().setName(Requests.BUCKET).build()));
+    step(1000);
+    long firstMs = node.wallMillis;
+
+    restartAfter(1000);
+
+    assertThat(pin().getRestoredMs()).isEqualTo(firstMs);
+  }
+
   private UnwatchedTime pinnedUnwatchedTime() {
+    return UnwatchedTime.decode(pin().getUnwatchedTime());
+  }
+
+  private Pin pin() {
     Request open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance()).build();
-    return UnwatchedTime.decode(Requests.body(node.read(open), Pin.parser()).getUnwatchedTime());
+    return Requests.body(node.read(open), Pin.parser());
   }
 
   @Test
@@ -153,6 +171,21 @@ class ClockStepRecordTest {
 
     assertThat(node.run(new ResetTimeOp(true)).getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
     assertThat(history()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unlessItTellsARestartsErrorFromADrift(boolean wereRight) {
+    long beforeMs = node.wallMillis;
+    restartAfter(68_000);
+    step(-8000);
+
+    assertThat(node.run(new ResetTimeOp(wereRight)).getError()).isEqualTo(ErrorCode.OK);
+
+    assertThat(history().doubts())
+        .singleElement()
+        .returns(wereRight ? beforeMs : node.wallMillis - TimeStep.DOUBT_MS, ClockDoubt::fromMs)
+        .returns(node.wallMillis, ClockDoubt::toMs);
   }
 
   private void step(long millis) {

@@ -69,7 +69,7 @@ public record ClockDoubt(
             Instant.ofEpochMilli(firstStepMs));
   }
 
-  ClockDoubt withSpan(long newFromMs, long newToMs, boolean staysOpen) {
+  public ClockDoubt withSpan(long newFromMs, long newToMs, boolean staysOpen) {
     return new ClockDoubt(newFromMs, newToMs, staysOpen, firstStepMs, netMs, clockMs);
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -129,10 +130,35 @@ public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
         .cutAt(clockMs);
   }
 
-  /** An operator says that the clocks were right throughout the open doubt. */
+  /**
+   * Where the open doubt would begin if the clocks came up ahead in a restart. Empty unless it
+   * begins earlier only because they may have drifted instead.
+   */
+  public OptionalLong explainingRestartMs() {
+    ClockDoubt open = open();
+    if (open == null || open.netMs() >= -TOLERANCE_MS) {
+      return OptionalLong.empty();
+    }
+    TimeStep reset = new TimeStep(0, open.clockMs() - open.netMs(), open.clockMs());
+    List<TimeStep> earlier = restarts.stream().filter(r -> r.fromMs() < open.clockMs()).toList();
+    long sinceMs = Math.min(open.firstStepMs(), reset.firstInDoubt(earlier));
+    return sinceMs > open.fromMs() ? OptionalLong.of(sinceMs) : OptionalLong.empty();
+  }
+
+  /**
+   * An operator says that the clocks were right wherever they can have been: until the {@link
+   * #explainingRestartMs restart}, or else throughout the open doubt.
+   */
   public ClockHistory vouchedFor() {
     ClockDoubt open = open();
-    return open == null ? this : withLast(open.withSpan(open.fromMs(), open.fromMs(), true));
+    if (open == null) {
+      return this;
+    }
+    OptionalLong restartMs = explainingRestartMs();
+    return withLast(
+        restartMs.isPresent()
+            ? open.withSpan(restartMs.getAsLong(), open.toMs(), true)
+            : open.withSpan(open.fromMs(), open.fromMs(), true));
   }
 
   private ClockHistory cutAt(long timeMs) {

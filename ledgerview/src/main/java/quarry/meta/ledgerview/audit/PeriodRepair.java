@@ -5,11 +5,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
+import quarry.meta.archive.ChangeReader;
+import quarry.meta.client.ChangePages;
 import quarry.meta.ledgerview.audit.PeriodVerifier.Recomputed;
 import quarry.meta.ledgerview.audit.PeriodVerifier.Unproved;
+import quarry.meta.ledgerview.billing.ClockCheck;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.Gap;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
@@ -30,7 +35,8 @@ public final class PeriodRepair {
    */
   public record Result(ClosedPeriod period, @Nullable String problem) {}
 
-  private record Candidate(StoredPeriod stored, boolean isLeft, boolean mayPrecedeLog) {}
+  private record Candidate(
+      StoredPeriod stored, boolean isLeft, boolean mayPrecedeLog, boolean needsHash) {}
 
   private final Database database;
   private final Served served;
@@ -60,18 +66,25 @@ public final class PeriodRepair {
   public void run(Archive archive, Consumer<Result> results) throws IOException {
     database.mendEvidence();
     IOException failure = null;
-    try (PeriodVerifier verifier = new PeriodVerifier(archive)) {
-      for (Candidate candidate : candidates(verifier)) {
+    try (PeriodVerifier verifier = new PeriodVerifier(archive, clockChecks())) {
+      for (Candidate candidate : candidates(verifier, archive.clusterId())) {
         StoredPeriod stored = candidate.stored();
         long replays = verifier.replays();
         String problem = null;
         try {
+          if (candidate.needsHash() && !holdsEndOfGap(archive, stored.period())) {
+            throw new Unproved(
+                "the logs before and after `adopt` have the same ids, and nothing shows which this"
+                    + " archive holds. If its log took the writes, say since when with"
+                    + " --served-since");
+          }
           PeriodUsage proved =
               completed(archive, candidate, verifier.recompute(stored, candidate.isLeft()));
           if (!database.completePeriod(stored, proved, archive.clusterId(), served)) {
             problem =
-                "it was changed meanwhile, or another cluster may have served it before `adopt`"
-                    + " (see --served-since and --served-until)";
+                "it was changed meanwhile, or another cluster may have served it before `adopt`."
+                    + " Find out when callers moved, and give that time as --served-until with the"
+                    + " old archive, or as --served-since with the new one";
             hopeless.add(stored);
           }
         } catch (Unproved e) {
@@ -92,8 +105,26 @@ public final class PeriodRepair {
     }
   }
 
+  private boolean holdsEndOfGap(Archive archive, ClosedPeriod period) throws IOException {
+    Gap.End end = database.endOfGapIn(period).orElse(null);
+    if (end == null || end.hash() == 0 || !archive.holdsChangesAfter(end.hashIndex() - 1)) {
+      return false;
+    }
+    try (ChangeReader reader = archive.changesAfter(end.hashIndex() - 1)) {
+      return Stream.ofNullable(reader.next())
+          .flatMap(page -> ChangePages.allEntries(page).stream())
+          .anyMatch(entry -> entry.getHash() == end.hash());
+    }
+  }
+
+  private List<ClockCheck> clockChecks() {
+    try (DatabaseSnapshot snapshot = database.read()) {
+      return snapshot.periods().clockChecks();
+    }
+  }
+
   /** The snapshot is closed before the archive is read, since it would make SQLite's log grow. */
-  private List<Candidate> candidates(PeriodVerifier verifier) {
+  private List<Candidate> candidates(PeriodVerifier verifier, String clusterId) {
     try (DatabaseSnapshot snapshot = database.read()) {
       PeriodTables periods = snapshot.periods();
       return periods.incomplete().stream()
@@ -104,7 +135,10 @@ public final class PeriodRepair {
                       stored,
                       verifier.isLeftFromArchivedLog(periods, stored)
                           || stored.period().endMs() <= served.untilMs(),
-                      periods.beginsOnlyLog(stored.period())))
+                      periods.beginsOnlyLog(stored.period()),
+                      periods.hasTwinOf(clusterId)
+                          && !stored.withdrawn()
+                          && stored.period().beginsBefore(served.sinceMs())))
           .toList();
     }
   }

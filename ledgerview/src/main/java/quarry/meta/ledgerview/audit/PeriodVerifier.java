@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
 import quarry.meta.ledgerview.audit.ArchivedUsage.Amounts;
+import quarry.meta.ledgerview.billing.ClockCheck;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.RowCursor;
@@ -70,8 +71,13 @@ public final class PeriodVerifier implements Closeable {
   private long replays;
 
   public PeriodVerifier(Archive archive) {
+    this(archive, List.of());
+  }
+
+  /** With what a mirror has found out about the archive's doubts. */
+  public PeriodVerifier(Archive archive, List<ClockCheck> checks) {
     this.archive = archive;
-    this.doubts = archive.clockDoubts();
+    this.doubts = ClockCheck.narrow(archive.clockDoubts(), checks);
     this.usage = new ArchivedUsage(archive);
   }
 

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.client.ChangePages;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.protocol.wire.ChangePage;
@@ -20,7 +19,7 @@ final class DetachedStretch {
   private final SourceReader anyLog;
   private final long fromIndex;
   private final long knownIndex;
-  private final Chain known;
+  private final HashWalk known;
 
   /** One for each page of the candidate. */
   private final NavigableMap<Long, Long> cursors = new TreeMap<>();
@@ -29,15 +28,15 @@ final class DetachedStretch {
   private SourceReader.@Nullable Call<ChangePage> probe;
 
   private @Nullable LogStart start;
-  private Chain candidate;
+  private HashWalk candidate;
 
   /** It goes back to the first index at most. The second is that of the gap's last entry. */
   DetachedStretch(SourceReader source, long fromIndex, long knownIndex, Gap.End end) {
     this.anyLog = source.includingDetached();
     this.fromIndex = fromIndex;
     this.knownIndex = knownIndex;
-    this.known = new Chain(source, end.hash() == 0 ? knownIndex : end.hashIndex(), end.hash());
-    this.candidate = new Chain(anyLog, knownIndex, 0);
+    this.known = new HashWalk(source, end.hash() == 0 ? knownIndex : end.hashIndex(), end.hash());
+    this.candidate = new HashWalk(anyLog, knownIndex, 0);
     this.probe = anyLog.resume(knownIndex - 1, 0);
   }
 
@@ -62,12 +61,12 @@ final class DetachedStretch {
         if (!start.search()) {
           return null;
         }
-        candidate = new Chain(anyLog, start.index(), 0);
+        candidate = new HashWalk(anyLog, start.index(), 0);
         cursors.clear();
         start = null;
       }
-      for (Map.Entry<Long, Long> each : candidate.hashes.entrySet()) {
-        Long truth = known.hashes.get(each.getKey());
+      for (Map.Entry<Long, Long> each : candidate.hashes().entrySet()) {
+        Long truth = known.hashes().get(each.getKey());
         if (truth != null) {
           return truth.equals(each.getValue())
               ? cursors.headMap(knownIndex, false)
@@ -75,7 +74,7 @@ final class DetachedStretch {
         }
       }
       // Pages leave out some entries, so the two may first share an index after the known one.
-      Chain behind = candidate.index < known.index ? candidate : known;
+      HashWalk behind = candidate.index() < known.index() ? candidate : known;
       if (!behind.hasReply()) {
         return null;
       } else if (!advance(behind)) {
@@ -85,72 +84,23 @@ final class DetachedStretch {
   }
 
   /** Returns false if the search cannot go on. */
-  private boolean advance(Chain chain) {
+  private boolean advance(HashWalk chain) {
     try {
       if (!chain.takeReply()) {
         return false;
       }
     } catch (QuarryException e) {
-      if (e.code() != ErrorCode.CURSOR_COMPACTED || chain.index >= knownIndex - 1) {
+      if (e.code() != ErrorCode.CURSOR_COMPACTED || chain.index() >= knownIndex - 1) {
         throw e;
       }
       // It ends too early or is being trimmed. A later one may still lead up to the known index.
-      start = new LogStart(anyLog, chain.index, knownIndex - 1);
+      start = new LogStart(anyLog, chain.index(), knownIndex - 1);
       return true;
     }
-    Map.Entry<Long, Long> first = candidate.hashes.ceilingEntry(fromIndex);
+    Map.Entry<Long, Long> first = candidate.hashes().ceilingEntry(fromIndex);
     if (first != null) {
       cursors.put(first.getKey(), first.getValue());
     }
     return true;
-  }
-
-  /**
-   * Reads one page at a time, each with the hash at which the last ended, so that the node checks
-   * every link. Pages that are read ahead or shared with the views would pass unchecked.
-   */
-  private static final class Chain {
-    private final SourceReader source;
-
-    /** Of the last page, by index. */
-    private final NavigableMap<Long, Long> hashes = new TreeMap<>();
-
-    private long index;
-    private SourceReader.@Nullable Call<ChangePage> call;
-
-    Chain(SourceReader source, long index, long hash) {
-      this.source = source;
-      this.index = index;
-      note(index, hash);
-    }
-
-    boolean hasReply() {
-      return call().isDone();
-    }
-
-    /** Returns whether it has reached a later index, and knows the hash there. */
-    boolean takeReply() {
-      ChangePage page = call().get().body();
-      call = null;
-      if (page.getLastIndex() <= index || page.getCursor().getHash() == 0) {
-        return false;
-      }
-      index = page.getLastIndex();
-      hashes.clear();
-      ChangePages.allEntries(page).forEach(entry -> note(entry.getIndex(), entry.getHash()));
-      note(index, page.getCursor().getHash());
-      return true;
-    }
-
-    private SourceReader.Call<ChangePage> call() {
-      call = call != null ? call : source.resume(index, hashes.getOrDefault(index, 0L));
-      return call;
-    }
-
-    private void note(long at, long hash) {
-      if (hash != 0) {
-        hashes.put(at, hash);
-      }
-    }
   }
 }

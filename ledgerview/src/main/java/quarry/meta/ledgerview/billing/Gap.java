@@ -44,6 +44,12 @@ public record Gap(
     return isOfAdoption() || meter.state().phase() == MeterState.Phase.LOST;
   }
 
+  /** Whether filling it would measure a period again. */
+  public boolean covers(ClosedPeriod period) {
+    long nextIndex = Math.max(lastIndex + 1, end == null ? 0 : end.hashIndex());
+    return period.number() >= firstNumber && period.firstIndex() <= nextIndex;
+  }
+
   /** What is left of it for a meter that has got further. */
   Gap from(PeriodStore.Stored later) {
     return new Gap(later, lastIndex, firstNumber, resets, end);

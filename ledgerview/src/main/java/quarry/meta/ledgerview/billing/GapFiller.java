@@ -41,6 +41,7 @@ final class GapFiller {
   private final MeterOptions options;
   private final MeterEvents events;
   private final Runnable onTakenOver;
+  private final GapRecovery recovery;
   private final Map<Long, Pause> pauses = new HashMap<>();
   private long nextLookMs = Long.MIN_VALUE;
   private @Nullable Attempt attempt;
@@ -56,6 +57,7 @@ final class GapFiller {
     this.options = options;
     this.events = events;
     this.onTakenOver = onTakenOver;
+    this.recovery = new GapRecovery(source, store);
   }
 
   /**
@@ -67,6 +69,7 @@ final class GapFiller {
     try {
       if (attempt == null && nowMs >= nextLookMs) {
         nextLookMs = nowMs + LOOK_INTERVAL_MS;
+        recovery.poll(nowMs);
         attempt = startOne(nowMs);
       }
       return attempt == null ? nextLookMs : attempt.advance(nowMs, meterIndex);
@@ -96,7 +99,11 @@ final class GapFiller {
     if (gap == null) {
       return null;
     }
-    return gap.isBackward() ? new LookBack(gap) : new Replay(gap);
+    if (gap.isBackward()) {
+      return new LookBack(gap);
+    }
+    Gap.End end = gap.end();
+    return end == null || end.hash() == 0 ? new Replay(gap) : new BranchCheck(gap, end);
   }
 
   private long end() {
@@ -109,6 +116,40 @@ final class GapFiller {
     return failure.code() == ErrorCode.CURSOR_COMPACTED
         && archive != null
         && feed.readFrom(archive);
+  }
+
+  /** Lets no replay begin on entries that are seen to lead elsewhere than to the gap's end. */
+  private final class BranchCheck implements Attempt {
+    private final Gap gap;
+    private final Gap.End end;
+    private final HashWalk walk;
+
+    BranchCheck(Gap gap, Gap.End end) {
+      History history = gap.meter().history();
+      this.gap = gap;
+      this.end = end;
+      this.walk = new HashWalk(source.in(history), gap.index(), history.hash());
+    }
+
+    @Override
+    public long advance(long nowMs, long meterIndex) {
+      boolean isOtherBranch;
+      try {
+        do {
+          if (!walk.hasReply()) {
+            return Long.MAX_VALUE;
+          }
+        } while (walk.takeReply() && walk.index() < end.hashIndex());
+        isOtherBranch = walk.hashes().getOrDefault(end.hashIndex(), end.hash()) != end.hash();
+      } catch (QuarryException e) {
+        isOtherBranch = e.code() == ErrorCode.WRONG_CLUSTER;
+        if (!isOtherBranch && e.code() != ErrorCode.CURSOR_COMPACTED) {
+          return end();
+        }
+      }
+      attempt = isOtherBranch ? new LookBack(gap) : new Replay(gap);
+      return nowMs;
+    }
   }
 
   /** Works the totals back from a gap's end as far as it can, for a replay to start from. */

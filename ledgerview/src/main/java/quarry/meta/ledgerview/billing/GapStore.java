@@ -54,6 +54,17 @@ public interface GapStore {
    */
   default void shortenJump(long endMs, long passedMs) {}
 
+  /**
+   * The newest incomplete period that the present log could complete, though no stored gap covers
+   * it.
+   */
+  default @Nullable ClosedPeriod lastUncovered() {
+    return null;
+  }
+
+  /** Stores a gap that reaches from the oldest such period up to the meter. */
+  default void cover() {}
+
   /** For a gap whose entries are of no use. */
   void forget(Gap gap);
 

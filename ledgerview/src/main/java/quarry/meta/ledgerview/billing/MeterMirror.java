@@ -38,6 +38,7 @@ public final class MeterMirror {
   private final MeterEvents events;
   private final GapFiller filler;
   private final TotalsCheck totalsCheck;
+  private final ClockReadings clocks = new ClockReadings();
 
   private @Nullable MeterUpdater updater;
   private @Nullable Rewind rewind;
@@ -111,7 +112,8 @@ public final class MeterMirror {
       }
       Generation last = progress.view().published();
       Backlog backlog = new Backlog(last == null ? 0 : last.freshness().currentAtMs());
-      updater = new MeterUpdater(source, store, stored, options, events, totalsCheck, backlog);
+      updater =
+          new MeterUpdater(source, store, stored, options, events, totalsCheck, clocks, backlog);
       mayMeasureWholeLog = stored.closedPeriods() == 0 && stored.version().writes() > 0;
       rewind = null;
       search = null;

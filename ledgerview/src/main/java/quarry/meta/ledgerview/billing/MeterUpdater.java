@@ -46,6 +46,7 @@ final class MeterUpdater {
   private final TimeSteps timeSteps;
   private final OldResets oldResets;
   private final TotalsCheck totalsCheck;
+  private final ClockReadings clocks;
   private MeterFeed feed;
   private PeriodStore.Version version;
   private Generation committed;
@@ -88,7 +89,9 @@ final class MeterUpdater {
       MeterOptions options,
       MeterEvents events,
       TotalsCheck totalsCheck,
+      ClockReadings clocks,
       Backlog backlog) {
+    this.clocks = clocks;
     this.backlog = backlog;
     this.source = source;
     this.store = store;
@@ -200,7 +203,7 @@ final class MeterUpdater {
       if (!settings.isDone()) {
         return Long.MAX_VALUE;
       }
-      takeSettings(settings);
+      takeSettings(settings, nowMs);
     }
     if (staging.fillsATransaction()) {
       stage();
@@ -213,7 +216,7 @@ final class MeterUpdater {
     if (totalsCheck.awaitsReply(nowMs)) {
       return Long.MAX_VALUE;
     }
-    if (!isBehindReset && !applyPage(wallMs)) {
+    if (!isBehindReset && !applyPage(nowMs, wallMs)) {
       return nowMs;
     }
     if (unexplainedJumpMs != null && askIfDue(nowMs)) {
@@ -282,7 +285,7 @@ final class MeterUpdater {
    * also stops behind one that sets the time back, so that the commit can tell which periods were
    * closed before that.
    */
-  private boolean applyPage(long wallMs) {
+  private boolean applyPage(long nowMs, long wallMs) {
     while (!isBehindReset) {
       ChangeEntry entry = held != null ? held : feed.next();
       totalsCheck.reached(meter, entry == null ? feed.index() : entry.getIndex() - 1);
@@ -290,6 +293,7 @@ final class MeterUpdater {
         if (uncommitted && feed.isCaughtUp()) {
           currentAtMs = wallMs;
           backlog.caughtUp();
+          clocks.caughtUp(meter.lastEntryMs(), nowMs);
         }
         break;
       }
@@ -313,7 +317,7 @@ final class MeterUpdater {
       meter.apply(entry);
       ByteString newDoubts = ClockDoubt.setBy(entry);
       if (newDoubts != null) {
-        hear(ClockDoubt.decode(newDoubts));
+        hear(ClockDoubt.decode(newDoubts), entry.getTimeMs(), nowMs);
       }
       held = null;
       oldestEntryMs = changes == 0 ? entry.getTimeMs() : oldestEntryMs;
@@ -336,7 +340,7 @@ final class MeterUpdater {
     settings = source.in(feed.history()).settings(feed.index());
   }
 
-  private void takeSettings(SourceReader.Call<Pin> answered) {
+  private void takeSettings(SourceReader.Call<Pin> answered, long nowMs) {
     try {
       Pin pin = answered.get().body();
       Map<String, ByteString> logged = pin.getSettingsMap();
@@ -346,7 +350,7 @@ final class MeterUpdater {
       }
       // The silence of a node before 0.4.0, which tells no old reset either, lifts no doubt.
       if (pin.hasOldReset() || logged.containsKey(ClockDoubt.SETTING)) {
-        hear(ClockDoubt.in(logged));
+        hear(ClockDoubt.in(logged), pin.getTimeMs(), nowMs);
       }
       if (pin.hasUnwatchedTime()) {
         unwatched = UnwatchedTime.decode(pin.getUnwatchedTime());
@@ -393,9 +397,10 @@ final class MeterUpdater {
     }
   }
 
-  private void hear(List<ClockDoubt> told) {
+  private void hear(List<ClockDoubt> told, long logMs, long nowMs) {
     unexplainedJumpMs = null;
     if (!told.equals(lastHeardDoubts)) {
+      clocks.check(told, logMs, nowMs).ifPresent(store::addClockCheck);
       doubts = told;
       lastHeardDoubts = told;
     }

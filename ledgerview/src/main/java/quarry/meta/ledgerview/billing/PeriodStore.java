@@ -124,6 +124,9 @@ public interface PeriodStore {
     return false;
   }
 
+  /** Narrows a doubt in every later commit. */
+  default void addClockCheck(ClockCheck check) {}
+
   /** Whether a gap may still hide a reset that release 0.2.0 made, and that nothing has judged. */
   default boolean mayLackOldResets() {
     return false;

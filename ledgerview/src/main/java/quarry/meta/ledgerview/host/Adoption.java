@@ -15,10 +15,12 @@ import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.periods.Exactness;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
+import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Pin;
 
 /** Turns a database to a restored cluster, unless that is a mistake. */
 public final class Adoption {
@@ -63,6 +65,7 @@ public final class Adoption {
           "the database mirrors cluster %s, not %s".formatted(mirrored, from));
     }
     long clusterMs = timeOf(cluster);
+    long beganMs = beginningOf(cluster);
     database.mendEvidence();
     long reachedMs = database.reachedMs();
     if (clocks != OldClocks.AHEAD && clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
@@ -77,7 +80,8 @@ public final class Adoption {
     } else if (clocks == OldClocks.UNKNOWN) {
       requireNoneProvisional(database);
     }
-    database.adopt(cluster.clusterId(), cluster.historyId(), Math.min(servedSinceMs, clusterMs));
+    database.adopt(
+        cluster.clusterId(), cluster.historyId(), beganMs, Math.min(servedSinceMs, clusterMs));
     return true;
   }
 
@@ -111,16 +115,32 @@ public final class Adoption {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** A time before which the cluster took no write, or 0 if it cannot tell one. */
+  private static long beginningOf(SourceReader cluster) {
+    Pin pin = cluster.settings(cluster.freshIndex()).get().body();
+    long firstMs =
+        pin.getRestoredMs() != 0
+            ? pin.getRestoredMs()
+            : timesIn(cluster.resume(0, 0)).findFirst().orElse(0L);
+    // Its clocks may have been ahead then. Doubts with earlier steps came with its backup.
+    return ClockDoubt.in(pin.getSettingsMap()).stream()
+        .filter(doubt -> doubt.firstStepMs() >= firstMs - TimeStep.TOLERANCE_MS)
+        .mapToLong(ClockDoubt::fromMs)
+        .reduce(firstMs, Math::min);
+  }
+
   private static Optional<Long> lastTimeIn(SourceReader.Call<ChangePage> page) {
+    return timesIn(page).reduce((_, later) -> later);
+  }
+
+  private static Stream<Long> timesIn(SourceReader.Call<ChangePage> page) {
     try {
-      return ChangePages.allEntries(page.get().body()).stream()
-          .map(ChangeEntry::getTimeMs)
-          .reduce((_, later) -> later);
+      return ChangePages.allEntries(page.get().body()).stream().map(ChangeEntry::getTimeMs);
     } catch (QuarryException e) {
       if (e.code() != ErrorCode.CURSOR_COMPACTED) {
         throw e;
       }
-      return Optional.empty();
+      return Stream.empty();
     }
   }
 

@@ -3,8 +3,10 @@ package quarry.meta.ledgerview.sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
+import quarry.meta.ledgerview.billing.Gap;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
 import quarry.meta.ledgerview.billing.PeriodStore;
@@ -104,13 +106,19 @@ public final class Database implements AutoCloseable {
         });
   }
 
+  /** Adopts a log that has served callers since it began. */
+  public void adopt(String clusterId, long historyId, long beganMs) {
+    adopt(clusterId, historyId, beganMs, beganMs);
+  }
+
   /**
    * Turns the database to another cluster or history, such as a restored one. Closed periods stay
    * as they are, and every view is emptied to be built again. It may be repeated after a crash.
    *
+   * @param beganMs that log took no write before this time, which is 0 if it is unknown
    * @param servedSinceMs since when that log alone serves callers; the present, if that is earlier
    */
-  public void adopt(String clusterId, long historyId, long servedSinceMs) {
+  public void adopt(String clusterId, long historyId, long beganMs, long servedSinceMs) {
     WriterConnection.Update adopt =
         sql -> {
           Schema schema = new Schema(sql);
@@ -129,7 +137,10 @@ public final class Database implements AutoCloseable {
           SqlPeriodStore.adopt(sql, historyId);
           if (meter != null) {
             new AdoptionTable(sql)
-                .add(new AdoptionTable.Log(formerCluster, meter.history().id()), servedSinceMs);
+                .add(
+                    new AdoptionTable.Log(formerCluster, meter.history().id()),
+                    beganMs,
+                    servedSinceMs);
           }
         };
     // The main file comes last, since it is the one that tells whether the work is done.
@@ -172,6 +183,11 @@ public final class Database implements AutoCloseable {
                       new AdoptionTable.Log(clusterId, proved.period().historyId()), before, served)
               && SqlPeriodStore.complete(sql, before, proved, clusterId);
         });
+  }
+
+  /** Where the meter took up its log again after a gap in this period, if that is recorded. */
+  public Optional<Gap.End> endOfGapIn(ClosedPeriod period) {
+    return new SqlGapStore(main).all().filter(gap -> gap.covers(period)).findFirst().map(Gap::end);
   }
 
   /** Puts back any rows that the tables of {@link Evidence} have lost. Any thread may call it. */

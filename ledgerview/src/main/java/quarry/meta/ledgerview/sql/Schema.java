@@ -12,6 +12,7 @@ import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
+import quarry.meta.ledgerview.sql.periods.ClockCheckTable;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
 import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
@@ -47,6 +48,7 @@ final class Schema {
               "time_jumps",
               "time_resets",
               "time_doubts",
+              "clock_checks",
               "gaps",
               "former_logs",
               "adoptions",
@@ -179,7 +181,8 @@ final class Schema {
     for (String checksum : Evidence.CHECKSUMS) {
       addColumn(BillingSchema.METER, checksum, -1);
     }
-    create(List.of(Evidence.CREATE_COPY));
+    addColumn("ledgerview_adoptions", "began_ms", 0);
+    create(List.of(ClockCheckTable.CREATE, Evidence.CREATE_COPY));
     new Evidence(sql).seal();
     shareNewTables(before);
     sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);

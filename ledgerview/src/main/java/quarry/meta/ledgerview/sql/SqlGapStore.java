@@ -1,10 +1,12 @@
 package quarry.meta.ledgerview.sql;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.Gap;
@@ -20,6 +22,7 @@ import quarry.meta.ledgerview.sql.periods.GapCodec;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
+import quarry.meta.ledgerview.sql.periods.RecoverablePeriods;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.periods.TimeTables;
 
@@ -81,19 +84,21 @@ final class SqlGapStore implements GapStore {
   @Override
   public @Nullable Gap load(long lastIndex) {
     lastFilled = null;
+    return readIfWhole(lastIndex)
+        .filter(gap -> connection.transact(sql -> lock(sql, gap)))
+        .orElse(null);
+  }
+
+  private Optional<Gap> readIfWhole(long lastIndex) {
     record Row(long checksum, byte[] meter) {}
     String query = "SELECT checksum, meter FROM ledgerview_gaps WHERE last_index = ?";
-    Optional<Gap> whole =
-        connection
-            .transact(
-                sql -> sql.query(query, row -> new Row(row.getLong(1), row.getBytes(2)), lastIndex))
-            .stream()
-            .filter(row -> row.checksum() == GapCodec.checksum(row.meter()))
-            .map(row -> GapCodec.decode(row.meter()))
-            .findAny();
-    return whole.isPresent() && connection.transact(sql -> lock(sql, whole.get()))
-        ? whole.get()
-        : null;
+    return connection
+        .transact(
+            sql -> sql.query(query, row -> new Row(row.getLong(1), row.getBytes(2)), lastIndex))
+        .stream()
+        .filter(row -> row.checksum() == GapCodec.checksum(row.meter()))
+        .map(row -> GapCodec.decode(row.meter()))
+        .findAny();
   }
 
   @Override
@@ -130,7 +135,10 @@ final class SqlGapStore implements GapStore {
               stored == null
                   || (stored.period().startMs() == period.startMs()
                       && stored.period().endMs() == period.endMs());
-          if (stored != null && fits && isBetter(gap, period, stored.period())) {
+          if (stored != null
+              && fits
+              && !stored.withdrawn()
+              && isBetter(gap, period, stored.period())) {
             PeriodUsage proved = usage.servedSince(new AdoptionTable(sql).servedSinceMs());
             periods.improve(
                 proved,
@@ -198,6 +206,40 @@ final class SqlGapStore implements GapStore {
             }
           }
         });
+  }
+
+  @Override
+  public @Nullable ClosedPeriod lastUncovered() {
+    List<ClosedPeriod> periods = uncovered();
+    return periods.isEmpty() ? null : periods.getLast();
+  }
+
+  @Override
+  public void cover() {
+    List<ClosedPeriod> periods = uncovered();
+    if (!periods.isEmpty()) {
+      connection.update(
+          sql -> {
+            Gap gap = new RecoverablePeriods(sql).gapFrom(periods.getFirst());
+            if (gap != null) {
+              addIfNew(sql, gap);
+            }
+          });
+    }
+  }
+
+  private List<ClosedPeriod> uncovered() {
+    List<ClosedPeriod> periods =
+        new ArrayList<>(connection.transact(sql -> new RecoverablePeriods(sql).all()));
+    if (!periods.isEmpty()) {
+      all().forEach(gap -> periods.removeIf(gap::covers));
+    }
+    return periods;
+  }
+
+  /** Reads one at a time, since each is large. */
+  Stream<Gap> all() {
+    return lastIndexes().stream().flatMap(lastIndex -> readIfWhole(lastIndex).stream());
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
+import quarry.meta.ledgerview.billing.ClockCheck;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.GapStore;
 import quarry.meta.ledgerview.billing.MeterState;
@@ -27,6 +28,7 @@ import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
+import quarry.meta.ledgerview.sql.periods.ClockCheckTable;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
 import quarry.meta.ledgerview.sql.periods.HiddenResets;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
@@ -335,6 +337,11 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public boolean mayLackDoubts() {
     return own.transact(sql -> new DoubtTable(sql).isUnknown());
+  }
+
+  @Override
+  public void addClockCheck(ClockCheck check) {
+    own.update(sql -> ClockCheckTable.add(sql, check));
   }
 
   @Override

@@ -7,6 +7,7 @@ import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.OpenPin;
@@ -51,6 +52,7 @@ record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Re
       if (unwatched != null) {
         pin.setUnwatchedTime(unwatched);
       }
+      pin.setRestoredMs(RestoreTime.decode(view.settings().get(RestoreTime.SETTING)));
       pin.setOtherRowsLevel(OtherRowScans.level(view.rows()));
     }
     return Replies.ok(view.index(), pin.build());

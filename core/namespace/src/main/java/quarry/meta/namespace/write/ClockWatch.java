@@ -14,6 +14,7 @@ import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.ClockReference;
 import quarry.meta.protocol.ClockWitness;
 import quarry.meta.protocol.Feature;
+import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.UnwatchedTime;
 
 /**
@@ -198,6 +199,11 @@ final class ClockWatch {
     }
     anchor(Math.max(knownMs, clockMs - stepMs.orElse(0)), nanos);
     unsettledIntervals = host.mayClocksBeLate(clockMs) ? SETTLING_INTERVALS : 0;
+  }
+
+  /** For the first entry of a log that began with data. */
+  void noteRestore(long clockMs, Draft draft) {
+    settings.set(settings.decided().with(RestoreTime.SETTING, RestoreTime.encode(clockMs)), draft);
   }
 
   private void noteUnwatchedUntil(long timeMs, Draft draft) {

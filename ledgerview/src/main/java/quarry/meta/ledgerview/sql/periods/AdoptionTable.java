@@ -11,14 +11,18 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
  * were running, either's archive holds all of a period's time, but only a part of its usage.
  */
 public final class AdoptionTable {
-  /** Of format 4. A dump of an earlier format that is put back leaves the table behind. */
+  /**
+   * Of format 4, but for the last column. A dump of an earlier format that is put back leaves the
+   * table behind.
+   */
   public static final List<String> STATEMENTS =
       List.of(
           "DROP TABLE IF EXISTS ledgerview_adoptions",
           """
           CREATE TABLE ledgerview_adoptions (
             adoption {number} PRIMARY KEY, cluster_id {text} NOT NULL, history_id {number} NOT NULL,
-            period {number} NOT NULL, measured_ms {number} NOT NULL, at_ms {number} NOT NULL)
+            period {number} NOT NULL, measured_ms {number} NOT NULL, at_ms {number} NOT NULL,
+            began_ms {number} NOT NULL DEFAULT 0)
           """);
 
   /** A log, of which a history id of 0 is unknown. */
@@ -41,8 +45,13 @@ public final class AdoptionTable {
     }
   }
 
-  /** The former log had been measured for so long in the period that was open. */
-  private record Adoption(Log former, long period, long measuredMs, long atMs) {}
+  /**
+   * Callers left the former log for the next at some time from {@code beganMs} to {@code atMs}.
+   *
+   * @param measuredMs how much of the former log had been measured in the period that was open
+   * @param beganMs when the next log began, or 0 if that is unknown
+   */
+  private record Adoption(Log former, long period, long measuredMs, long beganMs, long atMs) {}
 
   private record Measured(Log log, long period, long measuredMs) {}
 
@@ -54,22 +63,23 @@ public final class AdoptionTable {
 
   /** Format 2 noted no adoption, and one in the first period shows in no period before it. */
   public void distrustFirstPeriod() throws SQLException {
-    sql.update("INSERT INTO ledgerview_adoptions VALUES (0, '', 0, 1, 0, 0)");
+    sql.update("INSERT INTO ledgerview_adoptions VALUES (0, '', 0, 1, 0, 0, 0)");
   }
 
   /** Notes that the meter has just left a log. */
-  public void add(Log former, long servedSinceMs) throws SQLException {
+  public void add(Log former, long beganMs, long servedSinceMs) throws SQLException {
     OpenPeriod open = MeterRow.lock(sql).state().open();
     sql.update(
         """
         INSERT INTO ledgerview_adoptions
-        SELECT coalesce(max(adoption), 0) + 1, ?, ?, ?, ?, ? FROM ledgerview_adoptions
+        SELECT coalesce(max(adoption), 0) + 1, ?, ?, ?, ?, ?, ? FROM ledgerview_adoptions
         """,
         former.clusterId(),
         former.historyId(),
         new PeriodTables(sql).closedCount() + 1,
         open == null ? 0 : open.timeMs() - open.startMs() - open.missingMs(),
-        Math.min(servedSinceMs, sql.nowMs()));
+        Math.min(servedSinceMs, sql.nowMs()),
+        beganMs);
   }
 
   /** Whether a period closed after the last adoption. Formats before 4 noted none. */
@@ -95,7 +105,7 @@ public final class AdoptionTable {
     List<Adoption> adoptions =
         sql.query(
             """
-            SELECT cluster_id, history_id, period, measured_ms, at_ms FROM ledgerview_adoptions
+            SELECT cluster_id, history_id, period, measured_ms, began_ms, at_ms FROM ledgerview_adoptions
             WHERE period <= ? ORDER BY adoption
             """,
             row ->
@@ -103,7 +113,8 @@ public final class AdoptionTable {
                     new Log(row.getString(1), row.getLong(2)),
                     row.getLong(3),
                     row.getLong(4),
-                    row.getLong(5)),
+                    row.getLong(5),
+                    row.getLong(6)),
             period.number());
     if (new Log(stored.clusterId(), period.historyId()).mayBe(log)) {
       return adoptions.stream().noneMatch(adoption -> adoption.period() == period.number())
@@ -125,8 +136,8 @@ public final class AdoptionTable {
   }
 
   /**
-   * Whether a period ended before the adoption, and before any time of a later log was measured in
-   * which that log may have served.
+   * Whether a period ended before any later log can have taken a write. That none of it was
+   * measured does not show this, since its entries may have been gone by then.
    */
   private boolean isLeftBy(Adoption adoption, Log former, ClosedPeriod period, Served served)
       throws SQLException {
@@ -135,12 +146,13 @@ public final class AdoptionTable {
       return false;
     }
     return period.endMs() <= served.untilMs()
-        || measured(adoption.period(), period.number()).stream()
-            .filter(each -> !each.log().mayBe(former))
-            .allMatch(
-                each ->
-                    each.measuredMs()
-                        == (each.period() == adoption.period() ? adoption.measuredMs() : 0));
+        || (period.endMs() <= adoption.beganMs()
+            && measured(adoption.period(), period.number()).stream()
+                .filter(each -> !each.log().mayBe(former))
+                .allMatch(
+                    each ->
+                        each.measuredMs()
+                            == (each.period() == adoption.period() ? adoption.measuredMs() : 0)));
   }
 
   /** An adoption by a mirror of an earlier format shows only in the period before. */

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.sql.periods;
 
 import java.sql.SQLException;
 import java.util.List;
+import quarry.meta.ledgerview.billing.ClockCheck;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.TimeStep;
@@ -82,7 +83,7 @@ public final class DoubtTable {
             .getFirst();
     long servedSinceMs = new AdoptionTable(sql).servedSinceMs();
     long number = 1;
-    for (ClockDoubt doubt : doubts) {
+    for (ClockDoubt doubt : ClockCheck.narrow(doubts, new PeriodTables(sql).clockChecks())) {
       // A restored log inherits its backup's doubts, which the former log has judged since. But a
       // later step back may show that the clocks were ahead under both logs.
       boolean sparesFormerLog = doubt.firstStepMs() < formerEndMs;

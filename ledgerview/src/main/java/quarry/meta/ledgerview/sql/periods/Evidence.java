@@ -30,6 +30,8 @@ public final class Evidence {
         1,
         "evidence_checksum",
         new EvidenceTable(BillingSchema.DOUBTS, true, false, List.of("doubt", "from_ms", "to_ms")),
+        new EvidenceTable(
+            ClockCheckTable.NAME, true, false, List.of("from_ms", "clock_ms", "right_ms")),
         new EvidenceTable(BillingSchema.RESETS, true, false, List.of("period", "from_ms", "to_ms")),
         new EvidenceTable(
             "ledgerview_time_jumps", true, false, List.of("period", "from_ms", "to_ms")),
@@ -37,7 +39,7 @@ public final class Evidence {
             "ledgerview_adoptions",
             true,
             true,
-            List.of("adoption", "history_id", "period", "measured_ms", "at_ms")),
+            List.of("adoption", "history_id", "period", "measured_ms", "at_ms", "began_ms")),
         new EvidenceTable("ledgerview_former_logs", true, true, List.of("history_id")),
         new EvidenceTable("ledgerview_meta", false, true, List.of())),
 

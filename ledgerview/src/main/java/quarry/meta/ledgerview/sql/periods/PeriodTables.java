@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.ledgerview.billing.ClockCheck;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.ViewRow;
@@ -37,6 +38,7 @@ public final class PeriodTables {
   private final boolean checksumsMarks;
 
   private final boolean hasOwners;
+  private final boolean hasClockChecks;
   private final String selectClosed;
 
   public PeriodTables(Sql sql) {
@@ -44,12 +46,14 @@ public final class PeriodTables {
   }
 
   /** Doubts and owners are both of format 4. */
-  public PeriodTables(Sql sql, boolean checksumsMarks, boolean hasDoubts, boolean withdraws) {
+  public PeriodTables(Sql sql, boolean checksumsMarks, boolean hasDoubts, boolean hasEvidence) {
+    this.hasClockChecks = hasEvidence;
     this.hasOwners = hasDoubts;
     this.sql = sql;
     this.selectClosed =
         "SELECT *, %s AS provisional, %s AS is_withdrawn FROM ledgerview_periods WHERE closed = 1"
-            .formatted(hasDoubts ? BillingSchema.PROVISIONAL : "0", withdraws ? "withdrawn" : "0");
+            .formatted(
+                hasDoubts ? BillingSchema.PROVISIONAL : "0", hasEvidence ? "withdrawn" : "0");
     this.checksumsMarks = checksumsMarks;
   }
 
@@ -67,6 +71,10 @@ public final class PeriodTables {
     return read(
         selectClosed + " AND complete = 0 ORDER BY period",
         row -> StoredPeriod.read(row, checksumsMarks));
+  }
+
+  public List<ClockCheck> clockChecks() {
+    return hasClockChecks ? read(ClockCheckTable.SELECT, ClockCheckTable::read) : List.of();
   }
 
   /** Whether the clocks have stepped, and nobody has confirmed their time. */
@@ -124,6 +132,16 @@ public final class PeriodTables {
             period.lastIndex(),
             period.number())
         .isEmpty();
+  }
+
+  /** Whether a former log has the present one's ids, as after a return to old disks. */
+  public boolean hasTwinOf(String clusterId) {
+    String twins =
+        """
+        SELECT 1 FROM ledgerview_former_logs WHERE cluster_id = ? AND (cluster_id, history_id) IN
+          (SELECT cluster_id, history_id FROM ledgerview_meta, ledgerview_meter)
+        """;
+    return checksumsMarks && !read(twins, _ -> true, clusterId).isEmpty();
   }
 
   /** For a period that was read in an earlier snapshot. */

@@ -1,6 +1,7 @@
 package quarry.meta.server.admin;
 
 import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.replica.VoterReplica;
@@ -57,18 +58,29 @@ public final class LoggedAdmin {
 
   private static String clockProblem(VoterReplica leader, Namespace namespace) {
     String problem = leader.clocks().problem(namespace.totals().timeMs());
-    ClockDoubt open = ClockHistory.in(namespace.settings()::get).open();
+    ClockHistory history = ClockHistory.in(namespace.settings()::get);
+    ClockDoubt open = history.open();
     if (open == null) {
       return problem;
     }
-    String choice =
-        open.mayBeHarmless() && open.fromMs() < open.toMs()
-            ? " More jumps or restarts have followed, so that marks these periods as wrong for"
-                + " good. If the clocks were right all the time, add --were-right."
-            : "";
     return ("%s Billing periods from %s on are provisional: %s. Check those clocks. Once they are"
             + " right, run 'quarry-meta reset-time'.%s")
-        .formatted(problem, Instant.ofEpochMilli(open.fromMs()), open.steps(), choice)
+        .formatted(
+            problem, Instant.ofEpochMilli(open.fromMs()), open.steps(), choice(history, open))
         .strip();
+  }
+
+  private static String choice(ClockHistory history, ClockDoubt open) {
+    OptionalLong restartMs = history.explainingRestartMs();
+    if (restartMs.isPresent()) {
+      return (" They may have drifted ahead, so that marks these periods as wrong for good, unless"
+              + " a running mirror saw otherwise. If the clocks were right until the restart at"
+              + " %s, add --were-right.")
+          .formatted(Instant.ofEpochMilli(restartMs.getAsLong()));
+    }
+    return open.mayBeHarmless() && open.fromMs() < open.toMs()
+        ? " More jumps or restarts have followed, so that marks these periods as wrong for"
+            + " good. If the clocks were right all the time, add --were-right."
+        : "";
   }
 }

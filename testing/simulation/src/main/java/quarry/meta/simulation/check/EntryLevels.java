@@ -21,6 +21,7 @@ final class EntryLevels {
           TimeReset.PREFIX,
           "time-doubts",
           "time-restarts",
+          "time-restored",
           "time-unwatched");
 
   private EntryLevels() {}

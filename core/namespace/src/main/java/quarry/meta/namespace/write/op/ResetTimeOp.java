@@ -31,7 +31,9 @@ public final class ResetTimeOp implements WriteOp {
     this(false);
   }
 
-  /** With {@code wereRight}, the operator also vouches for all the time that is in open doubt. */
+  /**
+   * With {@code wereRight}, the operator also {@link ClockHistory#vouchedFor vouches} for the past.
+   */
   public ResetTimeOp(boolean wereRight) {
     this.wereRight = wereRight;
   }
@@ -46,8 +48,10 @@ public final class ResetTimeOp implements WriteOp {
           ErrorCode.INVALID_ARGUMENT, "no majority of voters agrees on the time; set their clocks");
     }
     long toMs = agreed.getAsLong();
-    ClockDoubt open = ClockHistory.in(txn.settings()::get).open();
+    ClockHistory history = withUnloggedStep(ClockHistory.in(txn.settings()::get), fromMs, toMs);
+    ClockDoubt open = history.open();
     if (wereRight
+        && history.explainingRestartMs().isEmpty()
         && (fromMs - toMs > TimeStep.TOLERANCE_MS || (open != null && !open.mayBeHarmless()))) {
       throw new WriteRefusal(
           ErrorCode.INVALID_ARGUMENT,
@@ -61,7 +65,7 @@ public final class ResetTimeOp implements WriteOp {
       done.add(
           "Set the log's time from %s to %s".formatted(ofEpochMilli(fromMs), ofEpochMilli(toMs)));
     }
-    confirm(txn, fromMs, toMs, done);
+    confirm(txn, history, toMs, done);
     if (!UnwatchedTime.decode(txn.settings().get(UnwatchedTime.SETTING)).isEmpty()) {
       txn.setSettings(
           txn.settings().with(UnwatchedTime.SETTING, new UnwatchedTime(toMs, toMs).encode()));
@@ -72,11 +76,15 @@ public final class ResetTimeOp implements WriteOp {
     return new Outcome(ErrorCode.OK, fromMs, toMs);
   }
 
-  private void confirm(Transaction txn, long logMs, long clockMs, List<String> done) {
-    ClockHistory logged = ClockHistory.in(txn.settings()::get);
+  private static ClockHistory withUnloggedStep(ClockHistory logged, long logMs, long clockMs) {
     long unloggedMs = clockMs - logged.lastClockMs(logMs);
-    ClockHistory history =
-        unloggedMs < -TimeStep.TOLERANCE_MS ? logged.stepped(logMs, clockMs, unloggedMs) : logged;
+    return unloggedMs < -TimeStep.TOLERANCE_MS
+        ? logged.stepped(logMs, clockMs, unloggedMs)
+        : logged;
+  }
+
+  private void confirm(Transaction txn, ClockHistory history, long clockMs, List<String> done) {
+    ClockHistory logged = ClockHistory.in(txn.settings()::get);
     ClockDoubt open = history.open();
     if (open != null) {
       done.add("Confirmed the time %s, after %s".formatted(ofEpochMilli(clockMs), open.steps()));
@@ -91,6 +99,9 @@ public final class ResetTimeOp implements WriteOp {
             "Billing periods from %s to %s are not exact"
                 .formatted(ofEpochMilli(doubt.fromMs()), ofEpochMilli(doubt.toMs())));
       }
+    }
+    if (!wereRight && history.explainingRestartMs().isPresent()) {
+      done.add("A mirror that ran through the restart keeps earlier ones that it saw to be right");
     }
   }
 
