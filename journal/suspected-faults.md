@@ -142,7 +142,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | engines | A job for another store is answered from Quarry's bucket | fixed | [Its entry](bugs/connector-answers-for-another-store.md) |
 | engines | The connector gives stale or torn answers in a partition | refuted | None of 8,528 calls over 23 partitions did. No bug was planted to test that checker |
 | kJ13 | A Parquet commit misses a folder while the listeners are paused | refuted | By [a reading of the store's log](engines-under-faults.md), SeaweedFS itself listed the emptied folder |
-| kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | [Leads](leads.md#clients-and-connectors) |
+| kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | Hive and DistCp [remain](leads.md#clients-and-connectors). The other two held once, without faults, in testing/cases/proxy/executors-on-a-versioned-bucket |
 | | **Monitoring** | | |
 | kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | open | [The lag](bugs/alerts-miss-failures.md) is fixed. No fix: [the disk](bugs/voter-with-hung-disk-counts.md#what-remains) |
 | operator | In a partial partition, `spare_voters` or `status` misjudges the quorum. A refused listener is shown nowhere | not tried | Only reasoned |

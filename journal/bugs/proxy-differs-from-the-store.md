@@ -9,7 +9,7 @@
 
 - A listener's HeadBucket said `us-east-1` where the store names no region, and its listings named one owner for everything.
 - A listing says `STANDARD` for a class that was never recorded.
-- By reading, paging by `start-after` can change sides. That is wrong only if Quarry does not list in byte order.
+- Paging by `start-after` can change sides. That is wrong only if Quarry does not list in byte order. SeaweedFS lists `a/x` before `a-b`, so a listener's second page skipped `a-b`.
 
 ## Cause
 
@@ -25,8 +25,22 @@ Quarry serves those requests.
 
 ## What remains
 
-Every interface takes a missing class to mean `STANDARD`, and `import` stores that word, so a listener cannot tell the two apart. Sending every `start-after` to Quarry would make each such listing
-change sides after its first page, and sending none would fail them while listeners are down.
+`ProxiedListingsTest` has a test of each that is expected to fail.
+
+**Classes.** A put or an import with no class stores the same bytes as one with `STANDARD`, in every release. Storing them differently needs a format level, and would not mend old records.
+
+| Attempt | Result |
+|---|---|
+| Leave a first page to Quarry if it has a `STANDARD` record without attributes | The case passed, but listeners still answered for rows that were imported with no class, which are the usual cause |
+| Do so for every `STANDARD` record ([the patch](../unknown-class-goes-to-quarry.patch)) | The case passed. Listeners gave none of the 28 pages in `aListenersTokenIsKnownWhateverNameItHolds`, and `listenersGetHeadsAndListingsAndNothingElse` failed. A later page still says `STANDARD`, since Quarry cannot take its token |
+
+The second withdraws the promise that listeners serve listings, and still does not end the bug, so it was left out. Excepting records with `:headers=whole` would still send every imported bucket's listings to Quarry.
+Leaving the element out was not tried: it would change every right answer, and programs index it.
+
+`compare` finds these records if the inventory has classes. Still to try: have it count a row without a class as undecided, as it does one without a time. It would then exit with 4 for every such inventory.
+
+**`start-after`.** The proxy gets the same request whichever side gave the page before, and a first page does not say how the job will go on. So while either side may give a first page, no rule for the later ones
+keeps them on its side. Only a store that lists in byte order, as S3 does, or sending every listing to one side, avoids it.
 
 ## Tests
 

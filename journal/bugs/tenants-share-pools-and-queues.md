@@ -33,8 +33,8 @@ Refusing those with `SlowDown` would fail a large job that does nothing wrong. A
 
 ## Cost
 
-A cluster whose callers share one credential can use a sixteenth less of each pool. Quarry serves the bursts of listings that the proxy used to queue. A proxy may open 512 connections for listings to a listener, where it opened 64.
+A cluster whose callers share one credential can use a sixteenth less of each pool. Quarry serves the bursts of listings that the proxy used to queue: 606 of 3,000 first pages from 600 connections with one key, in one run with no errors. A proxy may open 512 connections for listings to a listener, where it opened 64.
 
 ## What remains
 
-The proxy knows keys, and not tenants. Eight keys for each listener can still hold up later pages, and two keys that are both beyond their shares wait in one queue. Its 9,000 connections from jobs are not shared out.
+The proxy knows keys, and not tenants. Eight keys for each listener can still hold up later pages, and two keys that are both beyond their shares wait in one queue (`aKeyBeyondItsShareDoesNotWaitForAnother`, expected to fail). Its 9,000 connections from jobs are not shared out.

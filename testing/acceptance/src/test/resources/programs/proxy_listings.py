@@ -89,6 +89,14 @@ def with_no_place_left():
     report_beside([TENANT, SECOND_KEY], OTHER_TENANT)
 
 
+def with_two_keys_beyond_their_shares():
+    token = after(short_page(TENANT))
+    jobs = leave_unread(OTHER_TENANT, SHARE) + leave_unread(TENANT, MANY, **token)
+    print(side(short_page(OTHER_TENANT, **token)))
+    for job in jobs:
+        job.close()
+
+
 def which_cluster():
     proxy = http.client.HTTPSConnection(DOMAIN, int(PORT), context=TLS)
     proxy.request("HEAD", "/", headers={"x-quarry-which-cluster": "1"})

@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,6 +91,13 @@ class ProxiedListingsTest {
     site.admin("put", ProxySite.BUCKET + "/order/a-b", "--size=1", "--etag=e");
 
     assertThat(site.listings("page_by_start_after")).isEqualTo("order/a-b order/a/x\n");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/tenants-share-pools-and-queues.md")
+  void aKeyBeyondItsShareDoesNotWaitForAnother() throws IOException {
+    assertThat(site.listings("with_two_keys_beyond_their_shares")).isEqualTo("listener\n");
+    abort("The unread pages may have timed out first");
   }
 
   @Test
