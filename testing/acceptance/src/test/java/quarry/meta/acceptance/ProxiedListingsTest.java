@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,19 @@ class ProxiedListingsTest {
   @Test
   void theConnectorCanLearnWhichClusterListsHere() throws IOException {
     assertThat(site.listings("which_cluster")).isEqualTo(site.clusterId() + "\n");
+  }
+
+  @Test
+  void aSlowHandshakeDoesNotTakeTheStoreOutOfService() throws IOException {
+    site.run(Stream.of("sh", "-c", "kill -STOP " + site.pid("store")), MixedCluster.PATIENCE);
+    try {
+      site.startProxy(1, UnaryOperator.identity());
+    } finally {
+      String resume = "sleep 6; kill -CONT " + site.pid("store");
+      site.run(Stream.of("sh", "-c", resume), MixedCluster.PATIENCE);
+    }
+
+    assertThat(site.log("proxy")).doesNotContain("quarry-1 is DOWN");
   }
 
   @ParameterizedTest
