@@ -36,12 +36,17 @@ final class Attempt {
 
   /** Holds a long wait against the node, once. Returns {@link #overdue}. */
   boolean checkOverdue(long now) {
-    if (!overdue && call.isRead() && now - sentAt > call.patienceNanos()) {
+    if (!overdue && call.isRead() && now - sentAt > patienceNanos(now)) {
       overdue = true;
       call.overdueAttempts++;
       call.onFailedAt(link.remote);
       link.remote.onOverdue(now);
     }
     return overdue;
+  }
+
+  private long patienceNanos(long now) {
+    long usual = call.patienceNanos();
+    return Math.max(usual, Math.min(2 * usual, link.remote.lateness.excusedNanos(now)));
   }
 }

@@ -22,7 +22,10 @@ final class Balancer {
   /** About the time between a listener's checks, so that the replies share a packet too. */
   static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** A voter that stands in for listeners owes no more. It reads slowly, and commits need it. */
+  /**
+   * A voter that stands in for listeners owes no more, since commits need it, unless it is a
+   * follower and answers more promptly.
+   */
   private static final int MAX_OWED_BY_STAND_IN = 64;
 
   /**
@@ -49,6 +52,7 @@ final class Balancer {
   private final RandomGenerator random;
   private final ReadSpread spread;
   private final ListenerShortage shortage;
+  private final SpareConnections spares;
   private final List<Remote> subset = new ArrayList<>();
 
   /** The members of the subset that are in this client's zone. */
@@ -74,6 +78,7 @@ final class Balancer {
     this.random = random;
     this.spread = new ReadSpread(now);
     this.shortage = new ListenerShortage(now);
+    this.spares = new SpareConnections(now);
     this.updatedAt = now;
     options.readNodes().forEach(address -> subset.add(remotes.get(address, now)));
   }
@@ -88,7 +93,10 @@ final class Balancer {
     }
   }
 
-  void poll(long now) {
+  void poll(List<Remote> nodes, long now) {
+    if (options.readNodes().isEmpty()) {
+      spares.closeBeyond(spread.mostNeeded(now), nodes, now);
+    }
     if (answersSeen > 0) {
       shortage.count(subset, now);
     }
@@ -169,7 +177,7 @@ final class Balancer {
     if (options.readNodes().isEmpty() && !mayBeOverload(call, now)) {
       best = bestVoter(call.failedAt, null, now);
       if (best != null || isWorthWaitingFor(voters(call.failedAt, now), now)) {
-        return linkUnlessOwing(best, subset.isEmpty() ? Integer.MAX_VALUE : MAX_OWED_BY_STAND_IN);
+        return linkUnlessOwing(best, mostOwedBy(best));
       }
     }
     best = bestOf(needed(untried, now), null, options.connectionsPerNode(), now);
@@ -231,7 +239,16 @@ final class Balancer {
       updateSubset(now);
     }
     best = bestVoter(List.of(), avoid, now);
-    return unlessOwing(best, subset.isEmpty() ? Integer.MAX_VALUE : MAX_OWED_BY_STAND_IN);
+    return unlessOwing(best, mostOwedBy(best));
+  }
+
+  private int mostOwedBy(@Nullable Remote voter) {
+    if (subset.isEmpty()) {
+      return Integer.MAX_VALUE;
+    }
+    return voter == null || voter.address.equals(discovery.leader())
+        ? MAX_OWED_BY_STAND_IN
+        : Math.max(MAX_OWED_BY_STAND_IN, voter.window.promptSize());
   }
 
   /** Returns null if the listener would answer promptly, or no follower has room. */
@@ -241,8 +258,8 @@ final class Balancer {
       return null;
     }
     List<Remote> followers = needed(followers(List.of(), now), now);
-    return unlessOwing(
-        bestOf(followers, avoid, options.connectionsPerNode(), now), MAX_OWED_BY_STAND_IN);
+    Remote best = bestOf(followers, avoid, options.connectionsPerNode(), now);
+    return unlessOwing(best, mostOwedBy(best));
   }
 
   private boolean isConnectingNearby(long now) {

@@ -48,6 +48,12 @@ final class Discovery {
   /** A new reader that has had no answer for this long asks every seed. */
   private static final long FEW_SEEDS_NANOS = MILLISECONDS.toNanos(1000);
 
+  /**
+   * Silent nodes may only be overloaded. For this long a search for reads then dials neither the
+   * leader nor more listeners, though the reads themselves may.
+   */
+  private static final long SPARING_NANOS = MILLISECONDS.toNanos(3000);
+
   /** Listeners may share a credential, so one refresh in this many asks a voter for revocations. */
   private static final int VOTER_ONE_IN = 64;
 
@@ -60,6 +66,7 @@ final class Discovery {
   private final Consumer<Call> submit;
   private final Topologies topologies;
   private final SeedSweep sweep;
+  private final Remotes remotes;
   private final int order;
   private final Set<String> beingAsked = new HashSet<>();
 
@@ -84,7 +91,8 @@ final class Discovery {
       Consumer<Call> submit,
       Remotes remotes) {
     this.seeds = seeds;
-    this.sweep = new SeedSweep(seeds, remotes::addressesBehind, random);
+    this.sweep = new SeedSweep(seeds, remotes, random);
+    this.remotes = remotes;
     this.topologies = new Topologies(seeds, sweep::includes, boundHistory, remotes::hint);
     this.random = random;
     this.order = random.nextInt();
@@ -200,13 +208,15 @@ final class Discovery {
     }
     Set<String> targets = seedsAndVoters();
     targets.addAll(topologies.leaders());
-    if (!listeners().isEmpty()) {
+    if (!needsVoters
+        && !isInDoubt()
+        && remotes.isAnySilent()
+        && now - searchingSince < SPARING_NANOS) {
+      targets.removeIf(address -> address.equals(leader()) && !remotes.isReached(address));
+    } else if (!listeners().isEmpty()) {
       targets.add(anyOf(listeners()));
     }
-    String behindName = sweep.next(awaitsGreeting, now);
-    if (behindName != null) {
-      targets.add(behindName);
-    }
+    targets.addAll(sweep.next(awaitsGreeting, now));
     targets.forEach(this::ask);
   }
 

@@ -98,8 +98,9 @@ public final class Dispatcher {
       router.hedge();
     }
     router.session.dropSettled();
+    router.session.closeRetired(router::linkToLeader);
     remotes.closeIdle(router.balancer::uses, now);
-    router.balancer.poll(now);
+    router.balancer.poll(nodes, now);
     router.shed().forEach(call -> call.finish(SHED, ""));
     advance();
     Remote leader = router.leader();
@@ -126,8 +127,7 @@ public final class Dispatcher {
   public void close() {
     closed = true;
     readClock();
-    Remote leader = router.leader();
-    Link toLeader = leader == null ? null : leader.firstLink();
+    Link toLeader = router.linkToLeader();
     if (toLeader != null) {
       router.session.close(toLeader);
     }
@@ -260,7 +260,7 @@ public final class Dispatcher {
           closeUnwantedPin(attempt, reply);
         }
         if (call.kind == Call.Kind.QUICK_READ) {
-          remote.window.onAnswered(now - attempt.sentAt, remote.owedReads(), now);
+          remote.onReadAnswered(now - attempt.sentAt, now);
           // Capped, so that one pause does not have the node shunned for long.
           remote.latency.add(Math.min(now - attempt.sentAt, hedging.delayNanos()), now);
           if (!call.done) {

@@ -82,6 +82,11 @@ final class Link implements Network.Events {
     return open;
   }
 
+  /** Whether a machine is known to have taken the connection. */
+  boolean isReached() {
+    return open || queued;
+  }
+
   /** Who answered the greeting. */
   String nodeId() {
     return nodeId;
@@ -131,6 +136,9 @@ final class Link implements Network.Events {
   }
 
   void heard(long now) {
+    if (probing) {
+      remote.lateness.onSilenceEnded(sinceProbeNanos(now), now);
+    }
     quietSince = now;
     probing = false;
     remote.onHeard(now);

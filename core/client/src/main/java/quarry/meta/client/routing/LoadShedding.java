@@ -15,7 +15,8 @@ final class LoadShedding {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(250);
 
   /**
-   * Shedding begins after this many samples of growth in a row, and ends as long after the last.
+   * Shedding begins after this many samples of growth in a row. It ends after as many in which
+   * nothing was shed, or the nodes took every waiting read.
    */
   private static final int SAMPLES = 4;
 
@@ -29,6 +30,8 @@ final class LoadShedding {
   private int sampledLength;
   private int growingSamples;
   private boolean turnedAway;
+  private boolean hasShed;
+  private boolean hasEmptied;
   private int samplesLeft;
 
   LoadShedding(long now) {
@@ -46,13 +49,14 @@ final class LoadShedding {
    * @param nodesAreBusy whether the reads wait for load, and not for a node to come back
    */
   List<Call> shed(ArrayDeque<Call> reads, boolean nodesAreBusy, long now) {
+    hasEmptied |= reads.isEmpty();
     if (now - sampledAt >= SAMPLE_NANOS) {
       sample(reads, nodesAreBusy, now);
     }
     List<Call> shed = new ArrayList<>(0);
     while (samplesLeft > 0 && nodesAreBusy && waitOfOldest(reads, now) > ALLOWED_WAIT_NANOS) {
       shed.add(reads.removeFirst());
-      samplesLeft = SAMPLES;
+      hasShed = true;
     }
     return shed;
   }
@@ -61,7 +65,9 @@ final class LoadShedding {
     boolean grew = nodesAreBusy && (turnedAway || reads.size() > sampledLength);
     growingSamples = grew ? growingSamples + 1 : 0;
     boolean begins = growingSamples >= SAMPLES && waitOfOldest(reads, now) > BEGIN_WAIT_NANOS;
-    samplesLeft = begins ? SAMPLES : Math.max(0, samplesLeft - 1);
+    samplesLeft = begins || (hasShed && !hasEmptied) ? SAMPLES : Math.max(0, samplesLeft - 1);
+    hasShed = false;
+    hasEmptied = false;
     sampledAt = now;
     sampledLength = reads.size();
     turnedAway = false;

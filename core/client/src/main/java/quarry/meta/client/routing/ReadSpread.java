@@ -23,6 +23,8 @@ final class ReadSpread {
   private long periodAt;
   private int reads;
   private int earlierReads;
+  private int mostReads;
+  private long mostReadsAt;
 
   ReadSpread(long now) {
     periodAt = now;
@@ -34,7 +36,19 @@ final class ReadSpread {
       reads = 0;
       periodAt = now;
     }
-    reads++;
+    if (++reads >= mostReadsLately(now)) {
+      mostReads = reads;
+      mostReadsAt = now;
+    }
+  }
+
+  /** How many working nodes the busiest recent second may have needed. */
+  int mostNeeded(long now) {
+    return MIN_NODES + MAX_NODES_FOR_SPEED + mostReadsLately(now) / READS_PER_FURTHER_NODE;
+  }
+
+  private int mostReadsLately(long now) {
+    return now - mostReadsAt > Remotes.IDLE_NANOS ? earlierReads : mostReads;
   }
 
   /**

@@ -19,7 +19,7 @@ final class ReadWindow {
   /** Answers slower than this halve the window in one round trip, and quick ones double it. */
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Answers slower than this have queued. Well short of the wait at which a node refuses reads. */
+  /** A prompt answer has queued no longer. Well short of the wait at which a node refuses reads. */
   private static final long PROMPT_NANOS = MILLISECONDS.toNanos(50);
 
   /** As long as a node's lag limit, since an overloaded node may fall silent or behind. */
@@ -56,8 +56,11 @@ final class ReadWindow {
     return easing < (int) size;
   }
 
-  /** {@code owed} is how many other reads the node still owes. */
-  void onAnswered(long latencyNanos, int owed, long now) {
+  /**
+   * @param roundTripNanos the part of the latency that an idle node would have too
+   * @param owed how many other reads the node still owes
+   */
+  void onAnswered(long latencyNanos, long roundTripNanos, int owed, long now) {
     if (latencyNanos <= SLOW_NANOS) {
       easing = Math.min(MAX_READS, easing + 1);
     } else if (isEasingIn()) {
@@ -71,7 +74,7 @@ final class ReadWindow {
     size = Math.max(MIN_READS, Math.min(MAX_READS, size + step));
     // A node earns room only for about what it has shown that it can do.
     promptSize =
-        latencyNanos > PROMPT_NANOS
+        latencyNanos - roundTripNanos > PROMPT_NANOS
             ? Math.max(1, promptSize - 0.5)
             : promptSize + (promptSize <= 2 * (owed + 1) ? 1 : 0);
   }

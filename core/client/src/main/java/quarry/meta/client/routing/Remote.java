@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.budget.ConnectionBudget;
 
 /** One node as the dispatcher sees it: its connections, its load, and how it has been behaving. */
 final class Remote {
@@ -39,12 +40,17 @@ final class Remote {
 
   final String address;
   final Latency latency = new Latency();
+  final Lateness lateness = new Lateness();
   final ReadWindow window = new ReadWindow();
   private final WriteGathering gathering = new WriteGathering();
   private final Network network;
   private final Link.Observer observer;
   private final List<Link> links = new ArrayList<>();
   private final Backoff reconnects;
+
+  /** A node that has no place says so only after a handshake, which is dear. */
+  private final Backoff crowding;
+
   private final Backoff refusals;
 
   /** Leaves out refused reads, which reach a leader when the listeners fail. */
@@ -85,6 +91,7 @@ final class Remote {
   Remote(
       String address, Network network, Link.Observer observer, RandomGenerator random, long now) {
     this.reconnects = new Backoff(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(250), random);
+    this.crowding = new Backoff(MILLISECONDS.toNanos(250), MILLISECONDS.toNanos(2000), random);
     this.refusals = Backoff.afterRefusals(random);
     this.writeRefusals = Backoff.afterRefusals(random);
     this.address = address;
@@ -114,7 +121,7 @@ final class Remote {
     usedAt = now;
     // A node that is down is tried with one connection.
     int wanted = reconnects.isFailing() ? 1 : count;
-    while (links.size() < wanted && !reconnects.isPausing(now)) {
+    while (links.size() < wanted && !reconnects.isPausing(now) && !crowding.isPausing(now)) {
       links.add(new Link(this, network, observer, now));
     }
   }
@@ -173,6 +180,9 @@ final class Remote {
     links.remove(link);
     timedOut = link.hasTimedOut();
     reconnects.fail(now);
+    if (reason.contains(ConnectionBudget.TOO_MANY_CONNECTIONS)) {
+      crowding.fail(now);
+    }
     problem = reason;
   }
 
@@ -212,9 +222,14 @@ final class Remote {
 
   void onReplied(Attempt attempt, long now) {
     roundTripNanos = Math.min(roundTripNanos, now - attempt.sentAt);
+    lateness.onReply(now - attempt.sentAt);
     if (attempt.overdue) {
       onLateReply(now);
     }
+  }
+
+  void onReadAnswered(long latencyNanos, long now) {
+    window.onAnswered(latencyNanos, roundTripNanos, owedReads, now);
   }
 
   void onOverdue(long now) {
@@ -297,7 +312,8 @@ final class Remote {
     }
     for (Link link : links) {
       if (link.pingIfQuietFor(pingAfter, now)) {
-        silent = link.silenceNanos(now) > Math.max(SILENT_AFTER_NANOS + roundTripNanos, slowNanos);
+        long usualNanos = Math.max(roundTripNanos, lateness.excusedNanos(now));
+        silent = link.silenceNanos(now) > Math.max(SILENT_AFTER_NANOS + usualNanos, slowNanos);
         return;
       }
     }
@@ -318,6 +334,10 @@ final class Remote {
 
   boolean hasBeenOpen() {
     return everOpen;
+  }
+
+  boolean isReached() {
+    return links.stream().anyMatch(Link::isReached);
   }
 
   boolean isSilent() {

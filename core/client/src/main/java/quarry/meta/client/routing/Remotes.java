@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The nodes in use, by address. */
 final class Remotes {
   /** After this long unused, a node's connections are closed. */
-  private static final long IDLE_NANOS = SECONDS.toNanos(30);
+  static final long IDLE_NANOS = SECONDS.toNanos(30);
 
   private final RandomGenerator random;
   private final Map<String, Remote> byAddress = new LinkedHashMap<>();
@@ -42,6 +42,16 @@ final class Remotes {
 
   boolean isAnyStarting(long now) {
     return byAddress.values().stream().anyMatch(remote -> remote.isStarting(now));
+  }
+
+  boolean isAnySilent() {
+    return byAddress.values().stream().anyMatch(Remote::isSilent);
+  }
+
+  /** Whether a machine has taken a connection to this address. */
+  boolean isReached(String address) {
+    Remote remote = find(address);
+    return remote != null && remote.isReached();
   }
 
   void hint(String address, List<String> ips) {

@@ -267,6 +267,11 @@ final class Router {
     return address == null ? null : remotes.get(address, now);
   }
 
+  @Nullable Link linkToLeader() {
+    Remote leader = leader();
+    return leader == null ? null : leader.firstLink();
+  }
+
   /** Why a waiting call has not been answered. */
   String problem(Call call) {
     if (call.node != null) {

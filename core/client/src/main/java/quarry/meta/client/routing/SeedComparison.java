@@ -115,7 +115,8 @@ final class SeedComparison {
       agreeing += seed.hasBeenOpen() ? 1 : 0;
       silent += seed.hasBeenOpen() || seed.isDown() ? 0 : 1;
     }
-    if (agreeing == 0) {
+    // The seed that led to a directory may have gone since.
+    if (agreeing == 0 && discovery.answers() == 0) {
       return false;
     }
     firstGreetingAt = OptionalLong.of(firstGreetingAt.orElse(now));

@@ -3,15 +3,14 @@ package quarry.meta.client.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import quarry.meta.protocol.Rotation;
 
 /**
  * Makes each address of a seed's name a seed. The one node that a connection to the name reaches
  * may be paused, or know no voter. A name may stand for a thousand listeners, so the others are
- * asked one at a time, and only while no voter answers.
+ * asked only while no voter answers, and in steps that each reach about one machine.
  */
 final class SeedSweep {
   private static final long STEP_NANOS = MILLISECONDS.toNanos(100);
@@ -22,22 +21,28 @@ final class SeedSweep {
   /** Longer than the gaps at which a search asks the voters. */
   private static final long VOTER_SILENCE_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** A step that reaches no machine costs no node anything, and the next is so much wider. */
+  private static final int WIDENING = 4;
+
+  private static final int MAX_STEP_ADDRESSES = 128;
+
   private final List<String> seeds;
-  private final Function<String, List<String>> addressesBehind;
+  private final Remotes remotes;
   private final Rotation rotation;
   private List<String> addresses = List.of();
+  private List<String> lastStep = List.of();
   private boolean voterHasAnswered;
   private long dueAt;
 
-  SeedSweep(
-      List<String> seeds, Function<String, List<String>> addressesBehind, RandomGenerator random) {
+  SeedSweep(List<String> seeds, Remotes remotes, RandomGenerator random) {
     this.seeds = seeds;
-    this.addressesBehind = addressesBehind;
+    this.remotes = remotes;
     this.rotation = new Rotation(random);
   }
 
   void onSearchBegun(long now) {
     voterHasAnswered = false;
+    lastStep = List.of();
     dueAt = now + STEP_NANOS;
   }
 
@@ -49,17 +54,23 @@ final class SeedSweep {
     return addresses.contains(address);
   }
 
-  /** Returns one more address for a search to ask, if one is due. */
-  @Nullable String next(boolean awaitsGreeting, long now) {
+  /** Returns the further addresses that a search should ask now. */
+  List<String> next(boolean awaitsGreeting, long now) {
     if (voterHasAnswered) {
       voterHasAnswered = false;
       dueAt = now + VOTER_SILENCE_NANOS;
     }
     if (now - dueAt < 0) {
-      return null;
+      return List.of();
     }
     dueAt = now + (awaitsGreeting ? GREETING_STEP_NANOS : STEP_NANOS);
-    addresses = seeds.stream().flatMap(seed -> addressesBehind.apply(seed).stream()).toList();
-    return addresses.isEmpty() ? null : rotation.next(addresses);
+    addresses = seeds.stream().flatMap(seed -> remotes.addressesBehind(seed).stream()).toList();
+    long reached = lastStep.stream().filter(remotes::isReached).count();
+    long width = reached == 0 ? (long) WIDENING * lastStep.size() : lastStep.size() / reached;
+    lastStep =
+        Stream.generate(() -> rotation.next(addresses))
+            .limit(Math.min(Math.max(1, width), Math.min(MAX_STEP_ADDRESSES, addresses.size())))
+            .toList();
+    return lastStep;
   }
 }

@@ -4,7 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.CloseSession;
@@ -19,6 +24,7 @@ import quarry.meta.protocol.wire.WriteResult;
 /**
  * Gives each write the id under which the cluster remembers its outcome, so that it can be sent any
  * number of times and takes effect once. A write keeps its id for good once an attempt is in doubt.
+ * If its session fills up behind it, later writes get another, and the first stays open for it.
  */
 final class WriteSession {
   /** Opening is simply tried again afterwards, if writes still wait. */
@@ -26,6 +32,26 @@ final class WriteSession {
 
   /** Well within the number of outcomes that the cluster remembers for one session. */
   private static final int MAX_UNSETTLED = Limits.UNSETTLED_WRITES / 2;
+
+  /** Each holds an eighth of the outcomes that the cluster remembers for all clients. */
+  private static final int MAX_RETIRED = 2;
+
+  /** A full session is stuck, and not just busy, if one of so many latest writes has ended. */
+  private static final int LATEST_WRITES = 64;
+
+  /** A session that gives no more ids, and those of its writes that may still be sent. */
+  private record Retired(long session, long historyId, ArrayDeque<Call> writes) {
+    boolean isSettled() {
+      while (!writes.isEmpty() && !isNeededBy(writes.getFirst())) {
+        writes.removeFirst();
+      }
+      return writes.isEmpty();
+    }
+
+    private boolean isNeededBy(Call write) {
+      return !write.done && write.request.getWriteId().getSession() == session;
+    }
+  }
 
   private static final Request OPEN =
       Request.newBuilder()
@@ -42,6 +68,11 @@ final class WriteSession {
 
   /** This session's writes in order of sequence, from the first that may still be sent. */
   private final ArrayDeque<Call> unsettled = new ArrayDeque<>();
+
+  private final List<Retired> retired = new ArrayList<>();
+
+  /** Whether the next session continues a retired one, so must be in the same history. */
+  private boolean continues;
 
   /** Zero while there is none. */
   private long session;
@@ -92,6 +123,10 @@ final class WriteSession {
     }
     dropSettled();
     if (unsettled.size() >= MAX_UNSETTLED) {
+      if (retired.size() < MAX_RETIRED && isStuck()) {
+        retire();
+        open(call);
+      }
       return false;
     }
     WriteId.Builder id =
@@ -106,6 +141,35 @@ final class WriteSession {
         (named == historyId || historyId == 0 ? stamped : stamped.setHistoryId(historyId)).build();
     call.stamped = true;
     return true;
+  }
+
+  private boolean isStuck() {
+    Iterator<Call> latest = unsettled.descendingIterator();
+    for (int i = 0; i < LATEST_WRITES; i++) {
+      if (latest.next().done) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void retire() {
+    unsettled.removeIf(call -> call.done);
+    retired.add(new Retired(session, historyId, new ArrayDeque<>(unsettled)));
+    continues = historyId != 0;
+    forget();
+  }
+
+  /** Frees the retired sessions that no write needs any more. */
+  void closeRetired(Supplier<@Nullable Link> toLeader) {
+    for (int i = retired.size() - 1; i >= 0; i--) {
+      Retired old = retired.get(i);
+      Link link = old.isSettled() ? toLeader.get() : null;
+      if (link != null) {
+        sendClose(old.session(), old.historyId(), link);
+        retired.remove(i);
+      }
+    }
   }
 
   /** Lets go of finished writes, and of the ids that {@link #unstamp} took. */
@@ -140,10 +204,15 @@ final class WriteSession {
   /** Asks the leader to free the session. If that goes unheard, it expires once idle. */
   void close(Link toLeader) {
     if (session != 0) {
-      Write.Builder close =
-          Write.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session));
-      toLeader.sendUnheeded(Request.newBuilder().setWrite(close).setHistoryId(historyId).build());
+      sendClose(session, historyId, toLeader);
     }
+    retired.forEach(old -> sendClose(old.session(), old.historyId(), toLeader));
+  }
+
+  private static void sendClose(long session, long historyId, Link toLeader) {
+    Write.Builder close =
+        Write.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session));
+    toLeader.sendUnheeded(Request.newBuilder().setWrite(close).setHistoryId(historyId).build());
   }
 
   long historyId() {
@@ -156,7 +225,7 @@ final class WriteSession {
       return;
     }
     opening = true;
-    long named = write.request.getHistoryId();
+    long named = continues ? historyId : write.request.getHistoryId();
     submit.accept(
         new Call(OPEN.toBuilder().setHistoryId(named).build(), OPEN_TIMEOUT_NANOS) {
           // The reply then brings the reading of the leader's clock that the write needs.
@@ -168,7 +237,7 @@ final class WriteSession {
           @Override
           protected void complete(Reply reply, String address) {
             opening = false;
-            if (named != 0 && reply.getError() == ErrorCode.WRONG_CLUSTER) {
+            if (named != 0 && !continues && reply.getError() == ErrorCode.WRONG_CLUSTER) {
               write.finish(reply, address);
             } else {
               onOpened(reply, named);
@@ -184,6 +253,7 @@ final class WriteSession {
           session = WriteResult.parseFrom(reply.getBody()).getSession();
           historyId = named != 0 ? named : reply.getHistoryId();
           nextSequence = 1;
+          continues = false;
         } catch (InvalidProtocolBufferException e) {
           onDenied.accept(Replies.error(ErrorCode.INTERNAL, "Unreadable reply: " + e.getMessage()));
         }

@@ -75,6 +75,55 @@ class RefusedWriteTest {
   }
 
   @Test
+  void moreWritesThanASessionHoldsPassABatchInDoubt() {
+    ScriptedCluster.Result batch = startBatchInDoubt();
+
+    List<ScriptedCluster.Result> writes = writeTwoSessionsFull();
+
+    assertThat(
+            writes.stream().filter(each -> each.code() != ErrorCode.OK || each.tookMs > 9).count())
+        .isZero();
+    long first = leader.writes.get(0).getWriteId().getSession();
+    assertThat(cluster.closedSessions).isEmpty();
+    leader.script = request -> Replies.ok(1);
+    assertThat(cluster.finish(batch).code()).isEqualTo(ErrorCode.OK);
+    assertThat(leader.writes.stream().filter(RefusedWriteTest::isBatch).distinct()).hasSize(1);
+    assertThat(leader.writes.stream().map(Request::getWriteId))
+        .as("no write settles the batch")
+        .noneMatch(id -> id.getSession() == first && id.getSettledBelow() > 2);
+    cluster.run(1);
+    assertThat(cluster.closedSessions).containsExactly(first);
+  }
+
+  @Test
+  void theSessionAfterAFullOneOpensOnlyInTheSameHistory() {
+    ScriptedCluster tied = new ScriptedCluster(0, RoutingOptions.of(List.of("v1")));
+    tied.historyId = 1;
+    tied.node("v1").script = request -> isBatch(request) ? null : Replies.ok(1);
+    tied.start(BATCH);
+    tied.run(100);
+    tied.historyId = 2;
+
+    List<ScriptedCluster.Result> writes = tied.stream(WRITE, 600, Limits.UNSETTLED_WRITES / 1000);
+
+    assertThat(writes.get(writes.size() - 1).code()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+    assertThat(tied.node("v1").writes.stream().map(Request::getHistoryId).distinct())
+        .containsExactly(1L);
+  }
+
+  private ScriptedCluster.Result startBatchInDoubt() {
+    leader.script = request -> Replies.error(ErrorCode.OUTCOME_UNKNOWN, "");
+    ScriptedCluster.Result batch = cluster.start(BATCH);
+    leader.script = request -> isBatch(request) ? Replies.unavailable("later") : Replies.ok(1);
+    cluster.stream(WRITE, 100, 1);
+    return batch;
+  }
+
+  private List<ScriptedCluster.Result> writeTwoSessionsFull() {
+    return cluster.stream(WRITE, 1100, Limits.UNSETTLED_WRITES / 1000);
+  }
+
+  @Test
   void readsThatTheLeaderRefusesDelayNoWrite() {
     leader.script = request -> request.hasWrite() ? Replies.ok(1) : Replies.overloaded("busy");
     cluster.start(Request.newBuilder().setStat(Stat.newBuilder()).build(), "v1", true);

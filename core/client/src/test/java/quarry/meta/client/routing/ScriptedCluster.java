@@ -185,6 +185,10 @@ final class ScriptedCluster implements Network {
     return Objects.requireNonNull(nodes.get(name));
   }
 
+  List<Node> listeners() {
+    return nodes.values().stream().filter(node -> node.name.startsWith("l")).toList();
+  }
+
   /** Adds a node that is the sole voter and leader of another history, and in no directory here. */
   Node addLeaderOf(long otherHistory, String name, long otherTerm) {
     Node node = new Node(name);

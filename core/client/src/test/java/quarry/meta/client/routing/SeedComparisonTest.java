@@ -96,6 +96,21 @@ class SeedComparisonTest {
     assertThat(cluster.call(WRITE).code()).isEqualTo(OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientWithTlsWritesThoughEverySeedWentBeforeItsFirstWrite(boolean silently) {
+    var moved =
+        new ScriptedCluster(
+            3, RoutingOptions.of(List.of("s1", "s2")), new ClusterIdentity("", true));
+    List<ScriptedCluster.Node> seeds = List.of(moved.new Node("s1"), moved.new Node("s2"));
+    seeds.forEach(seed -> moved.nodes.put(seed.name, seed));
+    assertThat(moved.call(READ).code()).isEqualTo(OK);
+    moved.run(31_000);
+    seeds.forEach(silently ? seed -> seed.paused = true : ScriptedCluster.Node::kill);
+
+    assertThat(moved.call(WRITE).code()).isEqualTo(OK);
+  }
+
   @Test
   void aSeedThatIsTakenLaterIsOnlyDead() {
     assertThat(cluster.call(WRITE).code()).isEqualTo(OK);

@@ -28,7 +28,7 @@ class SeedNameTest {
     ScriptedCluster cluster = named(count);
     ScriptedCluster.Node old = cluster.addLeaderOf(7, "old", 50);
     old.kill();
-    for (ScriptedCluster.Node listener : listeners(cluster)) {
+    for (ScriptedCluster.Node listener : cluster.listeners()) {
       switch (harm) {
         case EMPTY -> listener.staleDirectory = Directory.getDefaultInstance();
         case PAUSED -> listener.paused = true;
@@ -39,10 +39,35 @@ class SeedNameTest {
     assertThat(cluster.call(WRITE).from).isEqualTo("v1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 60", "true, 60", "false, 500", "true, 500"})
+  void deadAddressesBehindTheNameBlockNoWrite(boolean silent, int count) {
+    ScriptedCluster cluster = named(count);
+    for (ScriptedCluster.Node listener : cluster.listeners()) {
+      listener.listed = false;
+      listener.paused = silent;
+      listener.dead = !silent;
+    }
+
+    assertThat(cluster.call(WRITE).from).isEqualTo("v1");
+  }
+
+  @Test
+  void nodesThatAreBusyWithHandshakesAreDialledOneAtATime() {
+    ScriptedCluster cluster = named(100);
+    cluster.nodes.values().forEach(node -> node.queues = true);
+    cluster.nodes.values().forEach(node -> node.paused = true);
+
+    cluster.start(WRITE);
+    cluster.run(4000);
+
+    assertThat(cluster.nodes.values().stream().mapToInt(node -> node.dials).sum()).isLessThan(10);
+  }
+
   @Test
   void aLongElectionDialsNoMoreOfTheNamesAddresses() {
     ScriptedCluster cluster = named(20);
-    listeners(cluster).forEach(listener -> listener.listed = false);
+    cluster.listeners().forEach(listener -> listener.listed = false);
     cluster.call(WRITE);
 
     cluster.node("v1").kill();
@@ -51,7 +76,7 @@ class SeedNameTest {
     cluster.elect("v2");
 
     assertThat(cluster.finish(write).from).isEqualTo("v2");
-    assertThat(listeners(cluster)).filteredOn(listener -> listener.dials > 0).hasSize(1);
+    assertThat(cluster.listeners()).filteredOn(listener -> listener.dials > 0).hasSize(1);
   }
 
   private static ScriptedCluster named(int listeners) {
@@ -60,9 +85,5 @@ class SeedNameTest {
     cluster.reached.put("all", "l1");
     cluster.nodes.keySet().forEach(name -> cluster.reached.put("all/" + name, name));
     return cluster;
-  }
-
-  private static List<ScriptedCluster.Node> listeners(ScriptedCluster cluster) {
-    return cluster.nodes.values().stream().filter(node -> node.name.startsWith("l")).toList();
   }
 }
