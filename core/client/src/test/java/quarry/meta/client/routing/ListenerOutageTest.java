@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -48,6 +49,16 @@ class ListenerOutageTest {
   @Test
   void aBacklogIsKeptForListenersThatAreReturning() {
     restartAll(9);
+
+    assertThat(failures()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/small-listeners-do-not-recover-from-a-surge.md")
+  void noReadFailsInALongOutageAtTwiceWhatFollowersCanAnswer() {
+    listeners.forEach(ListenerOutageTest::kill);
+    offer(8000, 12);
+    restartAll(12);
 
     assertThat(failures()).isZero();
   }

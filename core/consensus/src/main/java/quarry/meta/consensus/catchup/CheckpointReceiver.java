@@ -83,6 +83,7 @@ public final class CheckpointReceiver {
   private final SourcePicker picker;
   private final ChainMember member;
   private final RoomCheck room;
+  private final Crawl crawl;
   private final SourceTimeouts timeouts = new SourceTimeouts();
   private SourcePicker.@Nullable Choice source;
 
@@ -117,6 +118,7 @@ public final class CheckpointReceiver {
     this.picker = new SourcePicker(settings.self().id(), progress, voters, host.random(), now);
     this.member = new ChainMember(onward, owner::directory, owner::reportSoon);
     this.room = new RoomCheck(host, owner::mayDropStoreFor);
+    this.crawl = new Crawl(settings.snapshotBytesPerSecond());
     this.placedNanos = now;
     this.turnBeganNanos = now;
     this.nextActionNanos = now;
@@ -212,6 +214,7 @@ public final class CheckpointReceiver {
     copy.attach(
         from.id(), range -> lane.send(from, CatchUpMessage.newBuilder().setChunkRequest(range)));
     member.startTiming(copy, host.clock().nanos());
+    crawl.onAttached(copy, host.clock().nanos());
     LOG.info(
         "{} copies the checkpoint at {} from {}: {} bytes",
         settings.self().id(),
@@ -368,10 +371,23 @@ public final class CheckpointReceiver {
       picker.onHung(asked.source());
       return true;
     }
+    if (!isSourceReplaceable() && passesOver(asked.source(), active, now)) {
+      LOG.info(
+          "{} tries another source than {}, which is slow",
+          settings.self().id(),
+          asked.source().id());
+      return true;
+    }
     // The directory may since have shown that another listener is the head of this chain.
     return active == null
         && asked.asHead()
         && !picker.ahead(owner.directory(), describe(), host.log().base().getIndex()).isEmpty();
+  }
+
+  private boolean passesOver(Peer slow, @Nullable Download active, long now) {
+    return active == null
+        ? timeouts.isSlowToBegin(now) && picker.passOverSlowStart(slow, owner.directory())
+        : crawl.isCrawling(active, now) && picker.passOverCrawl(slow, owner.directory());
   }
 
   private boolean isSourceReplaceable() {

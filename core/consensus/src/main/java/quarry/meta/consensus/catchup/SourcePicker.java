@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,8 @@ import quarry.meta.consensus.wire.NodeInfo;
  * parent. The leader is asked only after all else has failed. A voter asks only voters. A node that
  * has hung, crawled or kept breaking off comes after all others, and before those one that has not
  * answered, until it does. Listeners often fail together, so once a few have, followers come first.
+ * A node that is merely slow is passed over while another offers, and then comes just before the
+ * leader.
  */
 final class SourcePicker {
   /** The directory takes about this long to show that a node has stopped offering. */
@@ -43,6 +46,9 @@ final class SourcePicker {
 
   /** One may have died, or be slow to greet. So many silent listeners suggest a common cause. */
   private static final int SILENT_LISTENERS = 3;
+
+  /** Each makes a checkpoint for nothing, and if so many are slow, all may be. */
+  private static final int MAX_PASSED_OVER = 3;
 
   /**
    * A node to ask.
@@ -73,6 +79,9 @@ final class SourcePicker {
   /** How often each source has been asked since it last answered. */
   private final Map<String, Integer> silences = new HashMap<>();
 
+  private final Set<String> passedOver = new HashSet<>();
+
+  private boolean hasLeftCrawl;
   private boolean hasListenerHung;
   private long promisingNanos;
   private @Nullable Peer referral;
@@ -106,6 +115,35 @@ final class SourcePicker {
   void onHung(Peer source) {
     distrust(source);
     hasListenerHung |= !isVoter(source.id());
+  }
+
+  /** Returns whether to leave a source that is slow to make a checkpoint. */
+  boolean passOverSlowStart(Peer source, List<NodeInfo> directory) {
+    boolean passes = passOver(source, directory);
+    hasListenerHung |= passes && !isVoter(source.id());
+    return passes;
+  }
+
+  /** Returns whether to leave a source that crawls. If a second does, the cause is likely here. */
+  boolean passOverCrawl(Peer source, List<NodeInfo> directory) {
+    boolean passes = !hasLeftCrawl && passOver(source, directory);
+    hasLeftCrawl |= passes;
+    return passes;
+  }
+
+  private boolean passOver(Peer source, List<NodeInfo> directory) {
+    return passedOver.size() < MAX_PASSED_OVER
+        && trusted(directory).stream().anyMatch(node -> couldReplace(source, node))
+        && passedOver.add(source.id());
+  }
+
+  private boolean couldReplace(Peer source, NodeInfo node) {
+    return !node.getId().equals(source.id())
+        && !silences.containsKey(node.getId())
+        && node.getServing()
+        && isOffering(node)
+        && (node.getRole() == NodeInfo.Role.FOLLOWER
+            || (node.getRole() == NodeInfo.Role.LISTENER && !progress.isVoter()));
   }
 
   private boolean isVoter(String id) {
@@ -210,6 +248,7 @@ final class SourcePicker {
   private List<NodeInfo> trusted(List<NodeInfo> directory) {
     return directory.stream()
         .filter(node -> !node.getId().equals(selfId) && !faults.containsKey(node.getId()))
+        .filter(node -> !passedOver.contains(node.getId()))
         .toList();
   }
 
@@ -332,7 +371,9 @@ final class SourcePicker {
   }
 
   private int rank(NodeInfo node, Set<String> spared, boolean listenersLast) {
-    if (canResume(node)) {
+    if (passedOver.contains(node.getId()) && node.getRole() != NodeInfo.Role.LEADER) {
+      return 7;
+    } else if (canResume(node) && !passedOver.contains(node.getId())) {
       return 0;
     } else if (listenersLast && node.getRole() == NodeInfo.Role.LISTENER) {
       return 6;
@@ -340,7 +381,7 @@ final class SourcePicker {
     return switch (node.getRole()) {
       // The end of a chain that is well under way spares a voter another conversion.
       case LISTENER -> node.getServing() ? 1 : node.getCopy().getBytesPerSecond() > 0 ? 2 : 4;
-      case LEADER -> voters.peers().size() > 1 ? 7 : 5;
+      case LEADER -> voters.peers().size() > 1 ? 8 : 5;
       default -> spared.contains(node.getId()) ? 5 : 3;
     };
   }

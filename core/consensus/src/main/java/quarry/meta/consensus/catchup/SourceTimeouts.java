@@ -14,6 +14,9 @@ final class SourceTimeouts {
    */
   private static final long PREPARING_NANOS = SECONDS.toNanos(60);
 
+  /** After this long, a source that has not been tried is the better hope. */
+  private static final long SLOW_START_NANOS = SECONDS.toNanos(10);
+
   /** The members further ahead have the same files, so a silent one is not waited for long. */
   private static final long CHAIN_PATIENCE_NANOS = SECONDS.toNanos(3);
 
@@ -59,6 +62,11 @@ final class SourceTimeouts {
     }
     long investedNanos = (active == null ? heardNanos : active.advancedNanos()) - chosenNanos;
     return Math.clamp(investedNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
+  }
+
+  /** For a source that has yet to send a manifest. */
+  boolean isSlowToBegin(long now) {
+    return now - owedNanos > SLOW_START_NANOS;
   }
 
   /**

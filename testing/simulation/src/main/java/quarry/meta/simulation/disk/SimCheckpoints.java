@@ -37,6 +37,8 @@ public final class SimCheckpoints implements Checkpoints {
   private final Map<Long, List<ByteString>> checkpoints = new HashMap<>();
   private final Engine engine;
   private long createNanos;
+  private long readNanos;
+  private long lastReadAt;
   private long convertNanos;
   private @Nullable StateMetadata unfinished;
   private @Nullable Runnable onLastChunk;
@@ -64,6 +66,11 @@ public final class SimCheckpoints implements Checkpoints {
   /** Makes each new checkpoint take this long, as reading a large store does. */
   public void slowDown(long nanos) {
     createNanos = nanos;
+  }
+
+  /** Has chunks leave this far apart, as they do from a source that is paced to a crawl. */
+  public void slowReads(long nanos) {
+    readNanos = nanos;
   }
 
   /** Stalls the making of checkpoints and the reading of chunks. */
@@ -200,6 +207,10 @@ public final class SimCheckpoints implements Checkpoints {
     if (failure != null && !staged && isLast(range)) {
       drive.world().after(100 * World.MILLIS, failure);
       return;
+    }
+    if (readNanos > 0) {
+      lastReadAt = Math.max(lastReadAt, drive.world().now()) + readNanos;
+      source.stall(lastReadAt - drive.world().now());
     }
     source.submit(() -> done.accept(chunk));
   }
