@@ -186,7 +186,8 @@ final class Discovery {
    * @param awaitsGreeting whether a first connection is still worth waiting for
    */
   void search(boolean needsVoters, boolean awaitsGreeting, long now) {
-    long gap = (now - searchingSince) / SEARCH_GAP_DIVISOR;
+    boolean mayBeOverload = !needsVoters && remotes.isAnySilent() && !isInDoubt();
+    long gap = mayBeOverload ? MAX_SEARCH_GAP_NANOS : (now - searchingSince) / SEARCH_GAP_DIVISOR;
     gap = Math.max(MIN_SEARCH_GAP_NANOS, Math.min(MAX_SEARCH_GAP_NANOS, gap));
     if (searching && now - askedAt < gap) {
       return;
@@ -208,10 +209,7 @@ final class Discovery {
     }
     Set<String> targets = seedsAndVoters();
     targets.addAll(topologies.leaders());
-    if (!needsVoters
-        && !isInDoubt()
-        && remotes.isAnySilent()
-        && now - searchingSince < SPARING_NANOS) {
+    if (mayBeOverload && now - searchingSince < SPARING_NANOS) {
       targets.removeIf(address -> address.equals(leader()) && !remotes.isReached(address));
     } else if (!listeners().isEmpty()) {
       targets.add(anyOf(listeners()));

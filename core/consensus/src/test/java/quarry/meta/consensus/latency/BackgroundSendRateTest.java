@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackgroundSendRateTest {
   private static final int CHUNK_BYTES = 16 << 10;
@@ -96,10 +97,24 @@ class BackgroundSendRateTest {
     assertThat(outcome.bytesPerSecond).isBetween(100_000.0, 1_100_000.0);
   }
 
+  @Test
+  @ExpectedToFail("journal/bugs/copy-crawls-behind-delays.md")
+  void longDelaysOnAnIdleLinkLetAListenerFillInTime() {
+    assertThat(copy(125_000_000, 0.1, (_, _) -> 60).bytesPerSecond)
+        .isGreaterThan(FILL_BYTES_PER_SECOND);
+  }
+
   private record Outcome(double bytesPerSecond, long meanQueueNanos) {}
 
-  /** Over a minute, beside replication. A look sees the ping that the one before it sent. */
   private static Outcome copy(long linkBytesPerSecond, double replicationShare, Noise noise) {
+    return copy(linkBytesPerSecond, replicationShare, noise.millis);
+  }
+
+  /** Over a minute, beside replication. A look sees the ping that the one before it sent. */
+  private static Outcome copy(
+      long linkBytesPerSecond,
+      double replicationShare,
+      ToDoubleBiFunction<Random, Long> noiseMillis) {
     BackgroundSendRate spare = new BackgroundSendRate(0);
     Random random = new Random(1);
     long look = MILLISECONDS.toNanos(50);
@@ -113,7 +128,7 @@ class BackgroundSendRateTest {
       queue = Math.clamp(queue + (long) ((replicationShare - 1) * TICK_NANOS), 0, buffer);
       if (now % look == 0) {
         spare.look(ping);
-        ping = queue + (long) (1e6 * noise.millis.applyAsDouble(random, now / look));
+        ping = queue + (long) (1e6 * noiseMillis.applyAsDouble(random, now / look));
       }
       while (spare.allows(now)) {
         spare.spend(CHUNK_BYTES, now);
