@@ -43,7 +43,6 @@ What independent model-run testing suspected from the code and did not show. The
 
 ## Quorum rules
 
-- `CheckpointReceiver.hasHung` may blame the source when the receiver's own disk stalls for 20 s with a full window, and start again elsewhere.
 - Level 1: `mayHaveChanged` fires on an emptied voter whose `voters` omits itself, which stops two or four voters.
 - An OpenPin whose answer `BudgetedCall.judge` replaces keeps its pin until the lease ends.
 

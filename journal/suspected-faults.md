@@ -184,8 +184,9 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kC2 | Lost disks during a change of voters stop the cluster | open | [Its entry](bugs/lost-disk-during-a-change-stops-the-cluster.md) |
 | kC3 | After a power cut, voters wait for a dead newcomer | narrowed | [Its entry](bugs/newcomer-blocks-power-cut-recovery.md) |
 | kC4 | After most voters reboot, all must return | assumption | [The roll call](roll-call.md) |
-| kC5 | Many small clients use up the connections in an overload | narrowed | [Its entry](bugs/client-stays-with-a-failed-listener.md) |
-| kC6, kC13 | Reads fail while all listeners restart, and perhaps after a long surge | open | [Restarts](bugs/small-listeners-do-not-recover-from-a-surge.md), [the surge](bugs/reads-fail-after-a-long-surge.md) |
+| kC5 | Many small clients use up the connections in an overload | fixed | [Its entry](bugs/small-clients-use-up-connections.md). Not rerun with 50,000 |
+| kC6 | Reads fail while all listeners restart | narrowed | [Only beyond the followers' capacity](bugs/small-listeners-do-not-recover-from-a-surge.md#what-remains) |
+| kC13 | Reads fail after a long surge | fixed | [Its entry](bugs/reads-fail-after-a-long-surge.md). Not rerun at full size |
 | kC7 | A corrupt page of PostgreSQL's catalog or periods stalls the mirror | open | [Its entry](bugs/corrupt-index-stops-billing.md) |
 | kC8 | A corrupt SQLite file is not repaired | open | No fix: [its entry](bugs/unreadable-totals-say-following.md) |
 | kC9 | A bad sector in a small file keeps a node down | narrowed | [Its entry](bugs/bad-sector-keeps-node-down.md), `BadSectorsTest`. Small files and conversions heal |
@@ -210,6 +211,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kJ36 | Elections churn after a power cut of starved voters | not tried | [A possible cause](bugs/one-slow-disk-makes-elections-endless.md) is fixed |
 | kJ39 | A JSON batch of emoji passes a small listener's limit | not tried | [Leads](leads.md#memory-bounds-and-revocation) |
 | kJ43 | An idle Java client is stranded when its nodes are replaced | narrowed | [Its entry](bugs/client-stays-with-a-failed-listener.md). It renews its list every five minutes |
-| kJ44 | A receiver with a stalled disk blames its source | not tried | [Leads](leads.md#quorum-rules) |
+| kJ44 | A receiver with a stalled disk blames its source | refuted | `SlowSourcesTest.aReceiverWhoseOwnDiskStallsKeepsItsSource` |
+| seeds | Addresses of a seed's name that drop packets each cost a listener a second | not tried | [By reading](bugs/listener-waits-behind-failed-nodes.md#what-remains) |
 | kJ45 | Old names of voters, or a newcomer's other spelling of its address, stall a roll call | not tried | [Leads](leads.md#clients-credentials-and-changes-of-voters) |
 | kJ50 | A stopping voter is killed before it has closed its store | not tried | A stop [can now take 7 s longer](bugs/stopping-voter-stops-writes.md#cost) |

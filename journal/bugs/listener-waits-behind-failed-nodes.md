@@ -1,7 +1,7 @@
 # A sound listener waits behind hung or unreachable nodes
 
 - **Kind:** crash or hang
-- **State:** narrowed; the dead addresses of a seed remain
+- **State:** fixed
 - **Found by:** independent model-run testing of fleets of listeners and seeds
 - **Cases:** consensus/hung-listeners-keep-a-sound-one-from-filling, fleet/hung-listeners-keep-every-place-at-the-voter, fleet/listener-never-asks-a-voter-for-its-copy, fleet/new-listener-waits-ever-longer-for-each-hung-source, dead-addresses-of-a-seed-delay-a-listener
 
@@ -22,15 +22,19 @@
 - **A receiver that is owed nothing, and asks for nothing for 5 s, takes no room at its source.** It keeps its checkpoint. Sending it away was rejected: hung receivers go on asking, and would win most places that came free. The wait for a busy source still has no limit, or a crowd behind healthy copies would turn to the leader.
 - **A source that has not answered ranks behind the others until it does.** After three silent listeners, or one that has hung, followers come before listeners. Silence is no lasting fault, since greetings are slow in a starting crowd, and a fault takes a node out of its chain.
 - **A voter takes an extra child if every free place below it is at a listener that has fallen behind,** as it did for listeners that need a checkpoint.
+- **A source that shows no progress towards a checkpoint for 10 s is passed over if another offers,** up to three times. It still ranks before the leader.
+- **A client's sweep of a name's addresses widens fourfold after a step that reaches no machine,** up to 128. Among live nodes it still dials one at a time.
 
 ## Cost
+
+If every source is slow to begin, a copy starts up to 30 s later, and three more nodes make checkpoints, followers among them. Going back to the first was not built, since it may be the hung one.
 
 Receivers that recover together share their source's rate with those that came meanwhile. While all its listeners lag, a voter may feed up to twice its usual number.
 
 ## Test
 
-`FailedListenersTest` requires a sound listener to serve while the faults last.
+`FailedListenersTest` requires a sound listener to serve while the faults last. `SlowSourcesTest` covers hung sources, and `SeedNameTest` 500 dead addresses.
 
 ## What remains
 
-The first hung source still costs 60 s. A seed's dead addresses [no longer delay a listener](dead-addresses-delay-a-listener.md), but by reading they can still delay a new client.
+A fourth hung source in a row, or one with only the leader beside it, still gets 60 s, since it may only be slow. By reading, each address that drops packets costs a listener's dial of the name a second, as in 0.4.0.

@@ -32,3 +32,6 @@ The voter's half went with [the end of support for old programs](../old-releases
 ## In 0.5.0
 
 A listener [also remembers four other listeners](killed-listener-forgets-voters.md), and finds the new voters through any that is left. It still waits if every node that it knew has gone.
+
+No choice of parent can mend that, since no address that it has leads to the cluster. Voters would have to store every listener and call it, which was not built.
+That would still miss a listener whose first contact died with the old voters. A seed that is a DNS name avoids it.

@@ -1,6 +1,13 @@
 # A fifth of reads go on failing after a long surge
 
-**Narrowed.** No answer was wrong. A fault that gives these symptoms is fixed, but the run below has been repeated only at a smaller size, so we only infer that it was the cause.
+- **Kind:** crash or hang
+- **State:** fixed; the first run was not repeated at full size
+- **Found by:** a model-run benchmark of overload
+- **Cases:** none
+
+## How it showed
+
+No answer was wrong. Two faults that give these symptoms are fixed, but we only infer that they caused this run's failures.
 
 Five voters and one two-core listener held 5 million keys on an idle machine, at about `56db2a32` with timing probes added.
 
@@ -25,6 +32,12 @@ Scratch builds whose listener always took its merges to be behind showed it on r
 |---|---|---|---|
 | Before | 277,623, or 58% | Reads are arriving faster than the nodes can answer them | |
 | After | 0 | | 17 ms |
+
+## A second fault
+
+A client went on shedding for as long as any read waited 100 ms. A refused read has already spent a round trip, so a distant listener that refused a few kept that going with no backlog.
+`LoadShedding` now also ends after a second in which the nodes kept emptying the queue. In `SeededOutagesTest`, 2 of 24 seeds failed reads after the surge, 23 and 57 of them, and now none does.
+If an overload does go on, reads can again wait a second before shedding starts anew.
 
 ## What else we considered
 
