@@ -119,7 +119,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kW12, kJ20 | One voter, or two with two faults, follow a wrong clock | assumption | [The voters cannot tell](bugs/small-steps-and-drift-leave-bills-exact.md#what-remains) |
 | ledger | A jump back within a longer outage goes unrecorded | fixed | [Its entry](bugs/jump-at-an-election-leaves-a-bill-exact.md), `TrueTimeTest` |
 | ledger | A jump of years fills the database, and its alert hides real gaps | narrowed | [Its entry](bugs/jump-of-years-fills-the-database.md). The alert is fixed, and the rows remain |
-| kW14 | Wrong periods from a reset under 0.2.0 stay exact until the mirror and a node are upgraded | open | No fix: [its entry](bugs/periods-left-unmarked-by-0.2.0.md). The upgrade ends it |
+| kW14 | Wrong periods from a reset under 0.2.0 stay exact until the mirror and a node are upgraded | narrowed | [Its entry](bugs/periods-left-unmarked-by-0.2.0.md), `BillingFixtureTest`. It now takes a gap that 0.2.0 did not close |
 | kW8, ledger | An adopted log bills time that it did not serve, or reopens a confirmed doubt | fixed | [Its entry](bugs/adopted-log-bills-time-it-did-not-serve.md). Some such periods [can now never be billed](bugs/sound-periods-cannot-be-billed.md) |
 | kT25, leads | A filled gap counts as a jump, or a restored cluster is not billed from its start | fixed | [Its entry](bugs/sound-periods-cannot-be-billed.md) |
 | kL25 | Time stays unbilled, and is marked so, although its entries exist | narrowed | [A gap whose record is gone is filled](bugs/billing-gap-is-never-filled.md#a-gap-without-a-record). [Some still cannot be](bugs/billing-gap-is-never-filled.md#what-cannot-be-billed) |
@@ -127,7 +127,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kT3 | Two adoptions with no mirror between spoil bills | refuted | [It held](../testing/cases/operator/FINDS.md#what-held) |
 | kT8, kT9 | A detached log of another branch is summed into a bill | narrowed | [Its entry](bugs/lost-branch-fills-a-gap.md). Nodes and the mirror now refuse such a branch. No real cluster has billed from a detached log |
 | kW6 | A view that was edited, or restored to exactly its index, goes on as `following` | narrowed | [Its entry](bugs/ledgerview-misjudges-damage.md). Every view is audited about every 10 s, or in a hundredth of the time |
-| kW7 | SQL readers of a replaced file see wrong rows until a mirror starts, and totals from 0.1.0 pass their checksum | open | No fix: [its entry](bugs/wrong-rows-were-moved-on.md) |
+| kW7 | SQL readers of a replaced file see wrong rows until a mirror starts, and totals from 0.1.0 pass their checksum | narrowed | [Its entry](bugs/wrong-rows-were-moved-on.md). All totals are rebuilt if the meter differs from the cluster. `EveryTableTest.sqlReadersSeeNoEditedRowBeforeAMirrorHasLooked` is expected to fail |
 | disks | A flipped bit in a field that the meter's checksum omits gives a wrong bill | refuted | [Each stalled or ended the mirror](leads.md#the-operators-tools), and no amount was wrong |
 | kT6, disks | Disk faults under the database give wrong bills | narrowed | Failed syncs under SQLite and [failed writes under PostgreSQL](../testing/cases/operator/FINDS.md#what-held) held. [A zeroed page](bugs/lost-page-makes-periods-exact.md) no longer gives a wrong `bill`, but [still misleads SQL readers](bugs/sql-readers-see-damaged-periods.md). Lost writes were not run |
 | kW17 | PostgreSQL with `fsync = off` loses a billed period | fixed | `DatabaseFaultsTest.noPeriodIsClosedInADatabaseThatDoesNotSync` |
@@ -187,13 +187,13 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kC5 | Many small clients use up the connections in an overload | fixed | [Its entry](bugs/small-clients-use-up-connections.md). Not rerun with 50,000 |
 | kC6 | Reads fail while all listeners restart | narrowed | [Only beyond the followers' capacity](bugs/small-listeners-do-not-recover-from-a-surge.md#what-remains) |
 | kC13 | Reads fail after a long surge | fixed | [Its entry](bugs/reads-fail-after-a-long-surge.md). Not rerun at full size |
-| kC7 | A corrupt page of PostgreSQL's catalog or periods stalls the mirror | open | [Its entry](bugs/corrupt-index-stops-billing.md) |
-| kC8 | A corrupt SQLite file is not repaired | open | No fix: [its entry](bugs/unreadable-totals-say-following.md) |
+| kC7 | A corrupt page of PostgreSQL's catalog or periods stalls the mirror | fixed | [Its entry](bugs/corrupt-index-stops-billing.md), `CorruptPagesTest` |
+| kC8 | A corrupt SQLite file is not repaired | narrowed | [Its entry](bugs/corrupt-sqlite-file-is-not-repaired.md), `CorruptFileTest`. A corrupt schema still needs a copy |
 | kC9 | A bad sector in a small file keeps a node down | narrowed | [Its entry](bugs/bad-sector-keeps-node-down.md), `BadSectorsTest`. Small files and conversions heal |
 | kC10 | Many restarts defeat `--trust-disk` | fixed | [Its entry](bugs/many-restarts-defeat-trust-disk.md) |
 | kC11 | A listener is stranded once every voter that it knew is replaced | narrowed | [Its entry](bugs/node-that-missed-changes-waits.md) |
 | kC12 | A listener that is killed in its first copy depends on its seeds | fixed | [Its entry](bugs/killed-listener-forgets-voters.md) |
-| kC14 | A paused mirror blocks its standby | open | [Its entry](bugs/mirror-waits-for-no-need.md) |
+| kC14 | A paused mirror blocks its standby | narrowed | [Its entry](bugs/mirror-waits-for-no-need.md), `PostgresTest.norDoesAnAdoption`. It remains on SQLite |
 | kC15 | A view never catches up with a database that is too slow | assumption | [Its entry](bugs/views-fall-behind-for-good.md) |
 | kC16, kJ38 | Small heaps run out under a mixture of worst cases | narrowed | [Its entry](bugs/budgets-miss-what-requests-become.md) |
 | kC17, kC18 | The heaviest entries stop a small listener, or its readers | open | [Its entry](bugs/heavy-entry-stops-readers.md) |
@@ -202,7 +202,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kC22 | A minority of voters runs out of memory | open | No fix: [its entry](bugs/voter-short-of-memory.md) |
 | kC23, kJ41 | A crawling link keeps the lead, or slows a copy | open | No fix: [the lead](bugs/leader-sends-heartbeats-and-no-entries.md), [the copy](bugs/copy-crawls-behind-delays.md) |
 | kC24 | One hung read stops a sole voter's large batches | open | No fix: [its entry](bugs/one-hung-read-stops-batches.md) |
-| kC25 | A custom view stops if its `map` throws | open | [The guide](../docs/guides/ledgerview.md#failures) |
+| kC25 | A custom view stops if its `map` throws | assumption | Stopping is [what is promised](../docs/guides/ledgerview.md#failures), since a view that skipped the key would not equal the log. `DefinitionTest.suchAViewStopsNoBillingAndGoesOnExactlyOnceItsMapSucceeds` |
 | kC26 | An abandoned list steps over every deleted row | not tried | [Its entry](bugs/abandoned-lists.md). It may have been mended in 0.4.0 |
 | kC27 | `io_submit` blocks a loop where `RWF_NOWAIT` is refused | open | No fix: [its entry](bugs/aio-submit-blocks-the-loop.md) |
 | kC28, kJ49 | An old release's `node.json` holds up an upgrade's first election | open | No fix: [its entry](bugs/restored-configuration-stops-level-1.md) |

@@ -47,8 +47,24 @@ which fails for `ledgerview_meter` if `PageRepair` leaves that table out. `onPos
 A repair waits for the transactions that have read its table, and new readers and the views may wait behind it. A corrupt page of the gaps gives up all of them, except those that [a node's log still reaches](billing-gap-is-never-filled.md#a-gap-without-a-record).
 With the meter's row goes the periods' length, which is a day again unless `--billing-period` is given.
 
+## The catalog and the closed periods
+
+A corrupt page in their rows stalled whatever read it, until the database was restored.
+
+- The catalog and the earlier definitions are truncated, and every view is built again. The meter supplies the history, so another one is still refused.
+- `ledgerview_meta` comes back from the evidence's copy.
+- `TableSalvage` copies the periods' readable pages into new tables, with their indexes, grants and SQL views. The same transaction withdraws each period that lost rows, and `repair --archive` can bring it back.
+  The old table stays as `corrupt_TABLE_TIME`. Truncating was rejected, since a page with one flipped bit still holds its amounts, and a disk may recover.
+  All three tables are replaced by `COPY FREEZE`, since an older snapshot would otherwise see a complete period without its rows.
+
+On the real programs, the catalog's repair twice lost a deadlock to another mirror's migration. It now locks the meter first, as the migration does.
+
+`aPageOfClosedPeriodsCostsOnlyThoseAndIsKept`, `theViewsAndTheMeterOutliveTheirCatalog` and `viewsThatLostTheirCatalogStillRefuseAnotherHistory` show it.
+
+With the catalog go the stored `--prefix-depth` and each view's last index, so a build from a lagging listener may publish a lower one. Billing and its readers wait while the periods are copied.
+`pg_dump` fails at a kept table until that is dropped or excluded. Periods whose own row was on the page are missing, which `bill` says, and only a backup has them.
+
 ## What remains
 
-A corrupt page in the rows of another table of the bookkeeping, such as the catalog or the closed periods, stalls whatever reads it until the database is restored. `status` gives PostgreSQL's error.
-Closed periods cannot be made again, and the catalog holds the history and the indexes that views must not fall below.
-`CorruptPagesTest.onPostgresACorruptPageOfTheCatalogDoesNotStopTheViews` is expected to fail.
+`ledgerview_meta` has no copy before 0.5.0, and nothing else tells whose database it is. If its page is corrupt by then, the mirror changes nothing until a backup is restored. `corruptMetaThatHasNoCopyYetDoesNotStopTheViews` is expected to fail.
+Nor does it replace a table of periods on which a user has put a policy, trigger, publication or materialized view. Its log names what to drop.

@@ -1,9 +1,9 @@
 # A corrupt page of the records of clocks stops billing
 
 - **Kind:** crash or hang
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the operator's tools
-- **Cases:** operations/corrupt-page-of-clock-records-stops-billing
+- **Cases:** operations/corrupt-page-of-clock-records-stops-billing, testing/cases/operations/corrupt-pages-before-an-upgrade-stop-billing
 
 ## How it showed
 
@@ -31,6 +31,18 @@ In `CorruptPagesTest`: `aMirrorPutsBackEvidenceWithACorruptPage`, `soDoesAComman
 
 The repair waits for every transaction that has read the table. Until a mirror, `repair` or `adopt` has run, `bill` still fails with PostgreSQL's message.
 
-## What remains
+## Before the upgrade
 
-A database of 0.4.0 has no copy. If such a page is corrupt already, its migration fails and changes nothing, so no view follows until a backup is restored. `corruptEvidenceThatHasNoCopyYetDoesNotStopTheViews` is expected to fail.
+A database of 0.4.0 has no copy, so such a page made its migration fail, and no view followed. The mirror now keeps that table as `corrupt_TABLE_TIME`, and `LostEvidence` gives the new one the most doubtful rows that it could have held.
+
+| Lost | Taken to say | Cost |
+|---|---|---|
+| Doubts | Every period is provisional | None, once a node has told its doubts again |
+| Resets | None has judged any period | The records of gaps are dropped, and a later reset may mark more periods |
+| Jumps | The time jumped in the first period | A later reset may mark every period, and time that nobody watched needs `reset-time` |
+| Adoptions | An unknown log served until now | The open period is incomplete, and `repair` needs `--served-since` |
+| Former logs | Those of the adoptions, and an unknown one | `repair` cannot complete the first period |
+
+An empty table was rejected on paper, since provisional periods would pass for exact. So was migrating the views alone, which leaves billing stopped.
+
+`CorruptPagesTest.billingGoesOnThoughTheEvidenceWasCorruptBeforeItHadACopy` and `lostDoubtsLeaveEveryPeriodProvisionalUntilTheClusterHasToldThem` show it.

@@ -41,4 +41,6 @@ Release 0.4.0 refuses the migrated database. The first start reads every closed 
 ## What remains
 
 A bit from 62 up that flipped in a period before the migration passes, unless it made the amount negative: nothing recorded it. `verify --archive` shows it. A view with such a large amount is rebuilt instead.
+No check of the database can find it. A bucket without an owner that really held 2^62 byte-ms more, between two entries of that period, leaves the same rows and the same checksum.
+Withdrawing every amount from 2^62 up would void the sound days of each bucket over 53 TB, and still miss a bit that was cleared. `ChecksumTest.norDoesAHighBitOfAPeriod` is expected to fail.
 SQL readers see an edited row until the next audit, which comes after 10 s, or 100 times as long as the last one took. That now holds for a table with a row per object too.

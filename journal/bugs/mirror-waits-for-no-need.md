@@ -19,11 +19,13 @@ and no time-out covers a reply that is stuck in a Unix socket.
 - The manual copies with `VACUUM INTO`, which reads one snapshot. The case in `testing/cases/adapted.patch` takes its command from the manual.
 - A statement ends at 64 KB of values. A gap's meter, which was one value of megabytes, is sent in such pieces too.
 - The meter is loaded from a snapshot, with no lock. Every later write compares its version, as before.
+- So is a damaged meter, and the one that `adopt` turns. `adopt` first counts a write, which makes a running mirror stand by. They read again under the lock only if the meter was written meanwhile, since trying again without it might never end.
+- Retired rows are deleted by the server, and only the last key is fetched.
 
 ## Tests
 
 `ManualSqlTest.aLiveCopyEndsWhileTheMirrorCommitsAndIsWhole`. In `PostgresTest`, `rowsThatTakeLongerToSendThanAWriterMayPauseAreCommitted`, `soIsAGapWithALargeMeter`
-and `aMirrorThatWaitsForTheMetersPagesHoldsUpNoOther`.
+and `aMirrorThatWaitsForTheMetersPagesHoldsUpNoOther`, with `norDoesAnAdoption` after it.
 
 ## Cost
 
@@ -31,7 +33,8 @@ More statements for the same rows, and one more connection while the meter loads
 
 ## What remains
 
-By reading, three rare steps still fetch a large reply under a lock: loading a damaged meter, `adopt`, and deleting retired rows with long keys. Behind a pooler on a Unix socket,
-a process that is paused just then holds up the other mirror until it resumes or dies.
+On SQLite, a mirror that is paused inside a commit holds up its standby until it resumes or dies. `SqliteFileTest.aMirrorThatIsPausedInACommitHoldsUpNoStandby` is expected to fail.
+No safe fix exists within one file. The kernel takes a lock from no living process, and the holder would resume by writing frames at the place in the `-wal` that it had chosen, over the standby's.
+The standby could only kill that process, which may be a user's, or move to a new file, which leaves open readers on the old one.
 
-`PostgresTest.norDoesAnAdoption` shows the lock of one of them, and is expected to fail.
+Behind a pooler on a Unix socket, the same holds for a pause during that second read of the meter, or while corrupt periods are copied.

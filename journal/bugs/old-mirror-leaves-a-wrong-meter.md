@@ -31,3 +31,5 @@ A listing of the buckets every five minutes. If the first check of an upgraded d
 ## What remains
 
 An error that has left no trace in the totals is not found: an upload that was aborted, or an owner that a mirror of 0.4.0 has since taken up. `verify --archive` shows those, unless an archiver of 0.3.0 skipped the same entries.
+Without the entries, no check can. Such a database equals the sound one of a log that had no upload, and 0.4.0 did not record which of its periods a mirror of 0.3.0 had closed.
+Doubting them all would void every bill of every upgraded database. `WrongMeterTest.aMissedChangeThatWasUndoneSpoilsItsPeriodsToo` is expected to fail.

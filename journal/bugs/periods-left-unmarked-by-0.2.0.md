@@ -1,7 +1,7 @@
 # Periods that a reset under 0.2.0 left unmarked stayed exact
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** a lead from independent model-run testing of billing
 - **Cases:** none
 
@@ -31,6 +31,8 @@ and an empty value proves that 0.2.0 made none. The meter asks until a node tell
 | Serve `time-reset` among the settings | Its absence would mean either no reset or an older node, and it would go into backups and restored clusters |
 | Treat it as one more `time-reset/N` | A short second reset hides a long first one |
 
+Until a node has told it, the migration makes every period provisional from 31 days before the first gap that 0.2.0 closed. `BillingFixtureTest.andThoseBeforeAGapAreProvisionalUntilANodeCanTellOfResets` shows that.
+
 The first version stopped judging once the feed said that it was caught up. A feed says so before its first reply, so the gap came after the last judgement. It now stops once the meter has passed the index of the pin that told it.
 
 ## Tests
@@ -46,4 +48,5 @@ A jump of under two periods fits anywhere, so up to 31 days of right periods may
 
 ## What remains
 
-The marks appear only once a mirror of 0.4.0 has reached a node of 0.4.0.
+A reset in a later gap is marked only once the mirror has reached a node of 0.4.0 or later, since no older node tells of it. `soAreThoseBeforeAGapThatFollowsTheMigration` is expected to fail.
+The meter could open the same doubt at each gap until then. That has not been tried. `WrongClocksTest.aRunningMirrorLearnsOfItWhenItsNodeIsUpgraded` asserts that such periods are exact meanwhile.

@@ -32,4 +32,4 @@ Version 5 gains a column. On PostgreSQL, each repair of a withdrawn period rebui
 
 ## What remains
 
-SQL readers see the damage until the next audit, [as with any view](wrong-rows-were-moved-on.md#what-remains).
+SQL readers see the damage until the next audit, [as with any view](wrong-rows-were-moved-on.md#what-remains). `EveryTableTest.norAnEditedPeriod` is expected to fail.

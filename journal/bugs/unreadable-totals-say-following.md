@@ -30,4 +30,4 @@ The view is empty until it has been rebuilt, even if the page held only old rows
 
 ## What remains
 
-A corrupt SQLite file is not repaired: `status` names the error, and a copy must be put back. Nor are PostgreSQL's other tables. Snapshots on a PostgreSQL standby are not waited for.
+Snapshots on a PostgreSQL standby are not waited for. [SQLite's files](corrupt-sqlite-file-is-not-repaired.md) and [PostgreSQL's other tables](corrupt-index-stops-billing.md) have entries of their own.

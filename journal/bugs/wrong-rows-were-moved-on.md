@@ -26,6 +26,7 @@ No mirror moves on rows that it has not checked: the compare-and-set of a commit
 - Rows without a checksum are rebuilt, once no mirror of 0.1.0 is writing them. They stay readable at their old index, since withdrawing them would empty every view at an upgrade.
   The meter does not start from them.
 - A snapshot reports an unreadable inventory only to callers that need it, and the audit logs what it cannot check.
+- If the meter [differs from the cluster's totals](old-mirror-leaves-a-wrong-meter.md), every view of totals is rebuilt. Only `bucket_usage` used to be. That reaches wrong totals which 0.2.0 took over from 0.1.0 with a valid checksum. `WrongMeterTest.otherTotalsThatMissedTheSameChangeAreRebuiltToo` shows it.
 - `usage` compares the view's cluster, history and index with any cluster that is named.
 
 ## Tests
@@ -42,4 +43,7 @@ and from 0.1.0 every view, which needs room for a second copy.
 
 Rows that are edited under a running mirror are found only by its next check. SQL readers of a replaced file see wrong rows until a mirror starts.
 No code of Ledgerview runs in such a reader, and SQLite has no function with which a view could hash its rows. `EveryTableTest.sqlReadersSeeNoEditedRowBeforeAMirrorHasLooked` is expected to fail.
-Totals that 0.2.0 took over from 0.1.0 have a valid checksum, so only `verify` can tell whether they were right.
+A trial in SQLite had the view compare its count and sum with stored ones at each read. It hid an edited amount, but passed an edited key, and one lookup among a million rows took 67 ms in place of 0.07.
+A trigger would see only edits, and neither a replaced file nor a lost page.
+
+Wrong totals from 0.1.0 are found only by `verify` if the meter agrees with the cluster on every bucket.

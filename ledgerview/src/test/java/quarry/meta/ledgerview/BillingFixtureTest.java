@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
 import quarry.meta.ledgerview.audit.MonthCoverage;
@@ -25,6 +26,7 @@ import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialects;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
+import quarry.meta.ledgerview.view.BucketUsage;
 
 /**
  * Opens a dump of an SQLite database of format 2, whose mirror had read the first three entries
@@ -157,6 +159,54 @@ class BillingFixtureTest {
     migrate(url);
 
     assertThat(closedEarly(bill(url))).containsExactly(1L);
+  }
+
+  @Test
+  void andThoseBeforeAGapAreProvisionalUntilANodeCanTellOfResets(@TempDir Path folder)
+      throws Exception {
+    String url = "jdbc:sqlite:" + folder.resolve("views.db");
+    Engine.execute(
+        url,
+        Files.readString(FIXTURE),
+        """
+        INSERT INTO ledgerview_periods (period, start_ms, end_ms, first_index, last_index,
+          missing_ms, complete, cluster_id, history_id, checksum, repeated, closed)
+        SELECT 2, end_ms, end_ms + 1, 3, 3, 1, 0, cluster_id, history_id, 0, 0, 1
+        FROM ledgerview_periods
+        """);
+
+    migrate(url);
+
+    assertThat(firstPeriod(url).provisional()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/periods-left-unmarked-by-0.2.0.md",
+      withExceptions = AssertionError.class)
+  void soAreThoseBeforeAGapThatFollowsTheMigration(@TempDir Path folder) throws Exception {
+    String url = "jdbc:sqlite:" + folder.resolve("views.db");
+    cluster.historyId = 7;
+    cluster.pinsHideDoubts = true;
+    LongStream.range(0, 6).forEach(_ -> onDay(30.5));
+    cluster.compact();
+    Engine.execute(url, Files.readString(FIXTURE));
+
+    try (MirrorProcess mirror =
+        new MirrorProcess(url, cluster, List.of(new BucketUsage())).withMeter(null, null)) {
+      LongStream.range(0, 300).forEach(step -> mirror.poll(50 * step));
+      if (mirror.warnings.stream().noneMatch(warning -> warning.contains("nothing is measured"))) {
+        throw new IllegalStateException("the meter met no gap: " + mirror.failures);
+      }
+    }
+
+    assertThat(firstPeriod(url).isExact()).isFalse();
+  }
+
+  private static StoredPeriod firstPeriod(String url) {
+    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(Dialects.of(url))) {
+      return snapshot.periods().between(0, Long.MAX_VALUE).getFirst();
+    }
   }
 
   private static void migrate(String url) {

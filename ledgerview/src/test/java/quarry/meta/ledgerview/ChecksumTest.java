@@ -8,6 +8,7 @@ import java.time.YearMonth;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
 import quarry.meta.ledgerview.audit.MonthCoverage;
@@ -78,6 +79,17 @@ class ChecksumTest extends OnEachEngine {
 
     assertThatThrownBy(this::bill).hasMessageContaining("checksum");
     assertThat(rig.query("SELECT bytes FROM bucket_usage")).containsExactly("7");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/ledgerview-misjudges-damage.md",
+      withExceptions = AssertionError.class)
+  void norDoesAHighBitOfAPeriod() throws Exception {
+    measureInFormatFour();
+    Engine.execute(rig.url, "UPDATE ledgerview_period_rows" + FLIP.formatted("byte_ms"));
+
+    assertThat(upgrade()).isNotEmpty();
   }
 
   @Test

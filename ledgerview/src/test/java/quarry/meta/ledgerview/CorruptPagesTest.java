@@ -3,10 +3,10 @@ package quarry.meta.ledgerview;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.RandomAccessFile;
-import java.nio.file.Path;
+import com.google.protobuf.ByteString;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -23,14 +23,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.host.ChecksumAudit;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialects;
@@ -45,6 +46,11 @@ class CorruptPagesTest {
   private static final String ROWS = "ledgerview_rows_bucket_usage";
   private static final String INDEX =
       "SELECT applied_index FROM view_progress WHERE view_name = 'bucket_usage'";
+  private static final String EXACT_SUMS =
+      "SELECT (SELECT sum(byte_ms) FROM usage_periods u WHERE u.period = p.period)"
+          + " FROM billing_periods p WHERE complete = 1";
+  private static final String KEPT_SIZES =
+      "SELECT pg_relation_size(oid) FROM pg_class WHERE relname LIKE 'corrupt%'";
   private static final String PROBLEMS =
       "SELECT problem FROM ledgerview_generations WHERE problem IS NOT NULL";
 
@@ -264,9 +270,6 @@ class CorruptPagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/corrupt-index-stops-billing.md",
-      withExceptions = AssertionError.class)
   void onPostgresACorruptPageOfTheCatalogDoesNotStopTheViews() throws Exception {
     corruptOnPostgres("ledgerview_generations");
     cluster.write();
@@ -365,9 +368,6 @@ class CorruptPagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/corrupt-page-of-clock-records-stops-billing.md",
-      withExceptions = AssertionError.class)
   void corruptEvidenceThatHasNoCopyYetDoesNotStopTheViews() throws Exception {
     corruptEvidence("ledgerview_time_resets");
     query(url, "UPDATE ledgerview_meta SET format = 4");
@@ -375,6 +375,21 @@ class CorruptPagesTest {
     try (MirrorProcess mirror = start()) {
       run(mirror, 100);
     }
+
+    assertThat(query(url, INDEX)).containsExactly("" + cluster.head());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/corrupt-index-stops-billing.md",
+      withExceptions = AssertionError.class)
+  void corruptMetaThatHasNoCopyYetDoesNotStopTheViews() throws Exception {
+    corruptOnPostgres(
+        "ledgerview_meta",
+        "UPDATE ledgerview_meta SET format = 4",
+        "ALTER TABLE ledgerview_meter DROP evidence_checksum",
+        "DROP TABLE ledgerview_evidence");
+    closePeriodsUpTo(1);
 
     assertThat(query(url, INDEX)).containsExactly("" + cluster.head());
   }
@@ -448,27 +463,131 @@ class CorruptPagesTest {
     assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("30");
   }
 
-  @Test
-  void onSqliteTheViewIsWithdrawnAndTheFileIsCalledCorrupt(@TempDir Path folder) throws Exception {
-    Path file = folder.resolve("views.db");
-    url = "jdbc:sqlite:" + file;
-    build();
-    String start =
-        "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size WHERE name = '"
-            + ROWS
-            + "'";
-    long offset = Long.parseLong(query(url, start).getFirst());
-    try (RandomAccessFile pages = new RandomAccessFile(file.toFile(), "rw")) {
-      pages.seek(offset);
-      pages.write(new byte[100]);
+  @ParameterizedTest
+  @ValueSource(strings = {"ledgerview_generations", "ledgerview_meta", "ledgerview_definitions"})
+  void theViewsAndTheMeterOutliveTheirCatalog(String table) throws Exception {
+    corruptOnPostgres(table, "INSERT INTO ledgerview_definitions VALUES ('other', '')");
+    try (Database database = new Database(Dialects.of(url))) {
+      assertThatThrownBy(() -> database.startBuild(BucketUsage.NAME, USAGE.definition()))
+          .hasMessageContaining("invalid page");
+      database.startBuild(BucketUsage.NAME, USAGE.definition());
     }
-    try (MirrorProcess mirror = start()) {
-      run(mirror, 100);
+    closePeriodsUpTo(2);
+
+    assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("30");
+    assertThat(query(url, "SELECT count(*) FROM " + ROWS)).containsExactly("30");
+    assertThat(query(url, EXACT_SUMS)).containsExactly("300000", "300000");
+  }
+
+  @Test
+  void viewsThatLostTheirCatalogStillRefuseAnotherHistory() throws Exception {
+    cluster.historyId = 7;
+    corruptOnPostgres("ledgerview_generations");
+    cluster.historyId = 8;
+    try (MirrorProcess mirror = new MirrorProcess(url, cluster, List.of(USAGE))) {
+      assertThatThrownBy(() -> run(mirror, 100)).isInstanceOf(WrongDatabaseException.class);
+    }
+  }
+
+  /** The last page stops the meter, and only the audit meets any other. */
+  @ParameterizedTest
+  @CsvSource({
+    "ledgerview_period_rows, 3",
+    "ledgerview_period_rows, -1",
+    "ledgerview_periods, 0",
+    "ledgerview_periods, -1"
+  })
+  void aPageOfClosedPeriodsCostsOnlyThoseAndIsKept(String table, int page) throws Exception {
+    buildOnPostgres();
+    closePeriodsUpTo(70);
+    query(
+        url, "GRANT SELECT ON %1$s TO PUBLIC; CREATE INDEX mine ON %1$s (period)".formatted(table));
+    query(url, "CREATE VIEW my_view WITH (security_barrier) AS SELECT period, '?' FROM " + table);
+    query(url, "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO pg_monitor");
+    String fittings =
+        """
+        SELECT concat(relname, reloptions, CASE WHEN relkind = 'r'
+          THEN has_table_privilege('pg_monitor', oid, 'SELECT') END) FROM pg_class
+        WHERE relnamespace = 'public'::regnamespace AND relname NOT LIKE 'corrupt%' ORDER BY 1
+        """;
+    List<String> before = query(url, fittings);
+    String size = query(url, "SELECT pg_relation_size('%s')".formatted(table)).getFirst();
+    spoiltPage = Math.floorMod(page, Integer.parseInt(size) / 8192);
+    String onPage =
+        "SELECT DISTINCT period FROM %s WHERE ctid::text LIKE '(%d,%%'"
+            .formatted(table, spoiltPage);
+    int lost = query(url, onPage).size();
+    corruptACopy(table);
+
+    try (Connection older = snapshot();
+        Database database = new Database(Dialects.of(url))) {
+      query(older, INDEX);
+      closePeriodsUpTo(72);
+      if (page >= 0) {
+        // It fails at a page that it has to list, and repairs it.
+        Throwable _ = catchThrowable(database::auditPeriods);
+      }
+      assertThat(query(older, EXACT_SUMS)).containsOnly("300000");
     }
 
-    assertThat(query(url, INDEX)).isEmpty();
-    assertThat(query(url, PROBLEMS))
-        .anyMatch(problem -> problem.contains("malformed") || problem.contains("corrupt"));
+    assertThat(query(url, EXACT_SUMS)).containsOnly("300000").hasSize(72 - lost);
+    assertThat(query(url, "SELECT max(period) FROM my_view")).containsExactly("72");
+    assertThat(query(url, fittings)).isEqualTo(before);
+    assertThat(query(url, KEPT_SIZES)).containsExactly(size);
+  }
+
+  @Test
+  void aTableIsNotReplacedIfItsPolicyWouldBeLeftBehind() throws Exception {
+    buildOnPostgres();
+    closePeriodsUpTo(1);
+    query(url, "CREATE POLICY mine ON ledgerview_period_rows USING (bucket = current_user)");
+    corruptACopy("ledgerview_period_rows");
+    closePeriodsUpTo(2);
+    assertThat(query(url, KEPT_SIZES)).isEmpty();
+    assertThat(query(url, INDEX)).containsExactly("" + cluster.head());
+  }
+
+  @ParameterizedTest
+  @MethodSource("evidence")
+  void billingGoesOnThoughTheEvidenceWasCorruptBeforeItHadACopy(String tables) throws Exception {
+    corruptEvidence(tables);
+    query(url, "UPDATE ledgerview_meta SET format = 4");
+    cluster.inPins.setOldReset(ByteString.EMPTY);
+    closePeriodsUpTo(2);
+
+    assertThat(query(url, "SELECT applied_index FROM view_progress"))
+        .containsExactly("" + cluster.head(), "" + cluster.head());
+    assertThat(query(url, "SELECT sum(byte_ms) FROM usage_periods")).containsExactly("600000");
+    assertThat(query(url, KEPT_SIZES))
+        .hasSize(tables.equals(Evidence.COPY) ? 0 : tables.split(" ", -1).length);
+  }
+
+  @Test
+  void lostDoubtsLeaveEveryPeriodProvisionalUntilTheClusterHasToldThem() throws Exception {
+    buildOnPostgres();
+    closePeriodsUpTo(2);
+    query(url, "INSERT INTO ledgerview_time_doubts VALUES (1, 5, NULL)");
+    query(url, "UPDATE ledgerview_meta SET format = 4");
+    corruptACopy("ledgerview_time_doubts");
+    try (Connection older = snapshot();
+        MirrorProcess noMeter = new MirrorProcess(url, cluster, List.of(USAGE))) {
+      query(older, "SELECT 1");
+      run(noMeter, 60);
+      assertThat(query(older, EXACT_SUMS)).isEmpty();
+    }
+    assertThat(query(url, "SELECT provisional FROM billing_periods")).containsExactly("1", "1");
+
+    cluster.inPins.setOldReset(ByteString.EMPTY);
+    closePeriodsUpTo(3);
+    assertThat(query(url, EXACT_SUMS)).containsExactly("300000", "300000", "300000");
+  }
+
+  private void closePeriodsUpTo(int last) {
+    cluster.clockMs = FakeCluster.START_MS + last * 10_000L;
+    cluster.write();
+    try (MirrorProcess mirror = start()) {
+      run(mirror, 200 + 4 * last);
+    }
   }
 
   private void corruptOnPostgres(String relations, String... preparation) throws SQLException {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +164,37 @@ class DefinitionTest extends OnEachEngine {
         .containsEntry("usage_by_extension", 1L)
         .containsEntry("bucket_usage", cluster.head());
     assertThat(rig.status("bucket_usage").problem()).isNull();
+  }
+
+  /** Skipping the key would give rows that are not those of the log up to their index. */
+  @Test
+  void suchAViewStopsNoBillingAndGoesOnExactlyOnceItsMapSucceeds() throws Exception {
+    AtomicBoolean isBroken = new AtomicBoolean(true);
+    List<View> views = new ArrayList<>(Rig.VIEWS);
+    views.add(
+        new Faulty(
+            new UsageByExtension().table(),
+            rows -> {
+              rows.emit("logs", "gz", 5L);
+              if (isBroken.get()) {
+                throw new IllegalStateException("no");
+              }
+            }));
+    String ofBadKey = "SELECT objects, bytes FROM usage_by_extension WHERE extension = 'gz'";
+    MirrorProcess mirror = rig.start(views).withMeter(null, null);
+    cluster.write(put("fine", 1));
+    rig.settle(mirror);
+    cluster.write(put("bad.gz", 5));
+    cluster.write(put("later", 1));
+    rig.pollUnchecked(100, mirror);
+    assertThat(rig.step())
+        .containsEntry("usage_by_extension", 1L)
+        .containsEntry("usage_periods", cluster.head());
+    assertThat(rig.query(ofBadKey)).isEmpty();
+
+    isBroken.set(false);
+    rig.settle(mirror);
+    assertThat(rig.query(ofBadKey)).containsExactly("1|5");
   }
 
   @Test

@@ -222,6 +222,18 @@ class EveryTableTest extends OnEachEngine {
     assertThat(rig.query("SELECT bytes FROM bucket_usage")).doesNotContain("8");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/sql-readers-see-damaged-periods.md",
+      withExceptions = AssertionError.class)
+  void norAnEditedPeriod() throws Exception {
+    Engine.executeAsMirror(rig.url, "DELETE FROM ledgerview_time_doubts");
+    Engine.execute(rig.url, "UPDATE ledgerview_period_rows SET byte_ms = 8");
+
+    assertThat(rig.query("SELECT byte_ms FROM usage_periods WHERE complete = 1"))
+        .doesNotContain("8");
+  }
+
   /** Changes one cell, and returns the statement that puts it back. */
   private String change(String table, String column, String where) throws SQLException {
     String sound =

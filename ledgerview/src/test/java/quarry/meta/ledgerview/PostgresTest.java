@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.follow.History;
 import quarry.meta.ledgerview.billing.Gap;
 import quarry.meta.ledgerview.billing.MeterState;
@@ -308,9 +307,6 @@ class PostgresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/mirror-waits-for-no-need.md",
-      withExceptions = AssertionError.class)
   void norDoesAnAdoption() throws Exception {
     try (Database database = new Database(Dialects.of(direct));
         Connection holder = DriverManager.getConnection(direct);

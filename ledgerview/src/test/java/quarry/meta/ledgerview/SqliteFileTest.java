@@ -240,6 +240,25 @@ class SqliteFileTest {
     assertThat(file).hasSize(size);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/mirror-waits-for-no-need.md",
+      withExceptions = AssertionError.class)
+  void aMirrorThatIsPausedInACommitHoldsUpNoStandby() throws Exception {
+    stopAndCopy(folder.resolve("unused.db"));
+    try (DatabaseLink paused = Dialects.of(file.toString()).connectWriter();
+        Statement statement = paused.jdbc().createStatement();
+        MirrorProcess standby = start()) {
+      statement.executeUpdate("UPDATE ledgerview_generations SET problem = NULL");
+      for (int step = 0; step < 100 && standby.failures.isEmpty(); step++) {
+        nowMs += 10;
+        standby.mirrors.getFirst().poll(nowMs);
+      }
+
+      assertThat(standby.failures).isEmpty();
+    }
+  }
+
   private long stopAndCopy(Path copy) throws IOException {
     try (MirrorProcess mirror = start()) {
       run(mirror);

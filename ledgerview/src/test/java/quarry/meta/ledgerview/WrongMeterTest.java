@@ -11,17 +11,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
 import quarry.meta.ledgerview.audit.MonthCoverage;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.ledgerview.view.SizeHistogram;
+import quarry.meta.ledgerview.view.View;
 
 /** A mirror of an earlier release has misread entries, and left sound checksums. */
 @Tag("slow")
 class WrongMeterTest extends OnEachEngine {
   private static final String PERIODS = "SELECT period, complete FROM billing_periods";
+
+  private List<View> views = List.of(new BucketUsage());
 
   @BeforeEach
   void measureTwoSoundPeriods() throws Exception {
@@ -110,6 +115,39 @@ class WrongMeterTest extends OnEachEngine {
   }
 
   @Test
+  void otherTotalsThatMissedTheSameChangeAreRebuiltToo() throws Exception {
+    views = List.of(new BucketUsage(), new SizeHistogram());
+    run(0);
+    cluster.hiddenBucket = "zoo";
+    cluster.write(new Op("zoo", "k", 1000, ""));
+    run(3);
+    cluster.hiddenBucket = "";
+    assertThat(rig.query("SELECT sum(bytes) FROM size_histogram")).containsExactly("4");
+
+    run(6);
+
+    assertThat(rig.query("SELECT sum(bytes) FROM size_histogram")).containsExactly("1003");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-mirror-leaves-a-wrong-meter.md",
+      withExceptions = AssertionError.class)
+  void aMissedChangeThatWasUndoneSpoilsItsPeriodsToo() throws Exception {
+    cluster.hiddenBucket = "zoo";
+    cluster.write(new Op("zoo", "part", 1000, ""));
+    run(3);
+    cluster.write(new Op("zoo", "part", -1, ""));
+    run(0);
+    cluster.hiddenBucket = "";
+    Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = 4");
+
+    run(3);
+
+    assertThat(rig.query(PERIODS)).contains("4|0");
+  }
+
+  @Test
   void aSoundMeterIsLeftAlone() throws Exception {
     assertThat(run(12)).isEmpty();
     assertThat(rig.query(PERIODS)).allMatch(period -> period.endsWith("|1"));
@@ -117,7 +155,7 @@ class WrongMeterTest extends OnEachEngine {
 
   /** Runs a mirror while so many entries are logged, and returns its warnings. */
   private List<String> run(int entries) {
-    try (MirrorProcess mirror = new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))) {
+    try (MirrorProcess mirror = new MirrorProcess(rig.url, cluster, views)) {
       rig.pollUnchecked(80, mirror.withMeter(new PeriodLength(1000), null));
       for (int entry = 0; entry < entries; entry++) {
         cluster.write();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.Gap;
 import quarry.meta.ledgerview.billing.MeterState;
@@ -21,6 +22,7 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.DamagedPeriods;
 import quarry.meta.ledgerview.sql.periods.Evidence;
+import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
@@ -119,6 +121,7 @@ public final class Database implements AutoCloseable {
    * @param servedSinceMs since when that log alone serves callers; the present, if that is earlier
    */
   public void adopt(String clusterId, long historyId, long beganMs, long servedSinceMs) {
+    MeterReading ahead = holdMeter();
     WriterConnection.Update adopt =
         sql -> {
           Schema schema = new Schema(sql);
@@ -134,7 +137,7 @@ public final class Database implements AutoCloseable {
           for (String view : sql.query(views, row -> row.getString(1))) {
             new Catalog(sql, view).adopt(historyId);
           }
-          SqlPeriodStore.adopt(sql, historyId);
+          SqlPeriodStore.adopt(sql, historyId, ahead);
           if (meter != null) {
             new AdoptionTable(sql)
                 .add(
@@ -149,6 +152,15 @@ public final class Database implements AutoCloseable {
       inventory.update(adopt);
     }
     main.update(adopt);
+  }
+
+  /** Makes a running mirror stand by for some seconds, in which the meter can be read unlocked. */
+  private @Nullable MeterReading holdMeter() {
+    if (!main.transact(sql -> new Schema(sql).hasBilling())) {
+      return null;
+    }
+    update(main, LostRows::fenceMeter);
+    return MeterReading.unlocked(main, new MeterPages());
   }
 
   /**
@@ -236,7 +248,7 @@ public final class Database implements AutoCloseable {
         if (!e.isCorruption()) {
           throw e;
         }
-        // SQL readers get the same failure, and no wrong rows.
+        // Until its repair has withdrawn it, SQL readers get the same failure.
         damaged.add(stored.period());
       }
     }
@@ -277,11 +289,15 @@ public final class Database implements AutoCloseable {
   }
 
   private <T> T readPeriods(Function<PeriodTables, T> reader) {
-    return readMain(
-        sql -> {
-          new Schema(sql).requireNewest();
-          return reader.apply(new PeriodTables(sql));
-        });
+    try {
+      return readMain(
+          sql -> {
+            new Schema(sql).requireNewest();
+            return reader.apply(new PeriodTables(sql));
+          });
+    } catch (DatabaseException e) {
+      throw main.mended(e);
+    }
   }
 
   private <T> T readMain(WriterConnection.Work<T> reader) {

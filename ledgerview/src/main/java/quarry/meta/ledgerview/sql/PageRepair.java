@@ -11,6 +11,7 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
 import quarry.meta.ledgerview.sql.periods.Evidence;
+import quarry.meta.ledgerview.sql.periods.LostEvidence;
 import quarry.meta.ledgerview.sql.views.RowTable;
 
 /** Rids PostgreSQL of a corrupt page by giving its table or index new files. */
@@ -19,7 +20,15 @@ final class PageRepair {
 
   /** Billing goes on without their rows. */
   private static final List<String> EXPENDABLE =
-      List.of(BillingSchema.METER, "ledgerview_meter_pages", "ledgerview_gaps", Evidence.COPY);
+      List.of(
+          BillingSchema.METER,
+          "ledgerview_meter_pages",
+          "ledgerview_gaps",
+          Evidence.COPY,
+          "ledgerview_definitions");
+
+  private static final List<String> OUTSIDE_METERS_LOCK =
+      List.of(BillingSchema.METER, Schema.META, "ledgerview_definitions");
 
   /** In any language, a message has the relation's name or the path of its file. */
   private static final String NAMED_RELATIONS =
@@ -31,6 +40,17 @@ final class PageRepair {
           (SELECT indexrelid FROM pg_index WHERE indrelid IN (t.oid, t.reltoastrelid)))
         AND t.relname = ANY (string_to_array(?, ','))
         AND ARRAY[r.relname::text, pg_relation_filepath(r.oid)] && string_to_array(?, ' ')
+      """;
+
+  /** They change nothing. {@code LOCK} would also take every other table that a view reads. */
+  private static final String VIEW_LOCKS =
+      """
+      SELECT format('ALTER VIEW %s OWNER TO %s', v.oid::regclass, relowner::regrole)
+      FROM pg_class v WHERE relkind = 'v' AND v.oid IN
+        (SELECT ev_class FROM pg_rewrite r JOIN pg_depend ON objid = r.oid
+         WHERE classid = 'pg_rewrite'::regclass
+           AND refobjid = ANY (string_to_array(?, ',')::regclass[]))
+      ORDER BY v.oid
       """;
 
   /** The end of a path, with the numbers of a database and of a relation's file. */
@@ -92,27 +112,83 @@ final class PageRepair {
         .formatted(generation, view, RowTable.nameFor(view));
   }
 
-  /** Mends the part of the bookkeeping that a failure names, if it is expendable or has a copy. */
+  /** Mends the part of the bookkeeping that a failure names. */
   void mendBookkeeping(DatabaseException failure) throws SQLException {
     for (Relation relation : named(failure, Schema.BOOKKEEPING)) {
-      if (relation.isIndex) {
-        LOG.warn("an index of {} has a corrupt page, and is built again", relation.table);
-        waitForLocksWithoutLimit();
-        sql.update("REINDEX TABLE " + relation.table);
-      } else if (EXPENDABLE.contains(relation.table)) {
-        LOG.warn("{} has a corrupt page, and is emptied", relation.table);
-        if (!relation.table.equals(BillingSchema.METER)) {
-          // Counting a write makes every mirror load the meter again.
-          sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
-        }
-        waitForLocksWithoutLimit();
-        sql.update("TRUNCATE " + relation.table);
-      } else if (Evidence.TABLES.contains(relation.table) && new Schema(sql).hasEvidence()) {
-        LOG.warn("{} has a corrupt page, and is put back from its copy", relation.table);
-        sql.update("UPDATE ledgerview_meter SET writes = writes");
-        waitForLocksWithoutLimit();
-        new Evidence(sql).refill(relation.table);
+      String table = relation.table;
+      if (!relation.isIndex && !OUTSIDE_METERS_LOCK.contains(table)) {
+        LostRows.fenceMeter(sql);
       }
+      waitForLocksWithoutLimit();
+      lock(relation);
+      // Another thread or mirror may have met the same page, and mended it meanwhile.
+      if (named(failure, Schema.BOOKKEEPING).contains(relation)) {
+        mend(relation);
+      }
+    }
+  }
+
+  /** In the order of readers, whose wait would otherwise end a long salvage in a deadlock. */
+  private void lock(Relation relation) throws SQLException {
+    if (relation.isIndex || !LostRows.PERIOD_TABLES.contains(relation.table)) {
+      sql.update("LOCK " + relation.table);
+      return;
+    }
+    String tables = String.join(",", LostRows.PERIOD_TABLES);
+    for (String statement : sql.query(VIEW_LOCKS, row -> row.getString(1), tables)) {
+      sql.update(statement);
+    }
+    sql.update("LOCK " + tables);
+  }
+
+  private void mend(Relation relation) throws SQLException {
+    String table = relation.table;
+    if (relation.isIndex) {
+      LOG.warn("an index of {} has a corrupt page, and is built again", table);
+      sql.update("REINDEX TABLE " + table);
+    } else if (EXPENDABLE.contains(table)) {
+      LOG.warn("{} has a corrupt page, and is emptied", table);
+      sql.update("TRUNCATE " + table);
+    } else if (table.equals(Schema.CATALOG)) {
+      LOG.warn("{} has a corrupt page, so every view is built again", table);
+      sql.update("TRUNCATE " + table);
+      LostRows.tieViewsToHistory(sql);
+    } else if (table.equals(Schema.META)) {
+      new Schema(sql).refillMeta();
+      LOG.warn("{} has a corrupt page, and is put back from its copy", table);
+    } else if (LostRows.PERIOD_TABLES.contains(table)) {
+      salvagePeriods();
+    } else if (new Schema(sql).hasEvidence()) {
+      LOG.warn("{} has a corrupt page, and is put back from its copy", table);
+      new Evidence(sql).refill(table);
+    } else if (salvage(table)) {
+      LostEvidence.standIn(sql, table);
+      showToOlderSnapshots(table);
+    }
+  }
+
+  /** All three tables, so that older snapshots see them at one moment. */
+  private void salvagePeriods() throws SQLException {
+    for (String table : LostRows.PERIOD_TABLES) {
+      salvage(table);
+    }
+    new Schema(sql).migrate();
+    LostRows.withdrawPeriods(sql);
+    showToOlderSnapshots("ledgerview_periods");
+  }
+
+  /** Returns whether any rows could not be read. */
+  private boolean salvage(String table) throws SQLException {
+    String kept = sql.dialect().salvage(sql.connection(), table);
+    if (kept != null) {
+      LOG.error("{} goes on without a corrupt page. The old table is kept as {}", table, kept);
+    }
+    return kept != null;
+  }
+
+  private void showToOlderSnapshots(String table) throws SQLException {
+    if (salvage(table)) {
+      throw new IllegalStateException(table + " has a corrupt page again");
     }
   }
 

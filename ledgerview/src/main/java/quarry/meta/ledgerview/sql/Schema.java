@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.PeriodUsage;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
@@ -20,6 +21,7 @@ import quarry.meta.ledgerview.sql.periods.TimeTables;
 import quarry.meta.ledgerview.sql.periods.UnrecordedResets;
 import quarry.meta.ledgerview.sql.views.RowTable;
 import quarry.meta.ledgerview.view.Column;
+import quarry.meta.protocol.TimeStep;
 
 /**
  * Creates and migrates the bookkeeping tables, and knows whose database this is.
@@ -33,6 +35,9 @@ final class Schema {
   private static final long SECOND_FORMAT = 2;
   private static final long FOURTH_FORMAT = 4;
   private static final long FORMAT = 5;
+
+  static final String META = "ledgerview_meta";
+  static final String CATALOG = "ledgerview_generations";
 
   /** Every table but those of the views' rows. */
   static final List<String> BOOKKEEPING =
@@ -238,7 +243,23 @@ final class Schema {
     if (hasMeter) {
       new DoubtTable(sql).setUnknown();
       UnrecordedResets.mark(sql);
+      doubtGapsOfSecondFormat();
       new AdoptionTable(sql).distrustFirstPeriod();
+    }
+  }
+
+  /** Each may hide a reset of the time, until a node that knows of those lifts the doubt. */
+  private void doubtGapsOfSecondFormat() throws SQLException {
+    String firstGap =
+        """
+        SELECT p.start_ms
+        FROM ledgerview_periods p JOIN ledgerview_periods previous ON previous.period = p.period - 1
+        WHERE p.closed = 1 AND p.missing_ms > 0 AND previous.end_ms <= p.start_ms
+          AND p.start_ms <= (SELECT from_ms FROM ledgerview_time_resets WHERE to_ms = 0)
+        ORDER BY 1 LIMIT 1
+        """;
+    for (long startMs : sql.query(firstGap, row -> row.getLong(1))) {
+      new DoubtTable(sql).openFrom(startMs - TimeStep.DOUBT_MS);
     }
   }
 
@@ -310,6 +331,22 @@ final class Schema {
     guarded.update("UPDATE ledgerview_meta SET format = ?, cluster_id = ?", FORMAT, clusterId);
   }
 
+  boolean hasLostMeta() throws SQLException {
+    return sql.query("SELECT 1 FROM ledgerview_meta", _ -> true).isEmpty();
+  }
+
+  /** Puts back {@link #META} from the evidence's copy, without reading it. */
+  void refillMeta() throws SQLException {
+    if (!hasBilling() || !sql.columns(BillingSchema.METER).containsAll(Evidence.CHECKSUMS)) {
+      throw new IllegalStateException(
+          "%s has a corrupt page in %s, which names its cluster. Restore the database from a backup"
+              .formatted(sql.dialect(), META));
+    }
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    rows.add(new @Nullable Object[] {FORMAT, new Evidence(sql).copiedClusterId()});
+    sql.dialect().refill(sql.connection(), META, List.of("format", "cluster_id"), rows);
+  }
+
   void checkCluster(String clusterId) throws SQLException {
     WrongDatabaseException.checkCluster(sql.dialect().toString(), clusterId(), clusterId);
   }
@@ -326,7 +363,7 @@ final class Schema {
             row -> row.getString(1),
             FIRST_FORMAT,
             FORMAT);
-    if (ids.isEmpty() && sql.query("SELECT 1 FROM ledgerview_meta", _ -> true).isEmpty()) {
+    if (ids.isEmpty() && hasLostMeta()) {
       throw beingRestored("ledgerview_meta is empty");
     } else if (ids.isEmpty()) {
       throw new WrongDatabaseException(

@@ -1,6 +1,5 @@
 package quarry.meta.ledgerview.sql;
 
-import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -22,8 +21,6 @@ import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.RowCursor;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
-import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
-import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
@@ -37,6 +34,7 @@ import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.periods.TimeTables;
 import quarry.meta.ledgerview.sql.views.Catalog;
+import quarry.meta.ledgerview.sql.views.RowTable;
 import quarry.meta.ledgerview.sql.views.StoredGeneration;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.Table;
@@ -114,52 +112,20 @@ final class SqlPeriodStore implements PeriodStore {
     mustDiscard = true;
     // First, since it mends the evidence for the reader too.
     servedSinceMs = own.transact(sql -> new AdoptionTable(sql).servedSinceMs());
-    Stored whole = readIfWhole();
-    return whole != null ? whole : own.transact(sql -> load(sql, pages));
+    MeterReading ahead = MeterReading.unlocked(own, pages);
+    return ahead != null && !ahead.stored().damaged()
+        ? ahead.stored()
+        : own.transact(sql -> load(sql, MeterReading.locked(sql, ahead, pages)));
   }
 
-  /**
-   * Takes no lock. The pages are a large reply, and behind a pooler no time-out ends the
-   * transaction of a mirror that is paused while it arrives.
-   */
-  private @Nullable Stored readIfWhole() {
-    try (DatabaseLink link = dialect.connectReader()) {
-      link.begin();
-      Sql sql = new Sql(link.jdbc(), dialect);
-      MeterRow row = MeterRow.read(sql);
-      Map<Integer, ByteString> accounts = pages.read(sql);
-      return row != null && row.isWhole(pages.checksum())
-          ? stored(sql, row, accounts, false)
-          : null;
-    } catch (SQLException e) {
-      throw own.mended(new DatabaseException(dialect, e));
+  private static Stored load(Sql sql, MeterReading locked) throws SQLException {
+    if (!locked.stored().damaged()) {
+      return locked.stored();
     }
-  }
-
-  private static Stored load(Sql sql, MeterPages pages) throws SQLException {
-    MeterRow row = MeterRow.lock(sql);
-    Map<Integer, ByteString> accounts = pages.read(sql);
-    boolean damaged = !row.isWhole(pages.checksum());
-    if (damaged) {
-      pages.clear(sql);
-      restartOpenPeriod(sql, row);
-      sql.update("UPDATE ledgerview_meter SET writes = writes + 1, committed_at_ms = NULL");
-      row = MeterRow.lock(sql);
-    }
-    return stored(sql, row, damaged ? Map.of() : accounts, damaged);
-  }
-
-  private static Stored stored(
-      Sql sql, MeterRow row, Map<Integer, ByteString> accounts, boolean damaged)
-      throws SQLException {
-    return new Stored(
-        row.version(),
-        row.history(),
-        row.state(),
-        row.lastEntryMs(),
-        accounts,
-        new PeriodTables(sql).closedCount(),
-        damaged);
+    locked.pages().clear(sql);
+    restartOpenPeriod(sql, locked.row());
+    sql.update("UPDATE ledgerview_meter SET writes = writes + 1, committed_at_ms = NULL");
+    return MeterReading.stored(sql, MeterRow.lock(sql), Map.of(), true);
   }
 
   /**
@@ -196,17 +162,17 @@ final class SqlPeriodStore implements PeriodStore {
   }
 
   /** Turns the meter to another log. It keeps what it has measured of the open period. */
-  static void adopt(Sql sql, long historyId) throws SQLException {
+  static void adopt(Sql sql, long historyId, @Nullable MeterReading ahead) throws SQLException {
     if (MeterRow.read(sql) != null) {
-      MeterPages pages = new MeterPages();
-      Stored stored = load(sql, pages);
+      MeterReading meter = MeterReading.locked(sql, ahead, new MeterPages());
+      Stored stored = load(sql, meter);
       MeterRow.write(
           sql,
           0,
           new History(historyId, 0),
           stored.state().lost(),
           stored.lastEntryMs(),
-          pages.checksum());
+          meter.pages().checksum());
       sql.update("UPDATE ledgerview_meter SET writes = writes + 1, committed_at_ms = NULL");
       sql.update("DELETE FROM ledgerview_gaps");
       new DoubtTable(sql).markProvisional();
@@ -397,7 +363,23 @@ final class SqlPeriodStore implements PeriodStore {
               usage.giveUp(stored.generation());
             }
           }
+          rebuildOtherTotals(sql);
         });
+  }
+
+  /** They may have misread the same entries, and the cluster has nothing to compare them with. */
+  private static void rebuildOtherTotals(Sql sql) throws SQLException {
+    String others = "SELECT DISTINCT view_name FROM ledgerview_generations WHERE view_name <> ?";
+    for (String view : sql.query(others, row -> row.getString(1), BUCKET_USAGE.name())) {
+      Catalog catalog = new Catalog(sql, view);
+      Generation newest = Catalog.state(catalog.generations(true), 0).newest();
+      String table = RowTable.nameFor(view);
+      if (newest != null
+          && sql.tables().contains(table)
+          && sql.columns(table).contains("objects")) {
+        catalog.startBuild(newest.definition());
+      }
+    }
   }
 
   @Override

@@ -164,7 +164,7 @@ final class SqlViewStore implements ViewStore {
       LOG.error("{} is damaged, and is withdrawn while it is rebuilt", view);
       own.update(sql -> new Catalog(sql, view).giveUp(replaced));
     }
-    String damage = takeover.damage(expected);
+    String damage = damageOf(expected);
     if (damage != null) {
       LOG.error("{}", damage);
       own.update(sql -> new Catalog(sql, view).giveUp(expected));
@@ -176,6 +176,14 @@ final class SqlViewStore implements ViewStore {
       takeover.movedTo(next);
     }
     return committed;
+  }
+
+  private @Nullable String damageOf(Generation generation) {
+    try {
+      return takeover.damage(generation);
+    } catch (DatabaseException e) {
+      throw own.mended(e);
+    }
   }
 
   private boolean write(Generation expected, Generation next, List<ViewRow> changes) {

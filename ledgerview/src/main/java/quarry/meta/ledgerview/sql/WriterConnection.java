@@ -1,9 +1,12 @@
 package quarry.meta.ledgerview.sql;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseInUseException;
@@ -32,6 +35,10 @@ final class WriterConnection implements AutoCloseable {
   /** The longest chain is the index of the meter's pages, their table, and both of its row. */
   private static final int MAX_REPAIRS = 4;
 
+  private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
+  private static final Duration MIN_REST = Duration.ofSeconds(2);
+  private static final int REST_FACTOR = 10;
+
   private final Dialect dialect;
   private final Lock turn = new ReentrantLock(true);
 
@@ -51,6 +58,8 @@ final class WriterConnection implements AutoCloseable {
 
   /** Whether the database has been seen, even if it could not be opened. */
   private boolean existed;
+
+  private long nextRebuildNanos = System.nanoTime();
 
   WriterConnection(Dialect dialect) {
     this.dialect = dialect;
@@ -106,8 +115,37 @@ final class WriterConnection implements AutoCloseable {
   DatabaseException mended(DatabaseException failure) {
     if (dialect.canTruncate()) {
       mend(failure, MAX_REPAIRS);
+    } else if (failure.isCorruption()) {
+      rebuildFile(failure);
     }
     return failure;
+  }
+
+  /** A rebuild that fails has held up the sound views for nothing, so a rest follows it. */
+  private void rebuildFile(DatabaseException failure) {
+    long began = System.nanoTime();
+    turn.lock();
+    try {
+      if (began - nextRebuildNanos >= 0) {
+        inTurn(
+            sql -> {
+              dialect.rebuildFile(sql.connection(), new FileRepair());
+              return true;
+            });
+      }
+    } catch (WrongDatabaseException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      long now = System.nanoTime();
+      nextRebuildNanos = now + Math.max(MIN_REST.toNanos(), REST_FACTOR * (now - began));
+      failure.addSuppressed(e);
+      LOG.error(
+          "A corrupt file could not be rebuilt: {}. If this lasts, stop the mirror, and put a copy"
+              + " back without the -wal file",
+          e.getMessage());
+    } finally {
+      turn.unlock();
+    }
   }
 
   /** A repair may meet another corrupt page, which then has to go first. */
@@ -123,6 +161,7 @@ final class WriterConnection implements AutoCloseable {
           });
     } catch (DatabaseException e) {
       failure.addSuppressed(e);
+      LOG.warn("A corrupt page could not be repaired yet: {}", e.getMessage());
       mend(e, tries - 1);
     }
   }

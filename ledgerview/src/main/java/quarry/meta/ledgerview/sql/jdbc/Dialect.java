@@ -80,10 +80,8 @@ public interface Dialect {
     return List.of();
   }
 
-  /** What is wrong with the structure of the database's own files, if that can be told. */
-  default @Nullable String corruption(Connection connection) throws SQLException {
-    return null;
-  }
+  /** Throws if the structure of the database's own files is corrupt, where that can be told. */
+  default void requireSoundFile(Connection connection) throws SQLException {}
 
   /** Whether the database says that what it has stored is corrupt. A failed read is not that. */
   boolean isCorruption(SQLException failure);
@@ -91,13 +89,26 @@ public interface Dialect {
   /** Whether {@code TRUNCATE} gives a table new files, and so rids it of corrupt pages. */
   boolean canTruncate();
 
-  /**
-   * Truncates a table, and gives it rows that older snapshots see too. Only if {@link
-   * #canTruncate}.
-   */
-  default void refill(
+  /** Empties a table, and gives it rows. Older snapshots see these or the old ones, never none. */
+  void refill(
       Connection connection, String table, List<String> columns, List<@Nullable Object[]> rows)
-      throws SQLException {
+      throws SQLException;
+
+  /**
+   * Replaces a table by one with every row that can be read, which older snapshots see too. Its
+   * indexes, grants and SQL views go along. Only if {@link #canTruncate}.
+   *
+   * @return the name under which the old table is kept; null if no page was corrupt
+   */
+  default @Nullable String salvage(Connection connection, String table) throws SQLException {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
+   * If the file is corrupt, replaces its content by what can be read, and commits that. The
+   * connection must have run no statement since its last commit. Unless {@link #canTruncate}.
+   */
+  default void rebuildFile(Connection connection, FileMender mender) throws SQLException {
     throw new UnsupportedOperationException();
   }
 
@@ -114,6 +125,9 @@ public interface Dialect {
 
   /** A condition that picks the rows of {@code table} whose keys are a {@link #batch}'s rows. */
   String batchKeys(String table, List<Column> key);
+
+  /** A condition that picks the rows of a query on the same table, given from its {@code FROM}. */
+  String isAmong(String key, String from);
 
   /** The statement's parameters are those of {@link #batchRows} or {@link #batchKeys}. */
   RowBatch batch(PreparedStatement statement, long generation, List<Column> columns);

@@ -175,14 +175,22 @@ public final class Evidence {
    * the copy fits its checksum. The caller must hold the lock on {@link MeterRow}.
    */
   public void refill(String name) throws SQLException {
-    Found found =
+    recordsIn(name).refill(sql, copyOfRecords());
+  }
+
+  /** Likewise reads only the copy. */
+  public String copiedClusterId() throws SQLException {
+    return String.valueOf(recordsIn("ledgerview_meta").rowsIn(copyOfRecords()).getFirst()[0]);
+  }
+
+  private static EvidenceTable recordsIn(String name) {
+    return Part.RECORDS.tables.stream().filter(t -> t.name().equals(name)).findAny().orElseThrow();
+  }
+
+  private String copyOfRecords() throws SQLException {
+    return soundCopy(
         find(Set.of(Part.RECORDS), part -> part.copyQuery() + AND + part.checksumQuery())
-            .getFirst();
-    for (EvidenceTable table : Part.RECORDS.tables) {
-      if (table.name().equals(name)) {
-        table.refill(sql, soundCopy(found));
-      }
-    }
+            .getFirst());
   }
 
   /** Takes all rows for the truth. The caller must hold the lock on {@link MeterRow}. */

@@ -78,7 +78,7 @@ record EvidenceTable(String name, boolean isWhole, boolean hasClusterId, List<St
     return columns;
   }
 
-  private List<@Nullable Object[]> rowsIn(String content) {
+  List<@Nullable Object[]> rowsIn(String content) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (String line : linesIn(content)) {
       rows.add(Arrays.stream(line.split(" ")).skip(1).map(EvidenceTable::decode).toArray());

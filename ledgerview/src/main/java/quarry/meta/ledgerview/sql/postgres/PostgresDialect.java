@@ -184,6 +184,11 @@ public final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public @Nullable String salvage(Connection connection, String table) throws SQLException {
+    return new TableSalvage(new Sql(connection, this), table).run();
+  }
+
+  @Override
   public String nowQuery() {
     return "SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint";
   }
@@ -214,6 +219,11 @@ public final class PostgresDialect implements Dialect {
             RowTable.names(key),
             RowTable.list(key, column -> "wanted." + RowTable.quote(column)),
             ArrayBatch.unnest(key));
+  }
+
+  @Override
+  public String isAmong(String key, String from) {
+    return "ctid = ANY (ARRAY(SELECT ctid %s))".formatted(from);
   }
 
   @Override

@@ -10,6 +10,7 @@ import org.sqlite.SQLiteErrorCode;
 import quarry.meta.ledgerview.sql.jdbc.Cells;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
+import quarry.meta.ledgerview.sql.jdbc.FileMender;
 import quarry.meta.ledgerview.sql.jdbc.RowBatch;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.views.RowTable;
@@ -122,12 +123,15 @@ public final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public @Nullable String corruption(Connection connection) throws SQLException {
+  public void requireSoundFile(Connection connection) throws SQLException {
     String verdict =
         new Sql(connection, this)
             .query("PRAGMA integrity_check(1)", row -> row.getString(1))
             .getFirst();
-    return verdict.equals("ok") ? null : verdict;
+    if (!verdict.equals("ok")) {
+      throw new SQLException(
+          "the file is corrupt (%s)".formatted(verdict), null, SQLiteErrorCode.SQLITE_CORRUPT.code);
+    }
   }
 
   @Override
@@ -138,6 +142,25 @@ public final class SqliteDialect implements Dialect {
   @Override
   public boolean canTruncate() {
     return false;
+  }
+
+  @Override
+  public void refill(
+      Connection connection, String table, List<String> columns, List<@Nullable Object[]> rows)
+      throws SQLException {
+    Sql sql = new Sql(connection, this);
+    sql.update("DELETE FROM " + table);
+    for (@Nullable Object[] row : rows) {
+      sql.update(
+          "INSERT INTO %s (%s) VALUES (%s)"
+              .formatted(table, String.join(", ", columns), Sql.parameters(columns.size())),
+          row);
+    }
+  }
+
+  @Override
+  public void rebuildFile(Connection connection, FileMender mender) throws SQLException {
+    new FileRebuild(file, new Sql(connection, this), mender).run();
   }
 
   @Override
@@ -153,6 +176,11 @@ public final class SqliteDialect implements Dialect {
   @Override
   public String batchKeys(String table, List<Column> key) {
     return "(generation, %s) = (%s)".formatted(RowTable.names(key), Sql.parameters(1 + key.size()));
+  }
+
+  @Override
+  public String isAmong(String key, String from) {
+    return "(%1$s) IN (SELECT %1$s %2$s)".formatted(key, from);
   }
 
   @Override

@@ -36,7 +36,6 @@ public final class RowTable {
   private final Cells cells;
   private final String name;
   private final String upsert;
-  private final String delete;
   private final String deleteIfGone;
 
   public RowTable(Table table, Dialect dialect) {
@@ -52,9 +51,8 @@ public final class RowTable {
                 dialect.batchRows(table.columns()),
                 names(table.key()),
                 list(table.values(), column -> quote(column) + " = " + newValue(column)));
-    this.delete = "DELETE FROM %s WHERE %s".formatted(name, dialect.batchKeys(name, table.key()));
     this.deleteIfGone =
-        delete
+        "DELETE FROM %s WHERE %s".formatted(name, dialect.batchKeys(name, table.key()))
             + (isTotals() ? " AND objects = 0" : "")
             + (table.countsUploads() ? " AND bytes = 0" : "");
   }
@@ -196,39 +194,39 @@ public final class RowTable {
    * more than it deletes for a range of keys, or for a search from the start past dead rows.
    */
   public List<Object> deleteSome(Sql sql, long generation, List<Object> after) throws SQLException {
-    List<ViewRow> page = readPage(sql, generation, after);
-    if (page.isEmpty()) {
-      // Normally nothing, but the database may have been restored since the last call.
-      sql.update("DELETE FROM " + name + " WHERE " + isOf(generation));
-      return List.of();
-    }
-    try (PreparedStatement deletes = sql.connection().prepareStatement(delete)) {
-      RowBatch deleted = dialect.batch(deletes, generation, table.key());
-      for (ViewRow row : page) {
-        deleted.add(row.key());
-      }
-      deleted.execute();
-    }
-    return page.getLast().key();
-  }
-
-  private List<ViewRow> readPage(Sql sql, long generation, List<Object> after) throws SQLException {
     String key = names(table.key());
     String behind =
         after.isEmpty() ? "" : "AND (%s) > (%s)".formatted(key, Sql.parameters(after.size()));
+    String page =
+        "FROM %s WHERE %s %s ORDER BY %s LIMIT %s"
+            .formatted(name, isOf(generation), behind, key, PAGE_ROWS);
+    List<Object> last = lastKeyOf(sql, page, after);
+    if (last.isEmpty()) {
+      // Normally nothing, but the database may have been restored since the last call.
+      sql.update("DELETE FROM " + name + " WHERE " + isOf(generation));
+      return last;
+    }
+    String delete =
+        "DELETE FROM %s WHERE %s".formatted(name, dialect.isAmong("generation, " + key, page));
+    try (PreparedStatement statement = sql.connection().prepareStatement(delete)) {
+      cells.bind(statement, 1, table.key(), after);
+      statement.executeUpdate();
+    }
+    return last;
+  }
+
+  /** Fetches no other, since a mirror that is paused in a large reply may keep its locks. */
+  private List<Object> lastKeyOf(Sql sql, String page, List<Object> after) throws SQLException {
     String select =
-        "SELECT %s FROM %s WHERE %s %s ORDER BY %s LIMIT %s"
-            .formatted(names(table.columns()), name, isOf(generation), behind, key, PAGE_ROWS);
-    List<ViewRow> page = new ArrayList<>();
+        "SELECT * FROM (SELECT %s %s) page ORDER BY %s LIMIT 1"
+            .formatted(
+                names(table.columns()), page, list(table.key(), column -> quote(column) + " DESC"));
     try (PreparedStatement statement = sql.connection().prepareStatement(select)) {
       cells.bind(statement, 1, table.key(), after);
       try (ResultSet results = statement.executeQuery()) {
-        while (results.next()) {
-          page.add(cells.read(results, table));
-        }
+        return results.next() ? cells.read(results, table).key() : List.of();
       }
     }
-    return page;
   }
 
   /**

@@ -54,7 +54,8 @@ public final class TakeoverCheck {
       Sql sql = new Sql(link.jdbc(), home);
       List<StoredGeneration> all = new Catalog(sql, table.name()).generations(true);
       if (!generation.published() && all.stream().anyMatch(StoredGeneration::damaged)) {
-        requireSoundFile(sql);
+        // Rows that are built in a corrupt file would go wrong again.
+        home.requireSoundFile(sql.connection());
       }
       for (StoredGeneration stored : all) {
         if (!stored.retired() && stored.generation().number() == generation.number()) {
@@ -125,16 +126,6 @@ public final class TakeoverCheck {
     sound.put(generation.number(), generation);
     if (generation.published()) {
       sound.keySet().removeIf(number -> number < generation.number());
-    }
-  }
-
-  /** Rows that are built in a corrupt file would go wrong again. */
-  private void requireSoundFile(Sql sql) throws SQLException {
-    String corruption = home.corruption(sql.connection());
-    if (corruption != null) {
-      throw new IllegalStateException(
-          "%s is corrupt (%s). Stop the mirror, and put a copy back without the -wal file"
-              .formatted(home, corruption));
     }
   }
 
