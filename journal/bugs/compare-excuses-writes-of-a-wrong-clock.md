@@ -1,7 +1,7 @@
 # `compare` takes the writes of a wrong clock for later ones
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** narrowed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** testing/cases/runbook/compare-excuses-writes-of-a-wrong-clock
 
@@ -15,6 +15,26 @@ While the voter's clock was an hour ahead, a bucket came to differ from the stor
 `ChangesSince.replay` searches the log by time as if time never fell, and so can start before a reset. `Mismatches.excuseIf` then accepts any entry whose time is after the inventory's, even one in the future.
 Neither looks at resets or at the cluster's doubts about its clocks. By reading, a log whose time is still stuck ahead does the same.
 
-## Suggested fix
+## Fix
 
-None has been tried. Let no entry explain a mismatch if it lies before a reset to a time earlier than the inventory's. If the inventory's time is itself in doubt, call the key undecided.
+A write explains a mismatch only if it is provably from after the inventory's start.
+
+- Where the log's time falls to before that start, `Mismatches` forgets all explanations so far.
+- `LogClock` reads the cluster's doubts and resets from a pin, which now gives them to a tenant too. If a doubt covers the start, the log is read from the doubt's beginning, and a key that a write would explain is undecided. That also ends a false "different" under clocks that were behind.
+- Such a key is also undecided while the log's time is over a minute ahead of the command's clock, and if a reset spans the start but the log is trimmed or the credential limited.
+
+A doubt stays open after a long outage until someone confirms the time. So that this does not stop every comparison, it is ignored if the inventory follows its last step and the log's time agrees with the command's clock.
+The first version of that rule failed its test: just after a step back, the log's time stands still and so agrees. It must also have moved on.
+
+## Tests
+
+`CompareLogTest`, as an admin and as a tenant.
+
+## Cost
+
+Two short pins for a comparison, and for a tenant two status calls to the leader. More keys are undecided around a step of the clocks.
+A tenant is not shown where in the log a reset lies. Its changed keys stay undecided until the true time has passed the wrong one, and the message asks for a credential for all buckets.
+
+## What remains
+
+A node of 0.4.0 tells a tenant of no doubt or reset. The tenant then notices wrong clocks only while the log's time is ahead, or if its own entries show the fall.

@@ -29,7 +29,7 @@ Writing puts before markers was rejected, because it misses a rename onto a key 
 
 ## Cost
 
-Those keys are read twice, and written one batch at a time. No position is saved while any is held, so an interrupted import repeats more. Each swap takes a round trip, and an import past its quota stops later.
+Those keys are read twice, and written one batch at a time. Each swap takes a round trip, and an import past its quota stops later.
 
 ## A rename that is split between commands
 

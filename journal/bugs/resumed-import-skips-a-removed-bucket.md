@@ -1,7 +1,7 @@
 # A resumed import skips the rows of a bucket that it makes again
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** testing/cases/runbook/resumed-import-skips-a-removed-bucket
 
@@ -15,6 +15,17 @@ It said that it was resuming, made the bucket again, printed `Imported 150,000 o
 `ResumePoint.holdsIn` checks only that the log still has the note's place. `Importer.store` then skips the noted rows and adds their counts, even if `makeBuckets` finds their bucket missing.
 By reading, `--revive` and a plain `rm -r` give the same result.
 
-## Suggested fix
+## Fix
 
-None has been tried. If the options revive keys, resume only when the change stream shows no delete in the import's buckets since the note's `firstIndex`. Starting again is always right.
+A run counts only rows that it has itself written or read. The note keeps no counts, and no row is skipped. Before the note's position the import reads first, and does not write an equal record again, even with `--overwrite`.
+That covers a removed bucket, deletes, renames and overwrites. It also covers rows that the first run left out for a cause that has since been mended.
+
+The first idea was to skip if the change stream shows no delete. It was not built: it misses overwrites, and must read all of the import's own writes from a log that may be trimmed.
+
+## Tests
+
+`ChunkedImportTest` makes seeded changes between the two runs. `TransferTest` had asserted that a resumed `--revive` counts a deleted key as written and leaves it deleted; it now expects the key.
+
+## Cost
+
+A resumed import reads every key that is done, and reports it as unchanged. On a busy machine with one voter, a run that checked 1,000,000 rows took 11.9 s, and the run that had stored them 12.9 s. So resuming saves writes, but little time. With `--overwrite` it writes again the rows that have parts or no time.

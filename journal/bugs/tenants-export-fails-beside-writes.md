@@ -1,7 +1,7 @@
 # A tenant's export fails beside writes to multipart objects
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** testing/cases/runbook/tenants-export-fails-beside-renames
 
@@ -14,6 +14,14 @@ If a multipart object had been replaced, the message said so. If one had been re
 
 A tenant's pin gives no rows of parts. So `Exporter.partsOf` reads each object's parts from the live cluster while it writes the file, after the pin has been closed.
 
-## Suggested fix
+## Fix
 
-None has been tried. Read the parts through the pin, before `LiveCopies.complete` closes it.
+`PinnedParts` reads the parts through the copy's pin, into a temporary file. If the pin is lost, `LiveCopies` takes another and they are read again.
+
+## Tests
+
+`TenantExportTest` deletes, renames and replaces such objects while the file is written.
+
+## Cost
+
+A tenant's export reads its local copy twice, and holds its pin during the first pass.

@@ -1,7 +1,7 @@
 # An undo that passes a quota blames deletes
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the operator's tools
 - **Cases:** testing/cases/runbook/undo-blames-deletes-for-a-quota
 
@@ -16,6 +16,16 @@ Nobody had deleted anything. **Release 0.4.0 stops and names the quota,** so thi
 [A batch that a quota refuses is now held back](import-frees-a-renamed-objects-blob.md#fix) until the last chunk. `DeleteWatch.prepare` forgets the noted keys at each chunk.
 So `Plan.settleFree` finds no note of a key that was held from an earlier chunk, and reports it as perhaps deleted. A chunk has 100,000 rows or 32 MiB.
 
-## Suggested fix
+## Fix
 
-None has been tried. Keep the notes of held keys until those are written.
+`DeleteWatch` keeps a key's note until the key is written. The import stores what fits, and then stops and names the quota.
+
+Held keys also escaped another check of each chunk. With `--revive`, they entered a later bucket of their name that the next chunk had found and refused. They are now left out with that chunk's rows.
+
+## Tests
+
+`ChunkedImportTest`: the quota is named, and held rows yield to a delete and to a later bucket.
+
+## Cost
+
+The notes of held keys stay in memory with them.

@@ -26,6 +26,11 @@ public final class LiveCopies {
     void onNotice(String notice);
   }
 
+  /** Reads more at a copy's index. It is called again, at a later index, if the pin is lost. */
+  public interface WhilePinned {
+    void read(BackupSource copy, PinnedSource pin) throws IOException;
+  }
+
   private static final int MAX_SCANS = 3;
   private static final int MAX_PINS = 10;
 
@@ -65,7 +70,7 @@ public final class LiveCopies {
         observer.onNotice("Going on with the unfinished backup's scan");
       }
       try {
-        T result = writer.apply(begun.isPresent() ? begun.get() : complete(copy));
+        T result = writer.apply(begun.isPresent() ? begun.get() : complete(copy, (_, _) -> {}));
         copy.discard();
         return result;
       } catch (DamagedStoreException | SpoolFile.DamagedException e) {
@@ -77,12 +82,13 @@ public final class LiveCopies {
   }
 
   /** Hands what the credential may see to a writer of this file, and leaves nothing beside it. */
-  public <T> T once(Path file, IOFunction<BackupSource, T> writer) throws IOException {
+  public <T> T once(Path file, WhilePinned more, IOFunction<BackupSource, T> writer)
+      throws IOException {
     try (ClusterCopy copy = open(file)) {
       // What a killed run has left may have been read with another credential.
       copy.discard();
       try {
-        return writer.apply(complete(copy));
+        return writer.apply(complete(copy, more));
       } finally {
         copy.discard();
       }
@@ -98,14 +104,17 @@ public final class LiveCopies {
     return ClusterCopy.open(file, new SessionSource(session), Copier.RANGES, new DurableFiles());
   }
 
-  private BackupSource complete(ClusterCopy copy) throws IOException {
+  private BackupSource complete(ClusterCopy copy, WhilePinned more) throws IOException {
     for (int scans = 1, pins = 1; ; ) {
       boolean isPinned = false;
       try {
         copy.scan(this::report);
         try (Snapshot snapshot = session.withObjectModel().snapshot()) {
           isPinned = true;
-          return copy.seal(new PinnedSource(snapshot));
+          PinnedSource pin = new PinnedSource(snapshot);
+          BackupSource sealed = copy.seal(pin);
+          more.read(sealed, pin);
+          return sealed;
         }
       } catch (QuarryException e) {
         if (ClusterCopy.hasLostLog(e)) {

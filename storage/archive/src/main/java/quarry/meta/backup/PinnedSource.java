@@ -55,6 +55,11 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
     }
   }
 
+  /** Starts its lease again. */
+  public void keep() {
+    use(snapshot);
+  }
+
   private static void use(Snapshot snapshot) {
     snapshot.scan(snapshot.ranges().getFirst(), false).iterator().next();
   }

@@ -7,13 +7,17 @@ public final class BucketComparison {
   /** When its inventory began. */
   final long asOfMs;
 
+  /** The earliest time that the log can have given to a write since then. */
+  final long sinceMs;
+
   long same;
   long changed;
   long different;
   long undecided;
   long withoutContentType;
 
-  BucketComparison(String bucket, long asOfMs) {
+  BucketComparison(String bucket, long asOfMs, long sinceMs) {
+    this.sinceMs = sinceMs;
     this.asOfMs = asOfMs;
     this.bucket = bucket;
   }

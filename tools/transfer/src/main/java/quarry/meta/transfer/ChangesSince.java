@@ -1,8 +1,9 @@
 package quarry.meta.transfer;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ChangePages;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
@@ -14,6 +15,14 @@ import quarry.meta.protocol.wire.ErrorCode;
 
 /** Reads the changes from a time until now. */
 record ChangesSince(QuarryClient client, long sinceMs) {
+  /** Takes what the log has, in its order. */
+  interface Reader {
+    void onChange(Change change, long timeMs);
+
+    /** The changes so far may be from before this time, whatever their own times say. */
+    void onSetBack(long timeMs);
+  }
+
   /** What follows an index of the log. */
   private enum Next {
     COMPACTED,
@@ -22,11 +31,14 @@ record ChangesSince(QuarryClient client, long sinceMs) {
   }
 
   /**
-   * Hands over the changes to objects that the log still has, each with its time.
+   * What was read.
    *
-   * @return the time from which none is missing
+   * @param wholeSinceMs from this time on, the entries themselves show that none is missing
    */
-  long replay(ObjLongConsumer<Change> consumer) {
+  record Span(long afterIndex, long wholeSinceMs) {}
+
+  /** Hands over the changes to objects that the log still has. */
+  Span replay(Reader reader) {
     long end = client.readIndex();
     while (true) {
       long start = end;
@@ -42,26 +54,52 @@ record ChangesSince(QuarryClient client, long sinceMs) {
         }
       }
       try {
-        long afterFirstMs = read(start, end, consumer);
-        return isWhole ? sinceMs : afterFirstMs;
+        long afterFirstMs = read(start, end, reader);
+        return new Span(start, isWhole ? sinceMs : afterFirstMs);
       } catch (QuarryException e) {
         // The log was trimmed meanwhile. Each search starts later, so this ends.
         if (e.code() != ErrorCode.CURSOR_COMPACTED) {
           throw e;
         }
+        reader.onSetBack(Long.MIN_VALUE); // The entries that were missed may hold a reset.
       }
     }
   }
 
+  /** Returns why a span may lack changes from a time on, with the remedy, or null. */
+  @Nullable String whyShort(Span span, long timeMs, boolean isLimited) {
+    try {
+      // A limited credential is not shown the entries that would tell, but a node can search them.
+      if (span.wholeSinceMs <= timeMs
+          || (isLimited
+              && client.cursorAt(Instant.ofEpochMilli(timeMs)).index() >= span.afterIndex)) {
+        return null;
+      }
+    } catch (QuarryException e) {
+      if (e.code() == ErrorCode.UPGRADE_REQUIRED || e.code() == ErrorCode.INVALID_ARGUMENT) {
+        return "below format level 3 this credential cannot tell how far back the log goes; use one"
+            + " for all buckets";
+      } else if (e.code() != ErrorCode.CURSOR_COMPACTED) {
+        throw e;
+      }
+    }
+    return "the log no longer goes back to the inventory; use a newer inventory";
+  }
+
   /** Returns a time that is later than all entries before these. */
-  private long read(long start, long end, ObjLongConsumer<Change> consumer) {
+  private long read(long start, long end, Reader reader) {
+    long lastMs = Long.MIN_VALUE;
     long afterFirstMs = Long.MAX_VALUE;
     for (ChangeStream changes = after(start); changes.cursor().index() < end; ) {
-      for (ChangeEntry entry : changes.next(Duration.ZERO)) {
+      for (ChangeEntry entry : ChangePages.allEntries(changes.nextPage(Duration.ZERO))) {
+        if (entry.getTimeMs() < lastMs) {
+          reader.onSetBack(entry.getTimeMs());
+        }
+        lastMs = entry.getTimeMs();
         afterFirstMs = Math.min(afterFirstMs, entry.getTimeMs() + 1);
         entry.getChangesList().stream()
             .filter(change -> change.getKind() == Change.Kind.OBJECT)
-            .forEach(change -> consumer.accept(change, entry.getTimeMs()));
+            .forEach(change -> reader.onChange(change, entry.getTimeMs()));
       }
     }
     return afterFirstMs;

@@ -226,14 +226,15 @@ final class ChunkWriter {
     if (isLast || batches.heldBack.isFull()) {
       writeHeldBack();
     }
+    deletes.watch.forgetAllBut(batches.heldBack.waiting());
     count(deletes.unguarded.takeBackRaced());
     chunk.objects.forEach((bucket, keys) -> batches.endLeftUploads(bucket, keys, onNotice));
     return takeTally();
   }
 
-  /** Whether a row of the chunks so far has yet to be written. */
-  boolean holdsRowsBack() {
-    return !batches.heldBack.isEmpty();
+  /** Says whether an earlier run has done the next chunk. */
+  void expectStored(boolean expectsStored) {
+    batches.expectStored(expectsStored);
   }
 
   private void writeHeldBack() {
@@ -307,6 +308,7 @@ final class ChunkWriter {
       if (bucket.row != null && objection != null) {
         deletedBuckets.put(name, objection);
         chunk.leftOut.unsettled(bucket.row, objection);
+        batches.heldBack.takeOf(name).forEach(key -> chunk.add(name, key));
         chunk.leaveOut(name, objection);
       }
     }

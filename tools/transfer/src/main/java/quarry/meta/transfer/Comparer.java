@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -35,8 +36,8 @@ public final class Comparer {
   private final Observer observer;
   private final Mismatches mismatches;
 
-  /** The buckets that have yet to be started, with the times of their inventories. */
-  private final NavigableMap<String, Long> waiting = new TreeMap<>();
+  /** The buckets that have yet to be started. */
+  private final NavigableMap<String, BucketComparison> waiting = new TreeMap<>();
 
   // The listing of the last bucket in the results, and its next record.
   private Iterator<ListPage> pages = Collections.emptyIterator();
@@ -76,7 +77,11 @@ public final class Comparer {
         throw new IllegalArgumentException(
             "Nothing was compared, because the inventory has bad rows");
       }
-      waiting.putAll(InventoryTimes.of(sources, rows, options.bucket()));
+      Map<String, Long> times = InventoryTimes.of(sources, rows, options.bucket());
+      LogClock clock = LogClock.read(client);
+      times.forEach(
+          (bucket, asOfMs) ->
+              waiting.put(bucket, new BucketComparison(bucket, asOfMs, clock.earliestAt(asOfMs))));
       for (SortedKeys keys = rows.keys(); keys.hasMore(); ) {
         compareChunk(keys.next());
         observer.onProgress((double) keys.taken() / rows.size(), keys.taken());
@@ -106,7 +111,7 @@ public final class Comparer {
 
   private void startBucket(String bucket) {
     finishBucket();
-    results.add(new BucketComparison(bucket, requireNonNull(waiting.remove(bucket))));
+    results.add(requireNonNull(waiting.remove(bucket)));
     if (client.statBucket(bucket).isPresent()) {
       pages = client.listAll(ListQuery.of(bucket).fullRecords()).iterator();
       advance();
@@ -163,7 +168,7 @@ public final class Comparer {
     if (recorded != null && recorded.getContentType().isEmpty()) {
       counts.withoutContentType++;
     }
-    Mismatch mismatch = Mismatch.of(listed, recorded, counts.asOfMs);
+    Mismatch mismatch = Mismatch.of(listed, recorded, counts.sinceMs);
     if (mismatch != null) {
       mismatches.add(counts, key, mismatch);
     } else if (listed != null && !listed.state().dated()) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.Tombstone;
 import quarry.meta.protocol.wire.Tombstones;
@@ -35,9 +36,8 @@ final class DeleteWatch {
     this.migrations = migrations;
   }
 
-  /** Forgets the keys of the chunk before, and makes sure that these buckets track deletes. */
+  /** Makes sure that these buckets track deletes. */
   void prepare(List<String> buckets, Consumer<String> onNotice) {
-    seen.clear();
     for (String bucket : buckets) {
       DeleteTracking tracking = trackingOf(bucket);
       if (!tracks(tracking)) {
@@ -50,6 +50,15 @@ final class DeleteWatch {
       }
       prepared.put(bucket, tracking);
     }
+  }
+
+  /** Ends a chunk. A key's note must last until the key is written. */
+  void forgetAllBut(List<HeldBack.Change> waiting) {
+    seen.keySet()
+        .retainAll(
+            waiting.stream()
+                .map(held -> new Name(held.bucket(), held.key().key()))
+                .collect(Collectors.toSet()));
   }
 
   private DeleteTracking trackingOf(String bucket) {

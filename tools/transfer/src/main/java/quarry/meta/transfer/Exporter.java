@@ -23,12 +23,10 @@ import quarry.meta.files.WholeFile;
 import quarry.meta.namespace.Tally;
 import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.NewData;
-import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
-import quarry.meta.protocol.wire.PartPage;
 
 /**
  * Writes the whole namespace at one index, in order. Pages are encoded and compressed in parallel,
@@ -65,16 +63,16 @@ public final class Exporter {
   private final PartSpool spool;
 
   /** Set if the source has no rows of parts, since its credential is limited. */
-  private final @Nullable Session live;
+  private final @Nullable PinnedParts pinned;
 
   private List<BucketObjects> page = new ArrayList<>();
   private int pageBytes;
   private boolean hasNewData;
   private long newestVersion;
 
-  private Exporter(ExportFile file, boolean gzip, PartSpool spool, @Nullable Session live) {
+  private Exporter(ExportFile file, boolean gzip, PartSpool spool, @Nullable PinnedParts pinned) {
     this.spool = spool;
-    this.live = live;
+    this.pinned = pinned;
     this.file = file;
     this.gzip = gzip;
   }
@@ -85,11 +83,14 @@ public final class Exporter {
    */
   public static Result export(Session session, Path target, boolean mayReplace, Observer observer)
       throws IOException {
-    return new LiveCopies(session, observer)
-        .once(
-            target,
-            source ->
-                export(source, source.isWhole() ? null : session, target, mayReplace, observer));
+    try (PinnedParts parts = new PinnedParts(target.toAbsolutePath().resolveSibling(""))) {
+      return new LiveCopies(session, observer)
+          .once(
+              target,
+              parts,
+              source ->
+                  export(source, source.isWhole() ? null : parts, target, mayReplace, observer));
+    }
   }
 
   /** Likewise, from any source. */
@@ -100,7 +101,7 @@ public final class Exporter {
 
   private static Result export(
       BackupSource source,
-      @Nullable Session live,
+      @Nullable PinnedParts pinned,
       Path target,
       boolean mayReplace,
       Observer observer)
@@ -114,7 +115,7 @@ public final class Exporter {
         partial -> {
           try (ExportFile file = new ExportFile(partial, startBytes, new DurableFiles());
               PartSpool spool = new PartSpool(folder)) {
-            return new Exporter(file, gzip, spool, live).write(source, folder, observer);
+            return new Exporter(file, gzip, spool, pinned).write(source, folder, observer);
           }
         });
   }
@@ -198,25 +199,14 @@ public final class Exporter {
     }
     for (ObjectRecord object : run.getObjectsList()) {
       BucketObjects.Builder one = BucketObjects.newBuilder().setBucket(run.getBucket());
-      addWhole(
-          one.addObjects(object.toBuilder().addAllPartList(partsOf(run.getBucket(), object)))
-              .build());
+      addWhole(one.addObjects(object.toBuilder().addAllPartList(partsOf(object))).build());
     }
   }
 
-  private List<Part> partsOf(String bucket, ObjectRecord object) throws IOException {
-    if (live == null || object.getPartCount() == 0) {
-      return spool.partsOf(object.getUploadId());
-    }
-    // An object's parts never change, so a later read of the same object will do.
-    String key = object.getKey().toStringUtf8();
-    PartPage now = live.uploads().parts(bucket, key);
-    if (now.getRecord().getUploadId() != object.getUploadId()) {
-      throw new IOException(
-          "%s/%s was replaced before its parts were read. Export again, or use a credential for all buckets"
-              .formatted(bucket, Texts.escape(key)));
-    }
-    return now.getPartsList();
+  private List<Part> partsOf(ObjectRecord object) throws IOException {
+    return pinned == null || object.getPartCount() == 0
+        ? spool.partsOf(object.getUploadId())
+        : pinned.next();
   }
 
   private void addWhole(BucketObjects run) throws IOException {

@@ -95,8 +95,16 @@ final class HeldBack {
     return List.copyOf(losingBlobs);
   }
 
-  synchronized boolean isEmpty() {
-    return changes.isEmpty();
+  synchronized List<Change> waiting() {
+    return List.copyOf(changes);
+  }
+
+  /** Hands over the keys of a bucket that is to take no more rows. */
+  synchronized List<KeyRows> takeOf(String bucket) {
+    List<KeyRows> keys =
+        changes.stream().filter(each -> each.bucket.equals(bucket)).map(Change::key).toList();
+    changes.removeIf(each -> each.bucket.equals(bucket));
+    return keys;
   }
 
   synchronized boolean has(String bucket, ByteString key) {

@@ -63,6 +63,7 @@ final class ImportWriter {
 
   private volatile boolean setsAside = true;
   private volatile boolean holdsBack = true;
+  private volatile boolean expectsStored;
 
   ImportWriter(
       QuarryClient client,
@@ -183,6 +184,14 @@ final class ImportWriter {
     this.holdsBack = holdsBack;
   }
 
+  /**
+   * Says whether an earlier run has stored the rows. Their keys are then read first, and no equal
+   * record is written again. Call it while no batch is under way.
+   */
+  void expectStored(boolean expectsStored) {
+    this.expectsStored = expectsStored;
+  }
+
   private CompletableFuture<Void> attempt(Job job, List<KeyRows> keys, int round) {
     if (round > MAX_ROUNDS) {
       ImportCounts busy = new ImportCounts();
@@ -192,6 +201,7 @@ final class ImportWriter {
     }
     Plan unread = new Plan(job.bucket, deletes, deletes.trackingOf(job.bucket), overwrite);
     if (round == 1
+        && !expectsStored
         && keys.stream().noneMatch(KeyRows::found)
         && unread.unseen(keys).pending.size() == keys.size()) {
       return send(job, unread, round);
@@ -215,6 +225,7 @@ final class ImportWriter {
     Plan.Drops ofCounted = holdsBack ? Plan.Drops.HELD_BACK : Plan.Drops.MADE;
     ofCounted = blobsKept ? ofCounted : Plan.Drops.REFUSED;
     return new Plan(job.bucket, deletes, found.tracking(), overwrite)
+        .repeating(expectsStored)
         .against(
             found.keys().stream().filter(key -> key.isClients() == ofClients).toList(),
             found.hasCountedBlobs() ? ofCounted : Plan.Drops.MADE);

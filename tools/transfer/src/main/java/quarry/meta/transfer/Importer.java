@@ -1,14 +1,13 @@
 package quarry.meta.transfer;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.io.function.Uncheck;
 import quarry.meta.client.QuarryClient;
 
 /**
@@ -16,6 +15,9 @@ import quarry.meta.client.QuarryClient;
  * may supersede any other. Then it stores chunks of keys in order, and a checkpoint follows each.
  */
 public final class Importer {
+  /** What this run has made of the first so many rows. */
+  private record Progress(long rows, ImportReport report) {}
+
   /** Enough to show why a chunk had too many bad rows. They are all met again on resuming. */
   private static final int NOTICES_AT_STOP = 1000;
 
@@ -83,7 +85,7 @@ public final class Importer {
       observer.onNotice("The cluster may have lost the rows of an earlier run; starting again");
       start = ResumePoint.START;
     } else if (!start.equals(ResumePoint.START)) {
-      observer.onNotice("Resuming from " + stateFile + "; delete it to start again");
+      observer.onNotice("Resuming from " + stateFile + ", after checking the rows that are done");
     }
     try (SortedInput input = new SortedInput(stateFolder)) {
       InputReader.read(
@@ -113,7 +115,6 @@ public final class Importer {
       OwnMigrations migrations)
       throws IOException {
     SortedKeys keys = input.keys();
-    keys.skip(saved.rows());
     ResumePoint start = saved.equals(ResumePoint.START) ? ResumePoint.startIn(client) : saved;
     DeletedKeys deletes =
         new DeletedKeys(client, inputs, input.buckets, options, start.firstIndex(), migrations);
@@ -123,23 +124,27 @@ public final class Importer {
     }
     ChunkWriter writer =
         new ChunkWriter(client, input, options, blobsKept, deletes, changes, observer::onNotice);
-    // Not part of any checkpoint, since a resumed import meets these rows again.
     ImportCounts buckets = writer.makeBuckets();
     buckets.notices().forEach(observer::onNotice);
-    CompletableFuture<ResumePoint> stored = CompletableFuture.completedFuture(start);
+    CompletableFuture<Progress> stored =
+        CompletableFuture.completedFuture(new Progress(0, ImportReport.EMPTY));
     try (ExecutorService writing = Executors.newSingleThreadExecutor()) {
       while (keys.hasMore()) {
         Chunk chunk = keys.next();
         long rows = keys.taken();
-        ResumePoint before = stored.join();
+        Progress before = stored.join();
         observer.onProgress((double) before.rows() / input.size(), before.rows());
         stored =
             CompletableFuture.supplyAsync(
                 () -> {
+                  writer.expectStored(rows <= start.rows());
                   ImportCounts tally = writer.write(chunk, rows == input.size());
-                  boolean mayResume = rows < input.size() && !writer.holdsRowsBack();
-                  ResumePoint done = before.advancedTo(rows, tally.report(), client);
-                  return record(tally, done, input, mayResume ? stateFile : null);
+                  ImportReport report = before.report().plus(tally.report());
+                  announce(tally, report.bad() + input.dropped().bad());
+                  if (rows > start.rows() && rows < input.size()) {
+                    Uncheck.run(() -> start.advancedTo(rows, client).write(stateFile));
+                  }
+                  return new Progress(rows, report);
                 },
                 writing);
       }
@@ -150,21 +155,11 @@ public final class Importer {
     return objects.plus(buckets.report()).plus(configs.report());
   }
 
-  private ResumePoint record(
-      ImportCounts tally, ResumePoint done, SortedInput input, @Nullable Path stateFile) {
-    long bad = done.report().bad() + input.dropped().bad();
-    // Before the checkpoint, since a resumed import does not meet these rows again.
+  /** Gives a chunk's notices, and stops the import if so many bad rows are too many. */
+  private void announce(ImportCounts tally, long bad) {
     tally.notices().stream()
         .limit(bad > options.maxBadRows() ? NOTICES_AT_STOP : Long.MAX_VALUE)
         .forEach(observer::onNotice);
     options.requireTolerable(bad);
-    try {
-      if (stateFile != null) {
-        done.write(stateFile);
-      }
-      return done;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -36,6 +36,11 @@ record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toT
     return new KeyState(record, timeMs != 0, true, timeMs % MINUTE_MS == 0);
   }
 
+  /** Whether a put of it would leave exactly that record. */
+  boolean isStoredAs(KeyState other) {
+    return dated && !deleted && stored(record.getKey(), record).equals(other);
+  }
+
   KeyState with(ObjectRecord other) {
     return new KeyState(other, dated, deleted, toTheMinute);
   }

@@ -1,12 +1,17 @@
 package quarry.meta.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.Change;
@@ -16,7 +21,7 @@ import quarry.meta.protocol.wire.ObjectRecord;
  * Tells real differences from those that later writes explain. It collects as many as its memory
  * allows, and then reads the log once for all of them. Not thread-safe.
  */
-final class Mismatches {
+final class Mismatches implements ChangesSince.Reader {
   private static final int MAX_BYTES = 128 << 20;
   private static final int OVERHEAD_BYTES = 400;
   private static final int NAMED_PER_BUCKET = 100;
@@ -24,11 +29,23 @@ final class Mismatches {
       "has another body in the inventory, and the log does not show whether a later write changed"
           + " it; use a newer inventory";
 
+  private static final String CLOCKS_DISAGREE =
+      ", and the clocks disagree on whether it was written before that began; use a newer"
+          + " inventory";
+
   private record Name(String bucket, ByteString key) {}
 
-  private record Pending(BucketComparison counts, Mismatch mismatch) {}
+  /**
+   * Why the log may lack a write since an inventory, and why it may show an earlier one as such.
+   */
+  private record Flaws(@Nullable String ofLength, @Nullable String ofTimes) {}
+
+  private record Pending(Name name, BucketComparison counts, Mismatch mismatch) {}
 
   private final Map<Name, Pending> pending = new LinkedHashMap<>();
+
+  /** The keys that a write explains, if its time is right. */
+  private final Set<Name> explained = new HashSet<>();
 
   /** The keys that a logged record would explain, if it were known to have had the row's body. */
   private final Set<Name> doubtedBodies = new HashSet<>();
@@ -47,7 +64,8 @@ final class Mismatches {
   void add(BucketComparison counts, ByteString key, Mismatch mismatch) {
     Row row = mismatch.listed();
     ObjectRecord listed = row == null ? ObjectRecord.getDefaultInstance() : row.state().record();
-    pending.put(new Name(counts.bucket(), key), new Pending(counts, mismatch));
+    Name name = new Name(counts.bucket(), key);
+    pending.put(name, new Pending(name, counts, mismatch));
     bytes +=
         Math.max(key.size(), listed.getSerializedSize())
             + OVERHEAD_BYTES * (1L + listed.getUserMetadataCount());
@@ -61,17 +79,18 @@ final class Mismatches {
     if (pending.isEmpty()) {
       return;
     }
-    long sinceMs = pending.values().stream().mapToLong(left -> left.counts.asOfMs).min().orElse(0);
-    long wholeSinceMs = new ChangesSince(client, sinceMs).replay(this::excuse);
-    pending.forEach(
-        (name, left) -> {
-          if (doubtedBodies.contains(name)) {
-            countUndecided(left.counts, name.key, UNKNOWN_BODY);
-          } else {
-            countUnexplained(
-                left.counts, name.key, left.mismatch, wholeSinceMs <= left.counts.asOfMs);
-          }
-        });
+    long sinceMs = pending.values().stream().mapToLong(left -> left.counts.sinceMs).min().orElse(0);
+    ChangesSince log = new ChangesSince(client, sinceMs);
+    ChangesSince.Span span = log.replay(this);
+    LogClock clock = LogClock.read(client);
+    Map<BucketComparison, Flaws> flaws = new HashMap<>();
+    Function<BucketComparison, Flaws> findFlaws =
+        counts -> {
+          String ofLength = log.whyShort(span, counts.sinceMs, clock.isLimited());
+          return new Flaws(ofLength, clock.whyUnproved(counts.asOfMs, ofLength == null));
+        };
+    pending.values().forEach(left -> count(left, flaws.computeIfAbsent(left.counts, findFlaws)));
+    explained.clear();
     doubtedBodies.clear();
     pending.clear();
     bytes = 0;
@@ -83,7 +102,15 @@ final class Mismatches {
     }
   }
 
-  private void excuse(Change change, long timeMs) {
+  @Override
+  public void onSetBack(long timeMs) {
+    Predicate<Name> isVoid = name -> timeMs < requireNonNull(pending.get(name)).counts.sinceMs;
+    explained.removeIf(isVoid);
+    doubtedBodies.removeIf(isVoid);
+  }
+
+  @Override
+  public void onChange(Change change, long timeMs) {
     excuseIf(
         new Name(change.getBucket(), change.getKey()), timeMs, found -> explains(change, found));
     // A rename may keep an old time.
@@ -96,7 +123,7 @@ final class Mismatches {
   private boolean explains(Change change, Pending found) {
     if (found.mismatch.listed() == null) {
       // No put of an old record does, since an import may have just brought back a deleted key.
-      return change.hasAfter() && Mismatch.isFromAfter(change.getAfter(), found.counts.asOfMs);
+      return change.hasAfter() && Mismatch.isFromAfter(change.getAfter(), found.counts.sinceMs);
     }
     Name name = new Name(change.getBucket(), change.getKey());
     return (change.hasBefore() && explains(name, change.getBefore(), found.mismatch))
@@ -113,26 +140,34 @@ final class Mismatches {
 
   private void excuseIf(Name name, long timeMs, Predicate<Pending> isExplained) {
     Pending found = pending.get(name);
-    if (found != null && timeMs >= found.counts.asOfMs && isExplained.test(found)) {
-      pending.remove(name);
-      found.counts.changed++;
+    if (found != null && timeMs >= found.counts.sinceMs && isExplained.test(found)) {
+      explained.add(found.name);
     }
   }
 
-  private void countUnexplained(
-      BucketComparison counts, ByteString key, Mismatch mismatch, boolean isLogWhole) {
-    switch (isLogWhole ? mismatch.verdicts().byWholeLog() : mismatch.verdicts().byShortLog()) {
-      case CHANGED -> counts.changed++;
-      case DIFFERENT -> countDifferent(counts, key, mismatch);
-      case UNDECIDED ->
-          countUndecided(
-              counts,
-              key,
-              mismatch.cause()
-                  + (isLogWhole
-                      ? ", and the clocks disagree on whether it was written before that began"
-                      : ", but the log no longer goes back to the inventory")
-                  + "; use a newer inventory");
+  private void count(Pending left, Flaws flaws) {
+    Mismatch mismatch = left.mismatch;
+    ByteString key = left.name.key;
+    Mismatch.Verdict verdict =
+        flaws.ofLength == null
+            ? mismatch.verdicts().byWholeLog()
+            : mismatch.verdicts().byShortLog();
+    if (explained.contains(left.name)) {
+      verdict = Mismatch.Verdict.CHANGED;
+    } else if (doubtedBodies.contains(left.name)) {
+      countUndecided(left.counts, key, UNKNOWN_BODY);
+      return;
+    }
+    if (verdict == Mismatch.Verdict.DIFFERENT) {
+      countDifferent(left.counts, key, mismatch);
+    } else if (flaws.ofTimes != null) {
+      countUndecided(left.counts, key, mismatch.cause() + ", and " + flaws.ofTimes);
+    } else if (verdict == Mismatch.Verdict.CHANGED) {
+      left.counts.changed++;
+    } else if (flaws.ofLength != null) {
+      countUndecided(left.counts, key, mismatch.cause() + ", but " + flaws.ofLength);
+    } else {
+      countUndecided(left.counts, key, mismatch.cause() + CLOCKS_DISAGREE);
     }
   }
 

@@ -6,11 +6,16 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import quarry.meta.client.Migrations;
+import quarry.meta.client.OutcomeUnknownException;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.UnavailableException;
 import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
 import quarry.meta.protocol.wire.DeleteTracking;
@@ -21,6 +26,9 @@ import quarry.meta.protocol.wire.DeleteTracking;
  * them.
  */
 final class OwnMigrations implements Closeable {
+  /** Each call to a cluster that is away takes a whole timeout, and there may be many buckets. */
+  private static final int MAX_UNANSWERED_IN_A_ROW = 3;
+
   private final Migrations migrations;
   private final Path file;
 
@@ -61,9 +69,31 @@ final class OwnMigrations implements Closeable {
   /** Finishes them. */
   @Override
   public void close() throws IOException {
-    begun.keySet().forEach(migrations::finish);
+    finishEach(begun.keySet(), migrations::finish);
     if (Presence.exists(file)) {
       Files.delete(file);
+    }
+  }
+
+  /** Goes on past a bucket that fails, and then throws the first failure. */
+  static void finishEach(Collection<String> buckets, Consumer<String> finish) {
+    QuarryException first = null;
+    int unanswered = 0;
+    for (String bucket : buckets) {
+      try {
+        finish.accept(bucket);
+        unanswered = 0;
+      } catch (QuarryException e) {
+        first = first == null ? e : first;
+        boolean isAway = e instanceof UnavailableException || e instanceof OutcomeUnknownException;
+        unanswered = isAway ? unanswered + 1 : 0;
+        if (unanswered == MAX_UNANSWERED_IN_A_ROW) {
+          break;
+        }
+      }
+    }
+    if (first != null) {
+      throw first;
     }
   }
 

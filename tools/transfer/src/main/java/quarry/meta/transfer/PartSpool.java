@@ -59,6 +59,13 @@ final class PartSpool implements Closeable {
     }
   }
 
+  /** Takes all of an object's parts at once, under a higher id than any before. */
+  void add(long id, List<Part> parts) throws IOException {
+    ids[uploads] = id;
+    open.addAllParts(parts);
+    flush();
+  }
+
   private void flush() throws IOException {
     if (open.getPartsCount() > 0) {
       file.append(open.build().toByteArray());

@@ -58,12 +58,19 @@ final class Plan {
   private final DeletedKeys deletes;
   private final DeleteTracking tracking;
   private final boolean overwrite;
+  private boolean isRepeat;
 
   Plan(String bucket, DeletedKeys deletes, DeleteTracking tracking, boolean overwrite) {
     this.bucket = bucket;
     this.deletes = deletes;
     this.tracking = tracking;
     this.overwrite = overwrite;
+  }
+
+  /** Says whether an earlier run has stored the rows, so that an equal record is its own. */
+  Plan repeating(boolean isRepeat) {
+    this.isRepeat = isRepeat;
+    return this;
   }
 
   /**
@@ -100,7 +107,9 @@ final class Plan {
     }
     KeyState state = winner.state();
     boolean dropsBlobs = stored.hasBlobs() && !state.hasBlobsOf(stored);
-    if (state.equals(stored) && !overwrite) {
+    if (overwrite
+        ? isRepeat && !key.isClients() && state.isStoredAs(stored)
+        : state.equals(stored)) {
       leave(settlement).unchanged();
     } else if (dropsBlobs && drops == Drops.REFUSED) {
       leave(settlement).unsettledAlike(winner.row().place(), FREES_BLOB);

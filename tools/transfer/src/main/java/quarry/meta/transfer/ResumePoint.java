@@ -13,19 +13,19 @@ import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
 
 /**
- * How far an import has come: every row before this position is durable.
+ * How far an import has come. It proves nothing about the rows before this position, since anyone
+ * may have deleted or replaced them. A later run only expects them, and so reads before it writes.
  *
  * @param version of the file's format
  * @param rows how many rows of the {@link SortedInput} are done
- * @param report what became of those
  * @param firstIndex the log's index before the import's first run; 0 in {@link #START}
  * @param cursor the token of a place in the log that covers those rows; empty in {@link #START}
  */
-record ResumePoint(int version, long rows, ImportReport report, long firstIndex, String cursor) {
-  /** Earlier versions lack the cursor, so they are not resumed. */
-  private static final int VERSION = 5;
+record ResumePoint(int version, long rows, long firstIndex, String cursor) {
+  /** Earlier versions have other fields, so they are not resumed. */
+  private static final int VERSION = 6;
 
-  static final ResumePoint START = new ResumePoint(VERSION, 0, ImportReport.EMPTY, 0, "");
+  static final ResumePoint START = new ResumePoint(VERSION, 0, 0, "");
 
   /**
    * The name covers everything that gives a position its meaning, so a changed file starts afresh.
@@ -52,12 +52,7 @@ record ResumePoint(int version, long rows, ImportReport report, long firstIndex,
     try {
       ResumePoint saved =
           Presence.exists(file) ? JsonRows.JSON.readValue(file.toFile(), ResumePoint.class) : START;
-      return saved != null
-              && saved.version == VERSION
-              && saved.report != null
-              && saved.cursor != null
-          ? saved
-          : START;
+      return saved != null && saved.version == VERSION && saved.cursor != null ? saved : START;
     } catch (JsonProcessingException damaged) {
       return START;
     }
@@ -72,15 +67,13 @@ record ResumePoint(int version, long rows, ImportReport report, long firstIndex,
     }
   }
 
-  ResumePoint advancedTo(long newRows, ImportReport added, Session writer) {
-    return new ResumePoint(
-        VERSION, newRows, report.plus(added), firstIndex, Branch.mark(writer).token());
+  ResumePoint advancedTo(long newRows, Session writer) {
+    return new ResumePoint(VERSION, newRows, firstIndex, Branch.mark(writer).token());
   }
 
   static ResumePoint startIn(Session session) {
     long firstIndex = session.readIndex();
-    return new ResumePoint(
-        VERSION, 0, ImportReport.EMPTY, firstIndex, Branch.mark(session).token());
+    return new ResumePoint(VERSION, 0, firstIndex, Branch.mark(session).token());
   }
 
   void write(Path file) throws IOException {

@@ -39,16 +39,9 @@ final class SortedKeys {
     this.ahead = values.next();
   }
 
-  /** How many rows have been passed over, or handed out in chunks. */
+  /** How many rows have been handed out in chunks. */
   long taken() {
     return taken;
-  }
-
-  /** Passes over as many rows as {@link #taken} once gave. */
-  void skip(long rows) throws IOException {
-    while (taken < rows && ahead != null) {
-      advance();
-    }
   }
 
   boolean hasMore() {

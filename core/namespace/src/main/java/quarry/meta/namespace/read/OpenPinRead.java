@@ -6,6 +6,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.TimeReset;
@@ -54,6 +55,16 @@ record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Re
       }
       pin.setRestoredMs(RestoreTime.decode(view.settings().get(RestoreTime.SETTING)));
       pin.setOtherRowsLevel(OtherRowScans.level(view.rows()));
+    } else {
+      // The caller's own changes and records have these clocks' times.
+      view.settings()
+          .ofData()
+          .forEach(
+              (name, value) -> {
+                if (name.equals(ClockDoubt.SETTING) || name.startsWith(TimeReset.PREFIX)) {
+                  pin.putSettings(name, value);
+                }
+              });
     }
     return Replies.ok(view.index(), pin.build());
   }
