@@ -59,7 +59,6 @@ final class DataFolder implements AutoCloseable {
             .setVoter(options.voter())
             .build();
     refuseForeignParts(root);
-    closeToOtherUsers(root);
     this.lock =
         FolderLock.tryLock(root.resolve(LOCK))
             .orElseThrow(
@@ -73,6 +72,7 @@ final class DataFolder implements AutoCloseable {
       throw e;
     }
     this.disk = disk.guardedBy(lock, root, held);
+    closeToOtherUsers(root);
   }
 
   /**
@@ -97,12 +97,15 @@ final class DataFolder implements AutoCloseable {
 
   /**
    * The umask decides the modes of the files, RocksDB's included, and those hold every tenant's
-   * keys. The group's rights stay, since a pod reaches its volume through them.
+   * keys. The group's rights stay, since a pod reaches its volume through them. The lock's owner is
+   * the node's user, who may have only the rights of others in a folder that it does not own.
    */
   private static void closeToOtherUsers(Path root) {
     try {
       int mode = (int) Files.getAttribute(root, "unix:mode");
-      if ((mode & OTHERS_RIGHTS) != 0 && (mode & STICKY) == 0) {
+      if ((mode & OTHERS_RIGHTS) != 0
+          && (mode & STICKY) == 0
+          && Files.getOwner(root).equals(Files.getOwner(root.resolve(LOCK)))) {
         Files.setAttribute(root, "unix:mode", mode & ~OTHERS_RIGHTS);
       }
     } catch (IOException e) {

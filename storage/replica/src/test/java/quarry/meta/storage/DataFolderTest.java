@@ -2,10 +2,12 @@ package quarry.meta.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,36 @@ class DataFolderTest {
 
     new TestReplica(data, true).close();
 
-    assertThat(Integer.toOctalString((int) Files.getAttribute(data, "unix:mode"))).endsWith(after);
+    assertThat(mode()).endsWith(after);
+  }
+
+  @Test
+  void aSecondNodeThatIsRefusedLeavesTheFoldersMode() throws IOException {
+    try (var _ = new TestReplica(data, true)) {
+      openToAll();
+
+      assertThatThrownBy(() -> new TestReplica(data, true)).hasMessageContaining("in use");
+      assertThat(mode()).endsWith("777");
+    }
+  }
+
+  @Test
+  void rootDoesNotShutTheNodesUserOutOfAFolderThatItDoesNotOwn() throws IOException {
+    assumeThat(Files.getAttribute(data, "unix:uid")).isEqualTo(0);
+    Files.setAttribute(data.resolve("lock"), "unix:uid", 10001);
+    openToAll();
+
+    new TestReplica(data, true).close();
+
+    assertThat(mode()).endsWith("777");
+  }
+
+  private void openToAll() throws IOException {
+    Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxrwxrwx"));
+  }
+
+  private String mode() throws IOException {
+    return Integer.toOctalString((int) Files.getAttribute(data, "unix:mode"));
   }
 
   @ParameterizedTest
