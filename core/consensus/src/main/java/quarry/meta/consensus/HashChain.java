@@ -54,18 +54,6 @@ public final class HashChain {
         && log.positionAt(index).getHash() == position.getHash();
   }
 
-  /**
-   * How far a log that ends at {@code last} is committed, given a committed position that it lacks.
-   * One leader wrote all of a term, so an earlier entry of the position's term leads up to it.
-   *
-   * @param knownIndex how far the log was known to be committed
-   */
-  public static long committedBefore(Position last, Position committed, long knownIndex) {
-    boolean leadsUp =
-        last.getTerm() == committed.getTerm() && last.getIndex() < committed.getIndex();
-    return leadsUp ? last.getIndex() : knownIndex;
-  }
-
   /** Decodes an entry of kind {@code MEMBERSHIP}. */
   public static Membership membershipOf(Entry entry) {
     try {

@@ -5,7 +5,9 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.LogPosition;
 
 /**
  * A replica's entries in {@code (base().index, last().index]}. Changes are visible at once, and
@@ -40,12 +42,15 @@ public interface Log {
   void reset(Position base);
 
   /**
-   * Like {@link #reset}, but the entries up to an index are committed, and may be the last copy of
-   * their changes. The cold log may keep them, detached from what follows.
+   * Like {@link #reset}, but the entries may be the last copy of committed changes. The cold log
+   * may keep them, detached from what follows.
    */
-  default void resetKeeping(Position base, long committedIndex) {
+  default void resetKeeping(Position base) {
     reset(base);
   }
+
+  /** Tells the membership in force at an index, from the base to the last entry. */
+  default void noteMembership(long index, Membership membership) {}
 
   /** Allows entries up to an index to be dropped, while keeping at least the newest given bytes. */
   void compact(long upToIndex, long keepBytes);
@@ -73,18 +78,27 @@ public interface Log {
     return base().getIndex();
   }
 
-  /** Whether {@link #fetchCold} can give an entry although later ones are missing. */
+  /** Whether the cold log has an entry, of whichever log, although later ones are missing. */
   default boolean holdsDetached(long index) {
     return false;
   }
 
   /**
-   * Lets the cold log give the last entries of a detached stretch, which were not known to be
-   * committed when it was kept, as far as the committed log's eras prove that they are.
+   * Like {@link #fetchCold}, for the detached entries after a cursor. Gives only those that the
+   * committed log with these eras is proved to have.
+   *
+   * @param unproved runs in place of {@code done} if the first is not among them
    */
-  default void confirmDetached(LongUnaryOperator eraAt) {}
+  default void fetchDetached(
+      LogPosition cursor,
+      int maxBytes,
+      LongUnaryOperator eraAt,
+      Consumer<List<Entry>> done,
+      Runnable unproved) {
+    unproved.run();
+  }
 
-  /** Like {@link #fetch}, for entries up to the base. */
+  /** Like {@link #fetch}, for entries after {@link #coldBaseIndex} and up to the base. */
   default void fetchCold(long from, int maxBytes, Consumer<List<Entry>> done) {
     done.accept(List.of());
   }

@@ -28,17 +28,4 @@ class HashChainTest {
                   place, Entry.Kind.DATA_VALUE, hasher.hashBytesToLong(payload)));
     }
   }
-
-  @Test
-  void onlyALaterCommitOfTheSameTermProvesTheEndOfALog() {
-    Position last = position(20, 3);
-
-    assertThat(HashChain.committedBefore(last, position(90, 3), 10)).isEqualTo(20);
-    assertThat(HashChain.committedBefore(last, position(90, 4), 10)).isEqualTo(10);
-    assertThat(HashChain.committedBefore(last, position(15, 3), 10)).isEqualTo(10);
-  }
-
-  private static Position position(long index, long term) {
-    return Position.newBuilder().setIndex(index).setTerm(term).build();
-  }
 }

@@ -139,6 +139,7 @@ public final class ChangeFeed {
     ChangePoll poll =
         new ChangePoll(
             request,
+            LogPosition.seenBy(whole),
             ChangeFilter.of(whole),
             credential,
             reply -> {
@@ -279,8 +280,15 @@ public final class ChangeFeed {
       ChangePoll fetching = counted(counted(poll, fetches), pages);
       if (from > log.base().getIndex()) {
         log.fetch(from, to, maxBytes, entries -> send(fetching, entries, applied));
-      } else {
+      } else if (from > log.coldBaseIndex()) {
         log.fetchCold(from, maxBytes, entries -> sendCold(fetching, entries, applied));
+      } else {
+        log.fetchDetached(
+            poll.cursor(),
+            maxBytes,
+            gate.lineage()::eraAt,
+            entries -> sendCold(fetching, entries, applied),
+            () -> fetching.finish(compacted()));
       }
     } else {
       return false;
@@ -295,7 +303,6 @@ public final class ChangeFeed {
    */
   private boolean isInDetached(ChangePoll poll) {
     ReadChanges request = poll.request();
-    log.confirmDetached(gate.lineage()::eraAt);
     return (request.getAfterHash() != 0 || request.getIncludeDetached())
         && log.holdsDetached(request.getAfterIndex() + 1);
   }
@@ -321,16 +328,11 @@ public final class ChangeFeed {
   }
 
   /** The cursor's hash could not be checked when it arrived, but the next entry's covers it. */
-  private void sendCold(ChangePoll poll, List<Entry> held, long applied) {
+  private void sendCold(ChangePoll poll, List<Entry> entries, long applied) {
     LogPosition cursor = poll.cursor();
-    boolean isJoined = cursor.index() >= log.coldBaseIndex();
-    Lineage lineage = gate.lineage();
-    List<Entry> entries =
-        isJoined ? held : held.stream().takeWhile(entry -> !lineage.contradicts(entry)).toList();
-    if (!held.isEmpty()
-        && (entries.isEmpty()
-            || Lineage.judgeByNext(cursor, entries.getFirst()) == Verdict.OTHER_LOG)) {
-      // Of a cursor and a detached entry, either may be the one of another log.
+    if (!entries.isEmpty()
+        && Lineage.judgeByNext(cursor, entries.getFirst()) == Verdict.OTHER_LOG) {
+      boolean isJoined = cursor.index() >= log.coldBaseIndex();
       poll.finish(isJoined ? otherLog(poll) : compacted());
     } else {
       // While a checkpoint is awaited, the log may start beyond what has been applied.

@@ -16,6 +16,7 @@ import quarry.meta.protocol.wire.Reply;
  */
 record ChangePoll(
     ReadChanges request,
+    LogPosition seen,
     ChangeFilter filter,
     String credential,
     Consumer<Reply> done,
@@ -27,7 +28,9 @@ record ChangePoll(
   }
 
   LogPosition cursor() {
-    return LogPosition.ofHash(request.getAfterIndex(), request.getAfterHash());
+    long era = seen.index() == request.getAfterIndex() ? seen.era() : LogPosition.UNKNOWN;
+    return new LogPosition(
+        LogPosition.UNKNOWN, request.getAfterIndex(), era, request.getAfterHash());
   }
 
   boolean isDue(long nowNanos) {
@@ -42,7 +45,7 @@ record ChangePoll(
   ChangePoll movedTo(long index, long hash) {
     ReadChanges moved =
         request.toBuilder().clearSinceMs().setAfterIndex(index).setAfterHash(hash).build();
-    return new ChangePoll(moved, filter, credential, done, loop, deadlineNanos, endTurn);
+    return new ChangePoll(moved, seen, filter, credential, done, loop, deadlineNanos, endTurn);
   }
 
   ChangePoll holding(Runnable giveBack) {
@@ -65,6 +68,6 @@ record ChangePoll(
   }
 
   private ChangePoll withEndTurn(Runnable other) {
-    return new ChangePoll(request, filter, credential, done, loop, deadlineNanos, other);
+    return new ChangePoll(request, seen, filter, credential, done, loop, deadlineNanos, other);
   }
 }

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.LogPosition;
 
 /** A log for reading. Once it is cold, its reads wait until a test ends them. */
 final class ListLog implements Log {
@@ -72,7 +74,26 @@ final class ListLog implements Log {
 
   @Override
   public void fetchCold(long from, int maxBytes, Consumer<List<Entry>> done) {
-    done.accept(range(from, holdsDetached(from) ? detachedThrough : baseIndex));
+    done.accept(range(from, baseIndex));
+  }
+
+  /** The whole stretch has the era that the log began with. */
+  @Override
+  public void fetchDetached(
+      LogPosition cursor,
+      int maxBytes,
+      LongUnaryOperator eraAt,
+      Consumer<List<Entry>> done,
+      Runnable unproved) {
+    List<Entry> proven =
+        range(cursor.index() + 1, detachedThrough).stream()
+            .takeWhile(entry -> eraAt.applyAsLong(entry.getIndex()) == eraAt.applyAsLong(1))
+            .toList();
+    if (proven.isEmpty()) {
+      unproved.run();
+    } else {
+      done.accept(proven);
+    }
   }
 
   @Override

@@ -268,7 +268,7 @@ public final class ReplicaStorage implements AutoCloseable {
           try {
             return new FileLog(folder.path(DataFolder.LOG), stateIndex(), sizes, logHost);
           } catch (DamagedDataException damage) {
-            salvageLog(disk, options);
+            LogSalvage.keepAll(disk, folder.path(DataFolder.LOG));
             throw damage;
           }
         },
@@ -279,16 +279,6 @@ public final class ReplicaStorage implements AutoCloseable {
             ReplacedLogNote.write(disk, path, lossCounter);
           }
         });
-  }
-
-  private void salvageLog(Disk disk, StorageOptions options) {
-    Path path = folder.path(DataFolder.LOG);
-    if (options.voter()) {
-      CommitNote.read(options.folder())
-          .ifPresent(note -> LogSalvage.keepLeadingTo(disk, path, note.getIndex(), note.getHash()));
-    } else {
-      LogSalvage.keepAll(disk, path);
-    }
   }
 
   private <T extends AutoCloseable> T openPart(

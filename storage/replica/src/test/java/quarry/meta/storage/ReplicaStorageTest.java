@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.Watermark;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.protocol.FormatLevel;
@@ -364,27 +366,30 @@ class ReplicaStorageTest {
   }
 
   @Test
-  void aVoterThatWasOutrunKeepsWhatItHadNotedAsCommitted() throws IOException {
+  void aVoterThatWasOutrunKeepsItsLogBeyondWhatItHadNoted() throws IOException {
     try (ReplicaStorage storage = open()) {
       storage.noteCommitted(storage.log().positionAt(50));
     }
     try (ReplicaStorage storage = open()) {
-      storage.log().resetKeeping(Position.newBuilder().setIndex(1_000).build(), 0);
+      storage.log().resetKeeping(Position.newBuilder().setIndex(1_000).build());
       Calls.finish(storage.log()::sync);
       assertThat(storage.log().holdsDetached(50)).isTrue();
-      assertThat(storage.log().holdsDetached(51)).isFalse();
+      assertThat(storage.log().holdsDetached(60)).isTrue();
     }
   }
 
   @Test
   void aFlippedBitCostsTheChangeStreamNoCommittedEntry() throws IOException {
     Entry written;
+    List<Entry> committed = new ArrayList<>();
     try (ReplicaStorage storage = open()) {
+      storage.log().noteMembership(60, Membership.getDefaultInstance());
       written =
           HashChain.next(
               storage.log().last(), 99, Entry.Kind.DATA, ByteString.copyFromUtf8("the write"));
       storage.log().append(written);
-      Logs.fill(storage.log(), 9);
+      committed.add(written);
+      committed.addAll(Logs.chain(storage.log(), 9).subList(0, 4));
       storage.noteCommitted(storage.log().positionAt(65));
     }
     for (Path file : Disk.list(data().resolve("log"))) {
@@ -393,10 +398,9 @@ class ReplicaStorageTest {
     }
     try (ReplicaStorage storage = open()) {
       assertThat(storage.voterStore().disk()).isEqualTo(VoterStore.Disk.LOST);
-      List<Entry> served = Calls.result(done -> storage.log().fetchCold(61, 1, done));
-      assertThat(served).containsExactly(written);
-      assertThat(storage.log().holdsDetached(65)).isTrue();
-      assertThat(storage.log().holdsDetached(66)).isFalse();
+      assertThat(Logs.proven(storage.log(), 61, 4000, Logs.erasAfter(committed)))
+          .isEqualTo(committed);
+      assertThat(Logs.proven(storage.log(), 66, 4000, Logs.erasAfter(committed))).isEmpty();
     }
   }
 
@@ -420,10 +424,7 @@ class ReplicaStorageTest {
       storage.log().reset(Position.newBuilder().setIndex(5).build());
       Logs.fill(storage.log(), 60);
       Calls.finish(storage.log()::sync);
-      storage.log().resetKeeping(Position.newBuilder().setIndex(1_000).build(), 20);
-      Calls.finish(storage.log()::sync);
-      assertThat(storage.log().holdsDetached(20)).isTrue();
-      assertThat(storage.log().holdsDetached(21)).isFalse();
+      assertThat(storage.log().notedIndex()).isZero();
     }
   }
 

@@ -123,22 +123,6 @@ public record Lineage(
     return HashChain.follows(previous, next) ? Verdict.SAME_LOG : Verdict.OTHER_LOG;
   }
 
-  /**
-   * Whether an entry that no hash ties to this log disagrees with its eras. Two logs part where one
-   * has a new term and a membership that the other lacks, so a branch is found out before its first
-   * write, unless it has an election in the place of each.
-   */
-  public boolean contradicts(Entry entry) {
-    long era =
-        switch (entry.getKind()) {
-          case DATA -> eraAt(entry.getIndex() - 1);
-          case MEMBERSHIP ->
-              EraRecorder.fingerprint(entry.getTerm(), HashChain.membershipOf(entry));
-          case BARRIER, UNRECOGNIZED -> UNKNOWN;
-        };
-    return compare(era, eraAt(entry.getIndex())) == Verdict.OTHER_LOG;
-  }
-
   /** Whether a peer's history excludes a replica's state, whose own history may have no id. */
   public static boolean isOtherHistory(History theirs, @Nullable History own, StateMetadata state) {
     if (own != null) {

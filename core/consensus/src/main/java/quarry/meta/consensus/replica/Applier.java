@@ -148,9 +148,13 @@ final class Applier {
    */
   private void joinLogToState() {
     Position state = held().getPosition();
-    if (state.getIndex() >= log.base().getIndex() && !HashChain.holds(log, state)) {
-      log.resetKeeping(state, HashChain.committedBefore(log.last(), state, log.base().getIndex()));
+    if (state.getIndex() < log.base().getIndex()) {
+      return;
     }
+    if (!HashChain.holds(log, state)) {
+      log.resetKeeping(state);
+    }
+    log.noteMembership(state.getIndex(), held().getMembership());
   }
 
   /** An entry can be larger than all the batches together, and is then held alone. */

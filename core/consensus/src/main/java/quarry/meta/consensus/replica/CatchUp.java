@@ -107,8 +107,7 @@ final class CatchUp {
           settings.self().id(),
           log.last().getIndex(),
           committed.getIndex());
-      log.resetKeeping(
-          committed, HashChain.committedBefore(log.last(), committed, progress.commitIndex()));
+      log.resetKeeping(committed);
       tree.onLogRestarted();
     }
   }

@@ -127,44 +127,6 @@ class LineageTest {
     }
   }
 
-  @Test
-  void aLogContradictsNoEntryOfItsOwnAndABranchBeforeItsFirstWrite() {
-    for (int seed = 0; seed < 500; seed++) {
-      Random random = new Random(seed);
-      // One of the two, or both, began with a start from old disks.
-      List<Entry> own = branch(random, seed % 3 != 0);
-      List<Entry> other = branch(random, seed % 3 != 1);
-      Lineage lineage = Lineage.of(EraRecorder.stateAfter(fork, own));
-
-      assertThat(own).as("seed %d", seed).noneMatch(lineage::contradicts);
-      if (other.get(0).getKind() == Entry.Kind.BARRIER
-          && other.get(1).getKind() == Entry.Kind.BARRIER) {
-        continue; // An election says too little of its era. See
-        // journal/bugs/lost-branch-fills-a-gap.md.
-      }
-      assertThat(other.stream().takeWhile(entry -> !lineage.contradicts(entry)))
-          .as("seed %d", seed)
-          .noneMatch(entry -> entry.getKind() == Entry.Kind.DATA);
-    }
-  }
-
-  private List<Entry> branch(Random random, boolean restarts) {
-    List<Entry.Kind> kinds = List.of(Entry.Kind.BARRIER, Entry.Kind.MEMBERSHIP, Entry.Kind.DATA);
-    List<Entry> entries = new ArrayList<>();
-    var last = fork.getPosition();
-    for (int i = 0; i < 30; i++) {
-      Entry.Kind kind = kinds.get(restarts && i < 2 ? i : random.nextInt(kinds.size()));
-      long term = last.getTerm() + (kind == Entry.Kind.BARRIER ? 1 : 0);
-      Member member =
-          Member.newBuilder().setStartId(ByteString.copyFromUtf8("s" + random.nextLong())).build();
-      Membership named =
-          Membership.newBuilder().setIndex(last.getIndex() + 1).addMembers(member).build();
-      entries.add(HashChain.next(last, term, kind, named.toByteString()));
-      last = HashChain.positionOf(entries.getLast());
-    }
-    return entries;
-  }
-
   /** Elections and reboots of single voters, until all earlier eras are forgotten. */
   private static StateMetadata age(StateMetadata state) {
     StateMetadata after = state;

@@ -7,10 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -23,9 +23,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.consensus.history.Lineage;
+import quarry.meta.consensus.history.Stretch;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.files.Presence;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
@@ -34,12 +37,18 @@ import quarry.meta.storage.DiskWorker;
  * The segments that the log has dropped, kept for readers of the change stream. The <em>joined</em>
  * ones lead up to the log's base without a gap. The others are <em>detached</em>: the log started
  * afresh, or a segment in between was lost. After damage the log may start afresh before them, so
- * they can overlap it. Replicas never read any of them, a start does not check them, and the heap
- * holds nothing for their entries. Nothing depends on them either: a faulty one is dropped, and the
- * node goes on. Thread-safe, and no lock is held while waiting for the disk.
+ * they can overlap it. They may never have committed, or be of a branch that the voters have lost,
+ * so they are read only as far as {@link DetachedProof} allows. Replicas never read any of them, a
+ * start does not check them, and the heap holds nothing for their entries. Nothing depends on them
+ * either: a faulty one is dropped, and the node goes on. Thread-safe, and no lock is held while
+ * waiting for the disk.
  */
 public final class ColdLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ColdLog.class);
+
+  private interface FileRead<T extends @Nullable Object> {
+    T from(Path file) throws IOException;
+  }
 
   private final Disk disk;
   private final Path logFolder;
@@ -50,6 +59,7 @@ public final class ColdLog implements AutoCloseable {
   private final DiskWorker reader;
 
   private final FailedReads failedReads = new FailedReads();
+  private final DetachedProof proof = new DetachedProof(new Evidence());
 
   // Guarded by this.
   private final NavigableSet<ColdSegment> joined = new TreeSet<>(ColdSegment.BY_END);
@@ -57,9 +67,6 @@ public final class ColdLog implements AutoCloseable {
 
   /** Still only in the log's folder. Any other's number there may be that of a later log's file. */
   private final Set<ColdSegment> unlinked = new HashSet<>();
-
-  /** How far each segment has proved to be committed, if that is past what its name says. */
-  private final Map<ColdSegment, Long> confirmed = new HashMap<>();
 
   private long bytes;
   private boolean hasRoom;
@@ -87,7 +94,7 @@ public final class ColdLog implements AutoCloseable {
     delete(forgetOtherLog(logBase));
     long next = logBase.getIndex();
     for (ColdSegment segment : List.copyOf(detached.reversed())) {
-      if (segment.lastIndex() == next && segment.isAllKnown()) {
+      if (segment.lastIndex() == next && segment.wasTrimmed()) {
         detached.remove(segment);
         joined.add(segment);
         next = segment.baseIndex();
@@ -113,18 +120,6 @@ public final class ColdLog implements AutoCloseable {
     return holding(detached, index) != null;
   }
 
-  synchronized void confirm(LongUnaryOperator eraAt) {
-    for (ColdSegment segment : detached) {
-      if (committedIn(segment) < segment.lastIndex()) {
-        confirmed.merge(segment, segment.provenBy(eraAt), Math::max);
-      }
-    }
-  }
-
-  private synchronized long committedIn(ColdSegment segment) {
-    return confirmed.getOrDefault(segment, segment.knownIndex());
-  }
-
   /**
    * Takes the segments that the log has just dropped. They can be read at once.
    *
@@ -135,10 +130,7 @@ public final class ColdLog implements AutoCloseable {
       return () -> {};
     }
     List<ColdSegment> taken =
-        dropped.stream()
-            .filter(segment -> segment.count() > 0)
-            .map(segment -> ColdSegment.of(segment, segment.last(), Long.MAX_VALUE))
-            .toList();
+        dropped.stream().filter(segment -> segment.count() > 0).map(ColdSegment::trimmed).toList();
     taken.forEach(segment -> hold(joined, segment));
     unlinked.addAll(taken);
     List<ColdSegment> covered = forgetCovered();
@@ -150,22 +142,26 @@ public final class ColdLog implements AutoCloseable {
   }
 
   /**
-   * Takes what is committed of a log that starts afresh after a position.
+   * Takes the segments of a log that starts afresh after a position.
    *
    * @return must run once the entries are in their files, and before those leave the log's folder.
    *     They can be read from then on
    */
-  synchronized Runnable detach(List<ColdSegment> committed, Position newBase) {
+  synchronized Runnable detach(List<ColdSegment> kept, Position newBase) {
+    // What was applied beyond the new base is of another log, and would be the last to be trimmed.
+    List<ColdSegment> ofOtherLog = new ArrayList<>(joined);
+    ofOtherLog.removeIf(segment -> segment.baseIndex() < newBase.getIndex());
     detached.addAll(joined);
     joined.clear();
     returnedAt = Instant.now();
-    List<ColdSegment> ofOtherLog = forgetOtherLog(newBase);
-    return () -> linkDetached(committed, ofOtherLog);
+    ofOtherLog.forEach(this::forget);
+    ofOtherLog.addAll(forgetOtherLog(newBase));
+    return () -> linkDetached(kept, ofOtherLog);
   }
 
   /** Forgets everything. The result deletes the files. */
   synchronized DiskWorker.Job clear() {
-    List<ColdSegment> all = Stream.concat(detached.stream(), joined.stream()).toList();
+    List<ColdSegment> all = List.copyOf(all());
     all.forEach(this::forget);
     return () -> delete(all);
   }
@@ -209,53 +205,119 @@ public final class ColdLog implements AutoCloseable {
     }
   }
 
-  /** Calls back on another thread, with no entries if the first is not held. */
+  /** Calls back on another thread, with no entries if the first is not joined. */
   void read(long from, int maxBytes, Consumer<List<Entry>> done) {
-    reader.submit(() -> done.accept(read(from, maxBytes)));
+    reader.submit(
+        () -> {
+          ColdSegment segment = holding(joined, from);
+          done.accept(
+              segment == null ? List.of() : readPage(segment, from, segment.lastIndex(), maxBytes));
+        });
   }
 
-  private List<Entry> read(long from, int maxBytes) throws IOException {
-    ColdSegment segment = holding(from);
-    if (segment == null) {
-      return List.of();
-    }
-    try {
-      List<Entry> entries = readOrMend(segment, from, maxBytes);
-      failedReads.forget(from);
-      long committed = committedIn(segment);
-      return entries.stream().filter(entry -> entry.getIndex() <= committed).toList();
-    } catch (DamagedDataException | EOFException | NoSuchFileException e) {
-      giveUp(segment, e);
-      return List.of();
-    } catch (IOException e) {
-      // A refusal to open it, as with too many open files, says nothing against the file.
-      if (!(e instanceof FileSystemException) && failedReads.isLasting(from, System.nanoTime())) {
-        giveUp(segment, e);
+  /** As {@link FileLog#fetchDetached}, but calls back on another thread. */
+  void readDetached(
+      LogPosition cursor,
+      int maxBytes,
+      LongUnaryOperator eraAt,
+      Consumer<List<Entry>> done,
+      Runnable unproved) {
+    long from = cursor.index() + 1;
+    reader.submit(
+        () -> {
+          Set<ColdSegment> held = all();
+          Runnable otherwise = unproved;
+          // Segments of several branches may have the index.
+          for (ColdSegment segment : held.stream().filter(each -> each.holds(from)).toList()) {
+            long proven = 0;
+            try {
+              proven = proof.provenThrough(segment, cursor, held, eraAt);
+            } catch (IOException _) {
+              otherwise = () -> done.accept(List.of());
+            }
+            if (proven >= from) {
+              done.accept(readPage(segment, from, proven, maxBytes));
+              return;
+            }
+          }
+          otherwise.run();
+        });
+  }
+
+  private final class Evidence implements DetachedProof.Files {
+    @Override
+    public boolean follows(ColdSegment segment, LogPosition cursor) throws IOException {
+      List<Entry> next = readPage(segment, cursor.index() + 1, cursor.index() + 1, 1);
+      if (next.isEmpty()) {
+        throw new IOException("cannot read " + segment.in(folder));
       }
+      return Lineage.judgeByNext(cursor, next.getFirst()) == Lineage.Verdict.SAME_LOG;
+    }
+
+    @Override
+    public @Nullable Stretch outline(ColdSegment segment) throws IOException {
+      try {
+        Stretch outline =
+            inFile(
+                segment,
+                path ->
+                    SegmentMender.outlineOf(
+                        new SegmentFile(path, segment.sequence()), segment.lastIndex()));
+        failedReads.forget(segment.baseIndex() + 1);
+        return outline;
+      } catch (IOException e) {
+        onFailedRead(segment, segment.baseIndex() + 1, e);
+        throw e;
+      }
+    }
+  }
+
+  private List<Entry> readPage(ColdSegment segment, long from, long to, int maxBytes)
+      throws IOException {
+    try {
+      List<Entry> entries = readOrMend(segment, path -> segment.read(path, from, to, maxBytes));
+      failedReads.forget(from);
+      return entries;
+    } catch (IOException e) {
+      onFailedRead(segment, from, e);
       return List.of();
     }
   }
 
-  private List<Entry> readOrMend(ColdSegment segment, long from, int maxBytes) throws IOException {
+  private void onFailedRead(ColdSegment segment, long from, IOException e) throws IOException {
+    boolean isLost =
+        switch (e) {
+          case DamagedDataException _, EOFException _, NoSuchFileException _ -> true;
+          // A refusal to open it, as with too many open files, says nothing against the file.
+          case FileSystemException _ -> false;
+          default -> failedReads.isLasting(from, System.nanoTime());
+        };
+    if (isLost) {
+      giveUp(segment, e);
+    }
+  }
+
+  private List<Entry> readOrMend(ColdSegment segment, FileRead<List<Entry>> read)
+      throws IOException {
     try {
-      return read(segment, from, maxBytes);
+      return inFile(segment, read);
     } catch (DamagedDataException | EOFException damage) {
       SegmentFile file = new SegmentFile(segment.in(folder), segment.sequence());
       if (!SegmentMender.mendInPlace(disk, file)) {
         throw damage;
       }
       LOG.warn("Mended a flipped bit in {}. Check this machine's disk and memory", file.path());
-      return read(segment, from, maxBytes);
+      return inFile(segment, read);
     }
   }
 
-  private List<Entry> read(ColdSegment segment, long from, int maxBytes) throws IOException {
+  private <T extends @Nullable Object> T inFile(ColdSegment segment, FileRead<T> read)
+      throws IOException {
     try {
-      return segment.read(
-          isUnlinked(segment) ? inLog(segment) : segment.in(folder), from, maxBytes);
+      return read.from(isUnlinked(segment) ? inLog(segment) : segment.in(folder));
     } catch (NoSuchFileException movedMeanwhile) {
       // It is linked here before it is deleted there.
-      return segment.read(segment.in(folder), from, maxBytes);
+      return read.from(segment.in(folder));
     }
   }
 
@@ -278,15 +340,15 @@ public final class ColdLog implements AutoCloseable {
   }
 
   /** The syncs come last, since the log's writer waits for each, and one may fail. */
-  private void linkDetached(List<ColdSegment> committed, List<ColdSegment> ofOtherLog) {
+  private void linkDetached(List<ColdSegment> kept, List<ColdSegment> ofOtherLog) {
     try {
       delete(ofOtherLog);
-      if (committed.isEmpty()) {
+      if (kept.isEmpty()) {
         return;
       }
       disk.requireInPlace();
       Files.createDirectories(folder);
-      for (ColdSegment segment : committed) {
+      for (ColdSegment segment : kept) {
         if (!isDetached(segment)) {
           Files.createLink(segment.in(folder), inLog(segment));
           hold(detached, segment);
@@ -315,15 +377,16 @@ public final class ColdLog implements AutoCloseable {
     return SegmentFile.in(logFolder, segment.sequence()).path();
   }
 
-  private synchronized @Nullable ColdSegment holding(long index) {
-    ColdSegment segment = holding(joined, index);
-    return segment != null ? segment : holding(detached, index);
+  private synchronized Set<ColdSegment> all() {
+    Set<ColdSegment> all = new LinkedHashSet<>(detached);
+    all.addAll(joined);
+    return all;
   }
 
   private synchronized @Nullable ColdSegment holding(
       NavigableSet<ColdSegment> segments, long index) {
     for (ColdSegment segment : segments.tailSet(ColdSegment.firstEndingAt(index))) {
-      if (segment.baseIndex() < index && index <= committedIn(segment)) {
+      if (segment.holds(index)) {
         return segment;
       }
     }
@@ -359,15 +422,16 @@ public final class ColdLog implements AutoCloseable {
   private synchronized List<ColdSegment> forgetOtherLog(Position base) {
     boolean isOther =
         detached.stream()
-            .filter(ColdSegment::isAllKnown)
+            .filter(ColdSegment::wasTrimmed)
             .anyMatch(
                 each -> each.lastIndex() == base.getIndex() && each.lastHash() != base.getHash());
     return forgetDetached(each -> isOther && each.lastIndex() <= base.getIndex());
   }
 
   /**
-   * Forgets the detached segments whose entries are all joined too. One that ends where a joined
-   * one does goes as well, since a start could not tell which of the two leads up to the log.
+   * Forgets the detached segments whose entries are all joined too. A trimmed one that ends where a
+   * joined one does goes as well, since a start could not tell which of the two leads up to the
+   * log.
    */
   private synchronized List<ColdSegment> forgetCovered() {
     return forgetDetached(
@@ -375,7 +439,7 @@ public final class ColdLog implements AutoCloseable {
           ColdSegment atEnd = holding(joined, each.lastIndex());
           return atEnd != null
               && (each.baseIndex() >= joined.first().baseIndex()
-                  || each.lastIndex() == atEnd.lastIndex());
+                  || (each.wasTrimmed() && each.lastIndex() == atEnd.lastIndex()));
         });
   }
 
@@ -383,7 +447,6 @@ public final class ColdLog implements AutoCloseable {
     List<ColdSegment> forgotten = detached.stream().filter(unwanted).toList();
     for (ColdSegment segment : forgotten) {
       detached.remove(segment);
-      confirmed.remove(segment);
       bytes -= segment.bytes();
     }
     return forgotten;
@@ -398,7 +461,6 @@ public final class ColdLog implements AutoCloseable {
     } else if (!detached.remove(segment)) {
       return false;
     }
-    confirmed.remove(segment);
     bytes -= segment.bytes();
     return true;
   }

@@ -9,28 +9,25 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
-import quarry.meta.protocol.LogPosition;
 
 /**
  * A segment of the {@link ColdLog}. Its file's name says all of this, so a start opens no file.
  *
- * @param lastIndex the file may go on with entries that were voided, or are of a later term
+ * @param lastIndex the file may go on with entries that were voided
  * @param bytes where its records end
- * @param knownIndex the last entry that was known to be committed, here or in an earlier segment.
- *     Those after it have its term
+ * @param wasTrimmed whether the log dropped it after applying it. Any other may have entries that
+ *     never committed, so it never counts as joined, and has a name that release 0.4.0 ignores
  */
 record ColdSegment(
-    long baseIndex, long lastIndex, long lastHash, long sequence, int bytes, long knownIndex) {
+    long baseIndex, long lastIndex, long lastHash, long sequence, int bytes, boolean wasTrimmed) {
   private static final Pattern NAME =
       Pattern.compile(
-          "0(\\d{18})-(\\d{1,18})-([0-9a-f]{16})-(\\d{1,18})-(\\d{1,9})(?:-(\\d{1,18}))?\\.log");
+          "0(\\d{18})-(\\d{1,18})-([0-9a-f]{16})-(\\d{1,18})-(\\d{1,9})(-detached)?\\.log");
 
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -40,21 +37,29 @@ record ColdSegment(
           .thenComparingLong(ColdSegment::lastHash)
           .thenComparingLong(ColdSegment::sequence)
           .thenComparingInt(ColdSegment::bytes)
-          .thenComparingLong(ColdSegment::knownIndex);
+          .thenComparing(ColdSegment::wasTrimmed);
 
   /** A search key, which {@link #BY_END} puts before every segment that ends at the index. */
   static ColdSegment firstEndingAt(long index) {
-    return new ColdSegment(-1, index, 0, 0, 0, index);
+    return new ColdSegment(-1, index, 0, 0, 0, false);
   }
 
-  static ColdSegment of(Segment dropped, Position last, long knownIndex) {
+  static ColdSegment trimmed(Segment dropped) {
+    return of(dropped, dropped.last(), true);
+  }
+
+  static ColdSegment detached(Segment dropped, Position last) {
+    return of(dropped, last, false);
+  }
+
+  private static ColdSegment of(Segment dropped, Position last, boolean wasTrimmed) {
     return new ColdSegment(
         dropped.base().getIndex(),
         last.getIndex(),
         last.getHash(),
         dropped.sequence(),
         dropped.end(),
-        Math.min(knownIndex, last.getIndex()));
+        wasTrimmed);
   }
 
   static @Nullable ColdSegment named(Path file) {
@@ -66,7 +71,7 @@ record ColdSegment(
             HexFormat.fromHexDigitsToLong(name.group(3)),
             Long.parseLong(name.group(4)),
             Integer.parseInt(name.group(5)),
-            Long.parseLong(Objects.requireNonNullElse(name.group(6), name.group(2))))
+            name.group(6) == null)
         : null;
   }
 
@@ -81,33 +86,23 @@ record ColdSegment(
             lastHash,
             sequence,
             bytes,
-            isAllKnown() ? "" : "-" + knownIndex));
+            wasTrimmed ? "" : "-detached"));
   }
 
-  boolean isAllKnown() {
-    return knownIndex == lastIndex;
+  boolean isEmpty() {
+    return baseIndex == lastIndex;
   }
 
-  /**
-   * How far a committed log's eras prove its entries. An era lies within one term, and two entries
-   * with the same index and term are the same.
-   */
-  long provenBy(LongUnaryOperator eraAt) {
-    long era = eraAt.applyAsLong(knownIndex);
-    long proven = knownIndex;
-    while (era != LogPosition.UNKNOWN
-        && proven < lastIndex
-        && eraAt.applyAsLong(proven + 1) == era) {
-      proven++;
-    }
-    return proven;
+  boolean holds(long index) {
+    return baseIndex < index && index <= lastIndex;
   }
 
   /**
-   * Reads the entry {@code from}, and as many more as fit. With no index of offsets it walks the
-   * records' lengths, which takes a small part of the time that decoding a page does.
+   * Reads the entry {@code from}, and as many more up to {@code to} as fit. With no index of
+   * offsets it walks the records' lengths, which takes a small part of the time that decoding a
+   * page does.
    */
-  List<Entry> read(Path path, long from, int maxBytes) throws IOException {
+  List<Entry> read(Path path, long from, long to, int maxBytes) throws IOException {
     SegmentFile file = new SegmentFile(path, sequence);
     int start = 0;
     int end = SegmentFormat.HEADER_BYTES;
@@ -115,7 +110,7 @@ record ColdSegment(
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES))) {
       in.skipNBytes(end);
       // The first record is the segment's start, and stands for its base.
-      for (long index = baseIndex; index <= lastIndex; index++) {
+      for (long index = baseIndex; index <= to; index++) {
         int length = in.readInt();
         if (length < 0 || length > bytes - end - SegmentFormat.FRAME_BYTES) {
           throw file.damagedAt(end);
@@ -132,7 +127,7 @@ record ColdSegment(
     }
     // The lengths were unchecked, but a record's checksum covers its offset.
     List<Entry> entries = file.read(start, end);
-    if (entries.getFirst().getIndex() != from || entries.getLast().getIndex() > lastIndex) {
+    if (entries.getFirst().getIndex() != from || entries.getLast().getIndex() > to) {
       throw file.damagedAt(start);
     }
     return entries;

@@ -1,5 +1,6 @@
 package quarry.meta.storage.log;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.raft.Recovery.LogPoint;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
@@ -131,8 +134,18 @@ public final class FileLog implements Log, AutoCloseable {
   }
 
   @Override
-  public void confirmDetached(LongUnaryOperator eraAt) {
-    cold.confirm(eraAt);
+  public void fetchDetached(
+      LogPosition cursor,
+      int maxBytes,
+      LongUnaryOperator eraAt,
+      Consumer<List<Entry>> done,
+      Runnable unproved) {
+    cold.readDetached(
+        cursor,
+        maxBytes,
+        eraAt,
+        entries -> core.execute(() -> done.accept(entries)),
+        () -> core.execute(unproved));
   }
 
   @Override
@@ -201,16 +214,18 @@ public final class FileLog implements Log, AutoCloseable {
   }
 
   @Override
-  public synchronized void resetKeeping(Position base, long committedIndex) {
-    long keptIndex = Math.max(index.base().getIndex(), Math.max(committedIndex, notedIndex));
-    // A log that is committed as far as the new base, and lacks it, is another log.
-    if (keptIndex >= base.getIndex()) {
-      reset(base);
-      return;
-    }
+  public synchronized void resetKeeping(Position base) {
     // The links come first, since a start deletes the segments before a reset.
-    writer.afterWrite(cold.detach(index.coldThrough(keptIndex), base));
+    writer.afterWrite(cold.detach(index.detachedThrough(base.getIndex()), base));
     startAfresh(base, () -> {});
+  }
+
+  @Override
+  public synchronized void noteMembership(long entryIndex, Membership membership) {
+    index.noteMembership(entryIndex, membership.toByteString());
+    if (!index.newestNamesMembership() && index.last().getIndex() > 0) {
+      writer.begin(begin(index, index.last(), false));
+    }
   }
 
   @Override
@@ -297,8 +312,12 @@ public final class FileLog implements Log, AutoCloseable {
   private static SegmentStart begin(LogIndex index, Position base, boolean reset) {
     Segment previous = index.newest();
     SegmentStart start = start(base, reset, previous.end());
+    ByteString membership = reset ? null : index.membershipAt(base.getIndex());
+    if (membership != null) {
+      start = start.toBuilder().setMembership(membership).build();
+    }
     int firstOffset = SegmentFormat.HEADER_BYTES + SegmentFormat.recordBytes(start);
-    index.begin(new Segment(previous.sequence() + 1, base, firstOffset), reset);
+    index.begin(new Segment(previous.sequence() + 1, base, firstOffset), start);
     return start;
   }
 

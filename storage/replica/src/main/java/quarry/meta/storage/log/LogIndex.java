@@ -1,9 +1,12 @@
 package quarry.meta.storage.log;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.storage.format.SegmentStart;
 
 /**
  * Which entry lies where, for the whole log. Recovery and the running log build it by the same
@@ -15,7 +18,11 @@ final class LogIndex {
 
   private final List<Segment> segments = new ArrayList<>();
   private final List<Entry> membershipEntries = new ArrayList<>();
+  private final MembershipsInForce inForce = new MembershipsInForce();
   private long resetSequence;
+
+  /** The newest segment whose start does not name a membership. */
+  private long namelessSequence;
 
   /** Whether the base was set by a reset, rather than by dropping segments. */
   boolean startsAtReset() {
@@ -47,28 +54,33 @@ final class LogIndex {
     return List.copyOf(membershipEntries);
   }
 
-  /**
-   * Describes the segments for the cold log, up to a committed entry and on to the end of its term.
-   */
-  List<ColdSegment> coldThrough(long committedIndex) {
-    long known = Math.min(committedIndex, last().getIndex());
-    long end = endOfTermAt(known);
-    return segments.stream()
-        .filter(segment -> segment.count() > 0 && segment.base().getIndex() < end)
-        .map(
-            segment ->
-                ColdSegment.of(
-                    segment, positionAt(Math.min(end, segment.last().getIndex())), known))
-        .toList();
+  @Nullable ByteString membershipAt(long index) {
+    return inForce.at(index);
   }
 
-  private long endOfTermAt(long index) {
-    long term = positionAt(index).getTerm();
-    long end = index;
-    while (holds(end + 1) && positionAt(end + 1).getTerm() == term) {
-      end++;
+  void noteMembership(long index, ByteString membership) {
+    inForce.set(index, membership);
+    membershipEntries.forEach(inForce::add);
+  }
+
+  boolean newestNamesMembership() {
+    return newest().sequence() > namelessSequence;
+  }
+
+  /** Describes the segments for the cold log, as far as they have entries up to an index. */
+  List<ColdSegment> detachedThrough(long end) {
+    List<Segment> kept = new ArrayList<>(segments);
+    kept.removeIf(segment -> segment.count() == 0 || segment.base().getIndex() >= end);
+    if (!kept.isEmpty()
+        && kept.getLast().sequence() <= namelessSequence
+        && newestNamesMembership()
+        && last().getIndex() <= end) {
+      // It has no entries, but tells the eras of those before it.
+      kept.add(newest());
     }
-    return end;
+    return kept.stream()
+        .map(each -> ColdSegment.detached(each, positionAt(Math.min(end, each.last().getIndex()))))
+        .toList();
   }
 
   /** Whether the entry at an index is held. */
@@ -88,13 +100,21 @@ final class LogIndex {
   }
 
   /** Adds a segment. It voids the entries after its base or, on a reset, every earlier segment. */
-  void begin(Segment segment, boolean reset) {
+  void begin(Segment segment, SegmentStart start) {
+    boolean reset = start.getReset();
     long baseIndex = segment.base().getIndex();
     if (reset) {
       resetSequence = segment.sequence();
     }
     if (reset || (!segments.isEmpty() && baseIndex < base().getIndex())) {
       segments.clear();
+      inForce.clear();
+    }
+    inForce.forgetAfter(baseIndex);
+    if (start.hasMembership()) {
+      inForce.set(baseIndex, start.getMembership());
+    } else {
+      namelessSequence = segment.sequence();
     }
     for (Segment earlier : segments.reversed()) {
       if (earlier.last().getIndex() <= baseIndex) {
@@ -110,6 +130,7 @@ final class LogIndex {
     newest().add(entry, recordBytes);
     if (entry.getKind() == Entry.Kind.MEMBERSHIP) {
       membershipEntries.add(entry);
+      inForce.add(entry);
     }
   }
 
@@ -124,6 +145,7 @@ final class LogIndex {
       kept -= dropped.getLast().retainedBytes();
     }
     membershipEntries.removeIf(entry -> !holds(entry.getIndex()));
+    inForce.forgetBefore(base().getIndex());
     return dropped;
   }
 

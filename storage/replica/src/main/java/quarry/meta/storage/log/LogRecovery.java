@@ -68,12 +68,14 @@ final class LogRecovery {
     List<LogIndex> stretches = new ArrayList<>();
     LogRecovery run = new LogRecovery();
     for (SegmentFile file : SegmentFile.list(folder)) {
-      try {
-        Map<Integer, Byte> corrections = SegmentMender.correctionsOf(file);
-        ByteBuffer bytes = read(file);
-        corrections.forEach((offset, right) -> bytes.put(offset, right));
-        run.scan(file, bytes);
-      } catch (IOException _) {
+      boolean isSound = run.scanMended(file);
+      if (!isSound && run.begun && run.index.newest().sequence() != file.sequence()) {
+        // It does not follow, which may be the fault of the file before.
+        stretches.add(run.index);
+        run = new LogRecovery();
+        isSound = run.scanMended(file);
+      }
+      if (!isSound) {
         stretches.add(run.index);
         run = new LogRecovery();
       }
@@ -81,6 +83,19 @@ final class LogRecovery {
     stretches.add(run.index);
     stretches.removeIf(LogIndex::isEmpty);
     return stretches;
+  }
+
+  /** Returns whether the file is sound to its end, and follows the one before. */
+  private boolean scanMended(SegmentFile file) {
+    try {
+      Map<Integer, Byte> corrections = SegmentMender.correctionsOf(file);
+      ByteBuffer bytes = read(file);
+      corrections.forEach((offset, right) -> bytes.put(offset, right));
+      scan(file, bytes);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   LogIndex index() {
@@ -113,7 +128,7 @@ final class LogRecovery {
     if (begun && !follows(file, start, base)) {
       throw new DamagedDataException("the log is damaged or missing just before " + file.path());
     }
-    index.begin(new Segment(file.sequence(), base, scan.end()), start.getReset());
+    index.begin(new Segment(file.sequence(), base, scan.end()), start);
     scan.entries(base.getIndex() + 1, index::add);
     if (scan.isTorn()) {
       LOG.warn(

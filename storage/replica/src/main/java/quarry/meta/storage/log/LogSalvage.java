@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.files.Presence;
@@ -20,32 +19,20 @@ public final class LogSalvage {
 
   private LogSalvage() {}
 
-  /** All of a listener's log is committed. */
+  /** Whether an entry was committed is decided when a reader asks for it. */
   public static void keepAll(Disk disk, Path folder) {
-    keep(disk, folder, stretch -> stretch.last().getIndex());
-  }
-
-  /** Keeps the stretch that holds this committed entry. Any other may have been voided. */
-  public static void keepLeadingTo(Disk disk, Path folder, long index, long hash) {
-    keep(
-        disk,
-        folder,
-        stretch -> stretch.holds(index) && stretch.positionAt(index).getHash() == hash ? index : 0);
-  }
-
-  private static void keep(Disk disk, Path folder, ToLongFunction<LogIndex> committedIn) {
     try {
       if (!Presence.isDirectory(folder)) {
         return;
       }
       for (LogIndex stretch : LogRecovery.soundStretches(folder)) {
-        long committed = committedIn.applyAsLong(stretch);
-        if (stretch.holds(committed)) {
-          link(disk, folder, stretch.coldThrough(committed));
+        List<ColdSegment> segments = stretch.detachedThrough(Long.MAX_VALUE);
+        if (!segments.isEmpty()) {
+          link(disk, folder, segments);
           LOG.info(
               "Keeping entries {} to {} for the change stream",
               stretch.base().getIndex() + 1,
-              committed);
+              stretch.last().getIndex());
         }
       }
     } catch (IOException e) {

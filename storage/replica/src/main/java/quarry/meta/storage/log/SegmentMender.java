@@ -13,8 +13,11 @@ import java.nio.file.Files;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.HashChain;
+import quarry.meta.consensus.history.Stretch;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
@@ -29,26 +32,41 @@ import quarry.meta.storage.log.SegmentFormat.Frame;
 final class SegmentMender {
   private final SegmentFile file;
   private final InputStream in;
+  private final long lastIndex;
   private final TreeMap<Integer, Byte> corrections = new TreeMap<>();
 
   /** The end of what is sound once it is corrected. */
   private int end;
 
-  private SegmentMender(SegmentFile file, InputStream in) {
+  /** Of the sound entries up to {@link #lastIndex}. */
+  private @Nullable Stretch outline;
+
+  private SegmentMender(SegmentFile file, InputStream in, long lastIndex) {
     this.file = file;
     this.in = in;
+    this.lastIndex = lastIndex;
   }
 
   /** The right bytes by their offsets, up to the first damage of another kind. */
   static Map<Integer, Byte> correctionsOf(SegmentFile file) throws IOException {
+    SegmentMender mender = walked(file, 0);
+    return mender.corrections.headMap(mender.end);
+  }
+
+  /** Outlines the entries up to an index, or to damage that cannot be mended. Changes nothing. */
+  static @Nullable Stretch outlineOf(SegmentFile file, long lastIndex) throws IOException {
+    return walked(file, lastIndex).outline;
+  }
+
+  private static SegmentMender walked(SegmentFile file, long lastIndex) throws IOException {
     try (var in = new BufferedInputStream(Files.newInputStream(file.path()))) {
-      SegmentMender mender = new SegmentMender(file, in);
+      SegmentMender mender = new SegmentMender(file, in, lastIndex);
       try {
         mender.walk();
       } catch (DamagedDataException _) {
         // The records end here, or the caller will find the damage.
       }
-      return mender.corrections.headMap(mender.end);
+      return mender;
     }
   }
 
@@ -72,11 +90,19 @@ final class SegmentMender {
     SegmentStart start = first.parse(SegmentStart.parser(), file.path());
     Position last = Segment.position(start.getIndex(), start.getTerm(), start.getHash());
     end += first.bytes();
+    Stretch sound =
+        Stretch.after(
+            last, start.hasMembership() ? Membership.parseFrom(start.getMembership()) : null);
+    outline = sound;
     while (true) {
       Frame record = takeRecord(format);
       Entry entry = record.parse(Entry.parser(), file.path());
       if (corrections.ceilingKey(end + FRAME_BYTES) != null && !HashChain.follows(last, entry)) {
         return;
+      }
+      if (entry.getIndex() == sound.last().getIndex() + 1 && entry.getIndex() <= lastIndex) {
+        sound = sound.with(entry);
+        outline = sound;
       }
       last = HashChain.positionOf(entry);
       end += record.bytes();

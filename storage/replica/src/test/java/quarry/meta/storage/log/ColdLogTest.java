@@ -14,12 +14,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.protocol.LogPosition;
@@ -31,16 +31,20 @@ import quarry.meta.storage.FailingDisk;
 class ColdLogTest {
   @TempDir Path temp;
   private final List<Entry> entries = new ArrayList<>();
+
+  /** The cluster's log has this many of {@link #entries}, and then another term. */
+  private int committed = Integer.MAX_VALUE;
+
   private final List<Throwable> failures = new ArrayList<>();
 
   @Test
   void droppedEntriesAreReadAtOnceAndAfterARestartButVoidedOnesNever() throws IOException {
     try (FileLog log = create()) {
-      entries.addAll(Logs.fill(log, 50).subList(0, 20));
+      entries.addAll(Logs.chain(log, 50).subList(0, 20));
       log.truncateAfter(20);
       log.append(Logs.after(log.last(), 5000, new Random(2)));
       entries.addAll(Logs.fetch(log, 21, 21, 1));
-      entries.addAll(Logs.fill(log, 100));
+      entries.addAll(Logs.chain(log, 100));
       log.compact(121, 0);
       assertThat(log.base().getIndex()).isGreaterThan(80);
       assertHoldsAfter(log, 0);
@@ -64,7 +68,7 @@ class ColdLogTest {
       assertHoldsAfter(log, baseOf(files.get(2)));
 
       log.cold().trim(0, 0, Instant.MIN);
-      Logs.fill(log, 100);
+      Logs.chain(log, 100);
       log.compact(Long.MAX_VALUE, 0);
       assertThat(log.coldBaseIndex()).isEqualTo(log.base().getIndex());
     }
@@ -89,7 +93,7 @@ class ColdLogTest {
   void aFlippedBitInAnyByteCostsNothing() throws IOException {
     try (FileLog log = create()) {
       chain(log, 1, 5);
-      outrun(log, 5);
+      outrun(log);
       Path file = coldFiles().getFirst();
       byte[] sound = Files.readAllBytes(file);
       for (int at = 0; at < Objects.requireNonNull(ColdSegment.named(file)).bytes(); at++) {
@@ -122,32 +126,26 @@ class ColdLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {70, 71, 150, 200, 250})
-  void entriesPastTheKnownCommitAreGivenAsFarAsTheirTermWasCommitted(int eraEnd)
-      throws IOException {
+  @ValueSource(ints = {70, 71, 150, 200, 205})
+  void entriesAreGivenAsFarAsTheCommittedLogHasThem(int shared) throws IOException {
     try (FileLog log = create()) {
       chain(log, 1, 200);
       chain(log, 2, 10);
-      outrun(log, 70);
+      outrun(log);
     }
     try (FileLog log = open()) {
-      log.confirmDetached(_ -> LogPosition.UNKNOWN);
-      assertDetached(log, 70);
-      log.confirmDetached(index -> index <= eraEnd ? 5 : 6);
-      assertDetached(log, Math.min(eraEnd, 200));
+      assertThat(Logs.proven(log, 1, 1, _ -> LogPosition.UNKNOWN)).isEmpty();
+      committed = shared;
+      assertDetached(log, shared);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/kept-log-lacks-its-last-write.md",
-      withExceptions = AssertionError.class)
   void soAreThoseOfALaterTerm() throws IOException {
     try (FileLog log = create()) {
       chain(log, 1, 10);
       chain(log, 2, 10);
-      outrun(log, 10);
-      log.confirmDetached(index -> index <= 10 ? 5 : 6);
+      outrun(log);
       assertDetached(log, 20);
     }
   }
@@ -206,7 +204,7 @@ class ColdLogTest {
     Disk.deleteTree(folder());
     Path aside = Files.move(ColdLog.folderOf(folder()), temp.resolve("aside"));
     try (FileLog log = create()) {
-      Logs.fill(log, 100);
+      Logs.chain(log, 100);
       log.compact(100, 0);
       log.reset(Segment.position(last.lastIndex(), 1, last.lastHash() + 1));
       assertThat(log.coldBaseIndex()).isEqualTo(last.lastIndex());
@@ -227,8 +225,8 @@ class ColdLogTest {
 
     create().close();
     try (FileLog log = open()) {
-      outrun(log, 0);
-      Logs.fill(log, 100);
+      outrun(log);
+      Logs.chain(log, 100);
       log.compact(1100, 0);
       assertDetached(log, last);
     }
@@ -241,13 +239,13 @@ class ColdLogTest {
   @Test
   void soDoesAStretchThatWasDetachedAlready() throws IOException {
     try (FileLog log = create()) {
-      entries.addAll(Logs.fill(log, 100));
-      outrun(log, 100);
+      entries.addAll(Logs.chain(log, 100));
+      outrun(log);
     }
     Disk.deleteTree(folder());
 
     try (FileLog log = create()) {
-      outrun(log, 0);
+      outrun(log);
       log.cold().trim(0, 1 << 20, Instant.MIN);
       assertDetached(log, 100);
     }
@@ -276,14 +274,14 @@ class ColdLogTest {
       log.append(first);
       entries.clear();
       entries.add(first);
-      entries.addAll(Logs.fill(log, 99));
+      entries.addAll(Logs.chain(log, 99));
       log.compact(100, 0);
       assertHoldsAfter(log, 0);
     }
     try (FileLog log = open()) {
       assertHoldsAfter(log, 0);
       assertThat(log.holdsDetached(150)).isTrue();
-      entries.addAll(Logs.fill(log, 200));
+      entries.addAll(Logs.chain(log, 200));
       log.compact(300, 0);
       assertHoldsAfter(log, 0);
       assertThat(LongStream.rangeClosed(1, 300)).noneMatch(log::holdsDetached);
@@ -305,12 +303,13 @@ class ColdLogTest {
   @Test
   void aLogThatStartsAfreshKeepsItsCommittedEntriesApartFromTheNewOnes() throws IOException {
     try (FileLog log = create()) {
-      entries.addAll(Logs.fill(log, 200));
+      entries.addAll(Logs.chain(log, 200));
       log.compact(100, 0);
-      outrun(log, 190);
+      outrun(log);
+      committed = 190;
       assertThat(log.coldBaseIndex()).isEqualTo(1000);
       assertDetached(log, 190);
-      Logs.fill(log, 100);
+      Logs.chain(log, 100);
       log.compact(1100, 0);
     }
     try (FileLog log = open()) {
@@ -328,9 +327,9 @@ class ColdLogTest {
       FileLog.create(CrashDisk.withoutSyncs(), folder);
       FailingDisk disk = new FailingDisk(Integer.MAX_VALUE).only("log-writer");
       try (FileLog log = Logs.open(folder, Logs.TINY, disk, _ -> {})) {
-        Logs.fill(log, 100);
+        Logs.chain(log, 100);
         disk.failAfter(syncs);
-        log.resetKeeping(Segment.position(1000, 99, 7), 100);
+        log.resetKeeping(Segment.position(1000, 99, 7));
       }
       try (FileLog log = Logs.open(folder)) {
         assertThat(LongStream.rangeClosed(1, 100))
@@ -347,11 +346,10 @@ class ColdLogTest {
   @Test
   void aNoteOfACommitCountsOnlyIfTheLogHoldsThatVeryEntry() throws IOException {
     try (FileLog log = create()) {
-      entries.addAll(Logs.fill(log, 100));
+      entries.addAll(Logs.chain(log, 100));
       log.noteCommitted(70, entries.get(69).getHash());
       log.noteCommitted(90, entries.get(89).getHash() + 1);
-      outrun(log, 10);
-      assertDetached(log, 70);
+      assertThat(log.notedIndex()).isEqualTo(70);
     }
   }
 
@@ -359,13 +357,13 @@ class ColdLogTest {
   void detachedSegmentsUseTheRoomOfTheLogUntilThatNeedsIt() throws IOException {
     try (FileLog log = create()) {
       log.cold().trim(0, 0, Instant.MIN);
-      entries.addAll(Logs.fill(log, 100));
-      outrun(log, 100);
+      entries.addAll(Logs.chain(log, 100));
+      outrun(log);
       long whole = log.cold().bytes();
       log.cold().trim(0, whole, Instant.MIN);
       assertDetached(log, 100);
 
-      Logs.fill(log, 10);
+      Logs.chain(log, 10);
       log.cold().trim(0, whole, Instant.MIN);
       assertThat(log.holdsDetached(1)).isFalse();
       assertThat(log.holdsDetached(100)).isTrue();
@@ -375,34 +373,38 @@ class ColdLogTest {
   }
 
   @Test
-  void aLogThatIsCommittedBeyondItsNewBaseKeepsNothing() throws IOException {
+  void aLogThatIsCommittedBeyondItsNewBaseKeepsWhatTheTwoShare() throws IOException {
     fill();
     try (FileLog log = open()) {
-      log.resetKeeping(Segment.position(199, 1, 7), 200);
+      log.resetKeeping(Segment.position(99, 1, 7));
       Calls.finish(log::sync);
-      assertThat(log.cold().bytes()).isZero();
+      committed = 50;
+      assertDetached(log, 50);
+      assertThat(coldFiles()).allMatch(file -> baseOf(file) < 99);
     }
   }
 
-  private static void outrun(FileLog log, long committedIndex) {
-    log.resetKeeping(Segment.position(1000, 99, 7), committedIndex);
+  private static void outrun(FileLog log) {
+    log.resetKeeping(Segment.position(1000, 99, 7));
     Calls.finish(log::sync);
   }
 
-  /** The entries from the first up to this one are held, and the next is not. */
+  /** The entries from the first up to this one are given as detached, and the next is not. */
   private void assertDetached(FileLog log, long last) {
+    LongUnaryOperator eras =
+        Logs.erasAfter(entries.subList(0, Math.min(committed, entries.size())));
     for (int index = 1; index <= last; index++) {
       assertThat(log.holdsDetached(index)).as("entry %d is held", index).isTrue();
-      assertThat(read(log, index, 1)).containsExactly(entries.get(index - 1));
+      assertThat(Logs.proven(log, index, 1, eras)).containsExactly(entries.get(index - 1));
     }
-    assertThat(read(log, last, 4000)).hasSize(1);
-    assertThat(log.holdsDetached(last + 1)).isFalse();
+    assertThat(Logs.proven(log, last, 4000, eras)).hasSize(1);
+    assertThat(Logs.proven(log, last + 1, 1, eras)).isEmpty();
     assertThat(failures).isEmpty();
   }
 
   private List<Path> fill() throws IOException {
     try (FileLog log = create()) {
-      entries.addAll(Logs.fill(log, 200));
+      entries.addAll(Logs.chain(log, 200));
       log.compact(200, 0);
     }
     return coldFiles();

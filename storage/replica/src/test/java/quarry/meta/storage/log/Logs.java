@@ -7,9 +7,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
+import quarry.meta.consensus.history.EraRecorder;
+import quarry.meta.consensus.history.Lineage;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
 import quarry.meta.storage.Disk;
@@ -58,6 +64,39 @@ public final class Logs {
       Calls.finish(log::sync);
     }
     return entries;
+  }
+
+  /** Like {@link #fill}, but they are writes of one term, with true hashes. */
+  public static List<Entry> chain(Log log, int count) {
+    List<Entry> entries = new ArrayList<>();
+    ByteString payload = ByteString.copyFromUtf8("w".repeat(100));
+    for (int i = 0; i < count; i++) {
+      entries.add(
+          HashChain.next(log.last(), Math.max(1, log.last().getTerm()), Entry.Kind.DATA, payload));
+      log.append(entries.getLast());
+      Calls.finish(log::sync);
+    }
+    return entries;
+  }
+
+  /** The eras of a log that has these entries, and then goes on in another term. */
+  public static LongUnaryOperator erasAfter(List<Entry> shared) {
+    StateMetadata state = EraRecorder.stateAfter(StateMetadata.getDefaultInstance(), shared);
+    Entry barrier = HashChain.next(state.getPosition(), 1000, Entry.Kind.BARRIER, ByteString.EMPTY);
+    return Lineage.of(EraRecorder.stateAfter(state, List.of(barrier))).through(Long.MAX_VALUE)
+        ::eraAt;
+  }
+
+  /** The detached entries that a reader with no era gets. */
+  public static List<Entry> proven(Log log, long from, int maxBytes, LongUnaryOperator eraAt) {
+    return proven(log, LogPosition.ofHash(from - 1, LogPosition.UNKNOWN), maxBytes, eraAt);
+  }
+
+  static List<Entry> proven(Log log, LogPosition cursor, int maxBytes, LongUnaryOperator eraAt) {
+    return log.holdsDetached(cursor.index() + 1)
+        ? Calls.result(
+            done -> log.fetchDetached(cursor, maxBytes, eraAt, done, () -> done.accept(List.of())))
+        : List.of();
   }
 
   static List<Entry> readAll(Log log) {
