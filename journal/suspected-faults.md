@@ -106,7 +106,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kJ8 | Two archivers write one archive, if the server's conditional writes are not atomic | assumption | [The manual](../docs/operations/archive.md) requires atomic ones. Not run |
 | kJ9 | One flipped bit in the only long log leaves a lasting gap in a lagging archive | fixed | [Its entry](bugs/flipped-bit-leaves-a-gap.md) |
 | kJ11 | A bulk load outruns the archiver, and leaves a gap | not tried | [Only a lag was seen](rows-without-a-case.md#probably-fixed-and-not-shown-to-be). Nothing slows a load for the archiver |
-| kJ12, kT10 | A log that is kept for the change stream lacks its last write | narrowed | [It takes an election or a change of voters in the last half second](bugs/kept-log-lacks-its-last-write.md#what-remains) |
+| kJ12, kT10 | A log that is kept for the change stream lacks its last write | fixed | [Its entry](bugs/kept-log-lacks-its-last-write.md) |
 | kT11, kT12 | The archive gives up a base that a gap spans, or cannot take its first entries from a kept log | not tried | [Leads](leads.md#kept-logs-pins-and-the-archive) |
 | kT2, kT4 | A power cut during an operator's command, or between linking a kept log and resetting it, loses data | not tried | Cuts under `backup`, `restore` and the archiver lost nothing on 0.4.0. The rest was not run |
 | fleet | An empty page drops a JSON cursor's hash, so a kept log refuses it | fixed | [Its entry](bugs/kept-log-lacks-its-last-write.md) |

@@ -1,7 +1,7 @@
 # A kept log streams a lost branch as the cluster's changes
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** narrowed
 - **Found by:** independent model-run testing of the change stream
 - **Cases:** testing/cases/stream/kept-log-gives-a-lost-branch
 
@@ -22,7 +22,37 @@ With `--voter`, the lost branch's leader returns on its own disk instead. It gav
 
 Both branches can have the same term. `HashChain.committedBefore` then takes a voter's whole log for committed.
 
+## Fix
+
+The rule: a node serves a kept entry only if it is proved to be in the cluster's present log, and keeps every sound entry that it can prove.
+
+Four places used to decide what was committed, at the moment of keeping, when the node knows least. Now a reset or a salvage keeps all that is sound, and `Stretch` decides when a reader asks.
+
+It works out the entry's own era, from its term and the membership before it, and compares that with the cluster's era at the index. One process wrote all of an era but its barrier, so a match proves the entry and all before it.
+Each segment's first record now names the membership in force, so a segment can be proved alone, after its neighbours and the store are gone.
+
+Segments of 0.4.0, and those spooled before a checkpoint arrives, name none. They are proved through their neighbours in the hash chain, or by the era of a cursor that they follow.
+
+These were rejected:
+
+- Refusing an entry that contradicts the eras, which [billing's fix](lost-branch-fills-a-gap.md) did. It passes a branch whose fork has been trimmed, or lies before the cursor.
+- An era in the kept file's name. A salvage, or a node that has lost its store, does not know it.
+- Taking a barrier's era as proof. Two branches can elect a leader for one term, under one membership, at one index.
+
+## Tests
+
+`DetachedProofTest.throughForksElectionsResetsAndDamage` is a seeded model on real files, which checks both halves of the rule. `aLostBranchIsNotGivenThoughItsForkIsTrimmedAndBothHaveTheSameTerm` is this bug.
+The model's first form expected spooled entries to need no cursor's era, and two thirds of its seeds showed that they can.
+
+## Cost
+
+A segment is a few hundred bytes longer, and the log begins one more after an install or an upgrade. A detached file is read through once, for its first reader.
+After a rollback, 0.4.0 neither serves nor deletes the files that this release has detached.
+
 ## What remains
 
-No fix was tried. A detached segment could record the era of its last known entry, and be served only if the node's lineage has the same era at that index.
-[Billing](lost-branch-fills-a-gap.md) may still want a lost branch, and says so with `include_detached`.
+- A stretch that names no membership and holds none is served only from a cursor with an era, and only up to the next election. That is one that 0.4.0 kept, or the spool of a copy that never finished. Readers get `CursorCompacted`, even with `include_detached`. Nothing in such files tells them from a lost branch of the same term. `DetachedProofTest.andSoAreThoseAfterAnElection` is expected to fail.
+- For such a stretch the cursor's era is believed. A node of 0.4.0 that has already given a reader a lost branch has put the wrong era in its cursor.
+- Below format level 3, entries that are over 64 eras old cannot be proved.
+- Voters that were cloned with their memory share an era on both branches.
+- `LastCopyGuard` still does not see a salvaged log, so such a listener rejoins. Its lost branch stays in `damaged/log`.

@@ -1,7 +1,7 @@
 # A kept log lacked its last writes, or refused a cursor that had lost its hash
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** a model-written reading of 0.4.0
 
 ## How it showed
@@ -15,21 +15,12 @@ Separately, an empty page had no hash if the node's log no longer held the curso
 
 ## Fix
 
-A fresher note would not be enough, since a follower can die before it hears of a commit. So the voter also keeps the rest of that term, and the file's name says how far it was known to be committed.
-Once the node serves again, its state has the cluster's eras. An era lies within one term, so a kept entry is committed if its index is in the same era as the last known one. Only those entries are served.
+A fresher note would not be enough, since a follower can die before it hears of a commit. The first fix also kept the rest of the noted term, and served it as far as the noted entry's era went on. That left out what followed an election or a change of voters, and trusted a note from a lost branch.
+
+Now the voter keeps its whole log, and [each entry's own era proves it](kept-log-gives-a-lost-branch.md#fix). The cost is listed there.
 
 An empty page keeps the hash that the reader sent, and a quiet reader is not moved to an index whose hash is unknown.
 
 ## Tests
 
-`ColdLogTest.entriesPastTheKnownCommitAreGivenAsFarAsTheirTermWasCommitted` and `ChangeFeedTest.anEmptyPageKeepsTheCursorsHashThoughTheLogHasStartedAfresh`.
-
-## Cost
-
-Such a file has one more number in its name. Release 0.4.0 would ignore it.
-
-## What remains
-
-Entries that follow an election or a change of voters in that last half second are still left out. An era's fingerprint also covers its membership, so it does not tell its term. `ColdLogTest.soAreThoseOfALaterTerm` is expected to fail.
-
-As before, a stretch from a branch that the voters have lost is served to a cursor that it follows. The eras prove nothing about the last entries of such a stretch.
+`ColdLogTest.entriesAreGivenAsFarAsTheCommittedLogHasThem` and `soAreThoseOfALaterTerm`, and `ChangeFeedTest.anEmptyPageKeepsTheCursorsHashThoughTheLogHasStartedAfresh`.

@@ -1,7 +1,7 @@
 # A listener that replaces a damaged store deletes its sound log
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the change stream
 - **Cases:** testing/cases/stream/listener-drops-its-log-with-its-store
 
@@ -18,6 +18,10 @@ The checkpoint must be installed before the listener has fetched the new term's 
 
 By reading, the same happens with no damage if a power cut leaves a listener's store ahead of its log, with an election between the two.
 
-## What remains
+## Fix
 
-No fix was tried. A listener could give the end of its log there, as `CatchUp.restartLogAt` does.
+A reset no longer asks how far the log was committed. It keeps the log, and [the eras prove each entry](kept-log-gives-a-lost-branch.md#fix) when it is read. The segments name their own membership, so the proof needs no store.
+
+## Tests
+
+`DetachedProofTest.aLogThatOutlivesItsStoreIsGivenThoughTheLeadHasMoved`, and the seeded model there.

@@ -1,7 +1,7 @@
 # One zeroed sector costs the change stream other, sound segments
 
 - **Kind:** lost data
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the change stream
 - **Cases:** testing/cases/stream/zeroed-sector-costs-sound-segments
 
@@ -16,8 +16,10 @@ A listener seldom syncs, so the zeros pass for a tear, and the fault is noticed 
 
 `LogSalvage.keepLeadingTo` keeps only the stretch that holds a voter's note of commits, since another may have been voided.
 
-## What remains
+## Fix
 
-No fix was tried. The files stay in `damaged/log`, where no reader of changes gets them.
+A file that does not follow is scanned again, as the start of a new stretch. A voter keeps every stretch, as a listener does, and [the eras prove each entry](kept-log-gives-a-lost-branch.md#fix) when it is read.
 
-A file that does not follow could be scanned again as the start of a new stretch. A voter could keep its earlier stretches as unproven, and serve what the cluster's eras prove.
+## Tests
+
+`DetachedProofTest.aZeroedSectorCostsOnlyTheRestOfItsFile`, and the seeded model there.

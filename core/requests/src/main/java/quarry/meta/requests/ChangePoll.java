@@ -11,6 +11,7 @@ import quarry.meta.protocol.wire.Reply;
  * One request for changes, on its way through a {@link ChangeFeed}.
  *
  * @param request its cursor moves past entries that are known to hold nothing for the reader
+ * @param seen the index and era that the reader has named
  * @param loop the event loop of the reader's connection
  * @param endTurn gives back the places that it holds while its page is built
  */

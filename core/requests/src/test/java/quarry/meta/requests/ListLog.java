@@ -23,6 +23,9 @@ final class ListLog implements Log {
   /** Dropped entries up to this are in a detached stretch of it. */
   long detachedThrough;
 
+  /** The last that asked for detached entries. */
+  @Nullable LogPosition lastCursor;
+
   private final List<Entry> entries = new ArrayList<>();
   private long baseIndex;
 
@@ -85,6 +88,7 @@ final class ListLog implements Log {
       LongUnaryOperator eraAt,
       Consumer<List<Entry>> done,
       Runnable unproved) {
+    lastCursor = cursor;
     List<Entry> proven =
         range(cursor.index() + 1, detachedThrough).stream()
             .takeWhile(entry -> eraAt.applyAsLong(entry.getIndex()) == eraAt.applyAsLong(1))

@@ -60,7 +60,7 @@ final class LogIndex {
 
   void noteMembership(long index, ByteString membership) {
     inForce.set(index, membership);
-    membershipEntries.forEach(inForce::add);
+    membershipEntries.stream().filter(entry -> entry.getIndex() > index).forEach(inForce::add);
   }
 
   boolean newestNamesMembership() {

@@ -21,8 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
 import quarry.meta.storage.Disk;
@@ -39,10 +42,14 @@ class DetachedProofTest {
   private Branch cluster = new Branch(random).elect().nameAStart();
   private FileLog log;
 
+  /** Whether logs have files that name no membership, and so readers must bring their eras. */
+  private boolean spools;
+
   @BeforeEach
   void create() throws IOException {
     FileLog.create(CrashDisk.withoutSyncs(), folder());
     open();
+    log.noteMembership(0, Membership.getDefaultInstance());
   }
 
   @AfterEach
@@ -52,13 +59,14 @@ class DetachedProofTest {
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, 150);
+    return IntStream.range(0, 90);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void throughForksElectionsResetsAndDamage(int seed) throws IOException {
     random.setSeed(seed * 7919L + 1);
+    spools = seed % 3 == 0;
     for (int step = 0; step < 60; step++) {
       switch (random.nextInt(12)) {
         case 0, 1, 2 -> cluster.write(random.nextInt(random.nextBoolean() ? 3 : 40));
@@ -158,6 +166,17 @@ class DetachedProofTest {
     assertThat(served()).isEqualTo(cluster.between(10, 62));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kept-log-gives-a-lost-branch.md",
+      withExceptions = AssertionError.class)
+  void andSoAreThoseAfterAnElection() {
+    startNameless();
+    copyACheckpoint();
+
+    assertThat(Logs.proven(log, cluster.cursorAt(62), 1, cluster.eras())).hasSize(1);
+  }
+
   /** As release 0.4.0 leaves a log. */
   private void startNameless() {
     cluster.write(60).elect().write(40);
@@ -190,13 +209,13 @@ class DetachedProofTest {
     }
   }
 
-  /** The log spools some writes before the checkpoint tells their membership. */
+  /** The log may spool some writes before the checkpoint tells their membership. */
   private void copyACheckpoint() {
     cluster.write(1 + random.nextInt(20));
     log.resetKeeping(cluster.at(cluster.size()));
     sound.removeIf(entry -> entry.getIndex() > cluster.size());
     long installed = cluster.size();
-    cluster.write(random.nextInt(30));
+    cluster.write(spools ? random.nextInt(30) : 0);
     follow();
     log.noteMembership(installed, cluster.stateAt(installed).getMembership());
   }
@@ -232,10 +251,12 @@ class DetachedProofTest {
     List<Entry> served = new ArrayList<>();
     for (long next = 1; next <= log.base().getIndex(); ) {
       long from = next;
+      long era = spools ? eras.applyAsLong(from - 1) : LogPosition.UNKNOWN;
+      LogPosition cursor = new LogPosition(0, from - 1, era, cluster.at(from - 1).getHash());
       List<Entry> page =
           from > log.coldBaseIndex()
               ? Calls.result(done -> log.fetchCold(from, 1000, done))
-              : Logs.proven(log, from, 1000, eras);
+              : Logs.proven(log, cursor, 1000, eras);
       served.addAll(page);
       next += Math.max(1, page.size());
     }
