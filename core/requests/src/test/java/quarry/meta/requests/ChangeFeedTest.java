@@ -25,6 +25,7 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangePage;
@@ -179,6 +180,23 @@ class ChangeFeedTest extends ReadFixture {
     assertThat(ChangePage.parseFrom(take(OK).getBody()).getLastIndex()).isEqualTo(6);
     poll(after(6).setAfterHash(log.positionAt(6).getHash()));
     take(CURSOR_COMPACTED);
+  }
+
+  @Test
+  void onlyAnEraAtTheCursorsOwnIndexHelpsToProveThem() {
+    log.compact(4, 0);
+    log.detachedThrough = 3;
+    for (int seenIndex = 1; seenIndex <= 3; seenIndex++) {
+      read(
+          Request.newBuilder()
+              .setMaxStalenessMs(60_000)
+              .setSeenIndex(seenIndex)
+              .setSeenEra(11)
+              .setReadChanges(after(2).setAfterHash(log.positionAt(2).getHash())));
+      take(OK);
+      assertThat(log.lastCursor)
+          .isEqualTo(new LogPosition(0, 2, seenIndex == 2 ? 11 : 0, log.positionAt(2).getHash()));
+    }
   }
 
   @Test
