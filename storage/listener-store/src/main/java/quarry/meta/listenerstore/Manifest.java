@@ -65,11 +65,34 @@ record Manifest(List<List<RunSummary>> levels, boolean complete, int version) {
   }
 
   static Manifest read(Folder folder, String name) throws IOException {
-    byte[] bytes = folder.read(name);
+    return decode(folder.read(name), folder, name);
+  }
+
+  /** Also reads past one flipped bit, for a store that may be the last copy. Changes no file. */
+  static Manifest readMended(Folder folder) throws IOException {
+    byte[] bytes = folder.read(NAME).clone();
+    boolean isSound = isSound(bytes);
+    for (int bit = 0; !isSound && bit / Byte.SIZE < bytes.length; bit++) {
+      byte found = bytes[bit / Byte.SIZE];
+      bytes[bit / Byte.SIZE] = (byte) (found ^ (1 << (bit % Byte.SIZE)));
+      isSound = isSound(bytes);
+      if (!isSound) {
+        bytes[bit / Byte.SIZE] = found;
+      }
+    }
+    return decode(bytes, folder, NAME);
+  }
+
+  private static boolean isSound(byte[] bytes) {
     int length = bytes.length - Long.BYTES;
-    if (length < MAGIC.length
-        || !Keys.startsWith(bytes, length, MAGIC, MAGIC.length)
-        || ByteBuffer.wrap(bytes).getLong(length) != checksum(bytes, length)) {
+    return length >= MAGIC.length
+        && Keys.startsWith(bytes, length, MAGIC, MAGIC.length)
+        && ByteBuffer.wrap(bytes).getLong(length) == checksum(bytes, length);
+  }
+
+  private static Manifest decode(byte[] bytes, Folder folder, String name) {
+    int length = bytes.length - Long.BYTES;
+    if (!isSound(bytes)) {
       throw StoreFailures.damaged(name + " in " + folder + " fails its checksum");
     }
     try {

@@ -85,7 +85,8 @@ public final class RunStore implements OrderedStore {
     ThreadLocal<RunPages> waiting =
         ThreadLocal.withInitial(() -> new WaitingPages(pool, new SparePages()));
     try {
-      Manifest manifest = Manifest.read(folder, Manifest.NAME);
+      Manifest manifest =
+          readOnly ? Manifest.readMended(folder) : Manifest.read(folder, Manifest.NAME);
       if (!readOnly && manifest.runs().anyMatch(RunSummary::isOld)) {
         manifest.deleteOthers(folder);
         manifest = OldFormat.convert(folder, manifest, limits, random);

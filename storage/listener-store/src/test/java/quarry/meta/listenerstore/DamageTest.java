@@ -2,6 +2,7 @@ package quarry.meta.listenerstore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.IOException;
@@ -58,6 +59,25 @@ class DamageTest {
       }
     }
     assertThat(reported).isEqualTo(flips);
+  }
+
+  @Test
+  void aRescueReadsPastAnyOneFlippedBitOfTheManifestButNotTwo() throws IOException {
+    int bits = Byte.SIZE * INTACT.read(Manifest.NAME).length;
+    for (int bit = 0; bit < bits; bit += 7) {
+      MemoryFolder folder = INTACT.copy();
+      folder.flipBit(Manifest.NAME, bit);
+      byte[] damaged = folder.read(Manifest.NAME).clone();
+      try (RunStore store = RunStore.openReadOnly(folder);
+          StoreView view = store.view()) {
+        assertThat(Changes.text(view)).isEqualTo(Changes.text(CHANGES.rows));
+      }
+      assertThat(folder.read(Manifest.NAME)).isEqualTo(damaged);
+
+      folder.flipBit(Manifest.NAME, (bit + random.nextInt(1, bits)) % bits);
+      assertThatThrownBy(() -> RunStore.openReadOnly(folder))
+          .hasMessageContaining("fails its checksum");
+    }
   }
 
   @Test
