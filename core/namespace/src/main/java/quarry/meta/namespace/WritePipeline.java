@@ -77,6 +77,11 @@ public final class WritePipeline {
     return epoch == null ? 0 : epoch.tick();
   }
 
+  /** Whether any write waits for its rows or its turn. */
+  public boolean hasUndecided() {
+    return epoch != null && epoch.hasUndecided();
+  }
+
   /** As {@link #poll}, but leaves an entry open until it is full. A poll must follow soon. */
   public void decideReady() {
     if (epoch != null) {

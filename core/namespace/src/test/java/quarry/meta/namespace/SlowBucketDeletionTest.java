@@ -47,6 +47,37 @@ class SlowBucketDeletionTest {
   }
 
   @Test
+  void aSearchThatHangsIsMadeAgain() {
+    giveUpOnADeletion();
+    node.nanos += TimeUnit.SECONDS.toNanos(30);
+
+    var retry = node.submit(request(deleteBucket()));
+    node.settle();
+
+    assertThat(retry).isCompletedWithValueMatching(reply -> reply.getError() == ErrorCode.OK);
+  }
+
+  @Test
+  void aLongSearchIsRepeatedOnceAndOnlyTheFirstToEndCounts() {
+    List<Runnable> first = giveUpOnADeletion();
+    node.nanos += TimeUnit.SECONDS.toNanos(30);
+    List<Runnable> second = giveUpOnADeletion();
+    node.nanos += TimeUnit.SECONDS.toNanos(30);
+    assertThat(second).hasSize(1);
+    assertThat(giveUpOnADeletion()).isEmpty();
+
+    var deletion = node.submit(request(deleteBucket()));
+    first.forEach(Runnable::run);
+    node.settle();
+    assertThat(deletion).isCompletedWithValueMatching(reply -> reply.getError() == ErrorCode.OK);
+
+    node.write(Requests.createBucket());
+    node.write(put("k", "e"));
+    second.forEach(Runnable::run);
+    assertThat(node.write(deleteBucket()).getError()).isEqualTo(ErrorCode.BUCKET_NOT_EMPTY);
+  }
+
+  @Test
   void anObjectThatIsPutDuringTheSearchIsFound() {
     List<Runnable> hasRead = giveUpOnADeletion();
     node.write(put("k", "e"));

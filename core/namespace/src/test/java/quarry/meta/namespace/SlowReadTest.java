@@ -6,6 +6,7 @@ import static quarry.meta.namespace.Requests.putIfAbsent;
 import static quarry.meta.namespace.Requests.request;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.write.WriteLimits;
@@ -137,6 +138,24 @@ class SlowReadTest {
 
     assertThat(List.of(slow.join().getError(), behind.join().getError()))
         .containsOnly(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void aWriteWhoseReadHangsIsRefusedAndStaysSoIfTheReadEnds() {
+    var hung = node.submit(request(put("k", "hung")));
+    List<Runnable> hasRead = node.readAndHold();
+    var behind = node.submit(request(putIfAbsent("k", "behind")));
+    node.settle();
+
+    node.nanos += TimeUnit.SECONDS.toNanos(10);
+    node.pipeline.poll();
+    node.settle();
+
+    assertThat(List.of(hung, behind)).allMatch(reply -> reply.isDone());
+    assertThat(hung.join().getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(behind.join().getError()).isEqualTo(ErrorCode.OK);
+    finish(hasRead);
+    assertThat(node.stat("k").getEtag()).isEqualTo("behind");
   }
 
   private void finish(List<Runnable> hasRead) {

@@ -128,7 +128,7 @@ final class DecideLoop {
       return nowNanos + IDLE_POLL_NANOS;
     }
     if (nowNanos - tickNanos >= 0) {
-      if (isBusy()) {
+      if (!inbox.isEmpty() || (reads.isBusy() && pipeline.hasUndecided())) {
         return nowNanos + LOOK_AGAIN_NANOS;
       }
       tickNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(pipeline.tick());

@@ -142,6 +142,10 @@ public final class Epoch {
     drafts.proposeIfFewInFlight();
   }
 
+  public boolean hasUndecided() {
+    return !undecided.isEmpty();
+  }
+
   /** See {@link Drafts#tick}. */
   public long tick() {
     return drafts.tick();

@@ -28,6 +28,9 @@ import quarry.meta.namespace.store.StoreCursor;
 final class RangeScans {
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A step that has run this long may have hung, so a retry starts it once more beside that. */
+  private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** Steps double up to this many rows, to get past rows that pending writes delete. */
   private static final int MAX_STEP_ROWS = 256;
 
@@ -55,6 +58,11 @@ final class RangeScans {
     RowKey next;
     int stepRows;
     boolean isReading;
+    long startedNanos;
+    boolean isRepeated;
+
+    /** How many steps have ended. Of a step and its repeat, only the first to end counts. */
+    long steps;
 
     /** Whether it was abandoned during the step, so that the rows met may have changed unseen. */
     boolean wasAbandoned;
@@ -113,6 +121,9 @@ final class RangeScans {
     awaited.add(scan);
     if (!scan.isReading) {
       advance(scan);
+    } else if (!scan.isRepeated && host.nanoTime() - scan.startedNanos >= REPEAT_NANOS) {
+      scan.isRepeated = true;
+      run(scan);
     }
     startSteps();
   }
@@ -224,13 +235,22 @@ final class RangeScans {
     int missing = range.limit - range.stored.size();
     scan.stepRows = Math.min(Math.max(missing, 2 * scan.stepRows), MAX_STEP_ROWS);
     scan.isReading = true;
+    scan.isRepeated = false;
+    scan.startedNanos = host.nanoTime();
+    run(scan);
+  }
+
+  private void run(Scan scan) {
     runningSteps++;
     boolean needsRoom = !isFavoured(scan);
-    host.runSearch(() -> step(scan, needsRoom));
+    long number = scan.steps;
+    RowKey from = scan.next;
+    int maxRows = scan.stepRows;
+    host.runSearch(() -> step(scan, number, from, maxRows, needsRoom));
   }
 
   /** On a reading thread. */
-  private void step(Scan scan, boolean needsRoom) {
+  private void step(Scan scan, long number, RowKey from, int maxRows, boolean needsRoom) {
     NavigableMap<RowKey, byte[]> rows = new TreeMap<>();
     long bytes = 0;
     Step step = null;
@@ -238,9 +258,9 @@ final class RangeScans {
       if (view == null) {
         return;
       }
-      try (StoreCursor cursor = view.rows().cursor(scan.next.bytes(), scan.keys.to().bytes())) {
+      try (StoreCursor cursor = view.rows().cursor(from.bytes(), scan.keys.to().bytes())) {
         while (step == null) {
-          if (rows.size() == scan.stepRows) {
+          if (rows.size() == maxRows) {
             step = new Step(rows, bytes, new RowKey(Keys.after(rows.lastKey().bytes())), false);
           } else if (!cursor.next()) {
             step = new Step(rows, bytes, scan.keys.to(), false);
@@ -258,16 +278,20 @@ final class RangeScans {
     } finally {
       held.add(step == null ? -bytes : 0);
       Step result = step;
-      host.runOnPipeline(() -> onEnded(scan, result));
+      host.runOnPipeline(() -> onEnded(scan, number, result));
     }
   }
 
-  private void onEnded(Scan scan, @Nullable Step step) {
+  private void onEnded(Scan scan, long number, @Nullable Step step) {
     runningSteps--;
-    if (step == null) {
+    if (number != scan.steps) {
+      held.add(step == null ? 0 : -step.bytes);
+    } else if (step == null) {
+      scan.steps++;
       abandoned.remove(scan.keys.from(), scan);
       answer(scan, false);
     } else {
+      scan.steps++;
       onStep(scan, step);
     }
     startSteps();

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,6 +27,12 @@ final class UndecidedWrites {
   /** Other writes can keep changing the rows that tell a write what else to read. */
   private static final int MAX_READ_ROUNDS = 16;
 
+  /**
+   * A write is refused once none of its reads has ended for this long, since it keeps its locks,
+   * and every later write in memory. A leader that has a successor usually hands over sooner.
+   */
+  private static final long HUNG_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** Between turns, committed writes are answered and applied ones are retired. */
   private static final int MAX_KEYS_PER_TURN = 8192;
 
@@ -46,6 +53,12 @@ final class UndecidedWrites {
 
     int rounds;
     boolean hasFailed;
+
+    /** When it last began a round of reads, or one of them ended. */
+    long progressNanos;
+
+    /** It has been refused, though a read may still end. */
+    boolean isGivenUp;
 
     Write(PendingWrite attempt, long floorIndex) {
       this.attempt = attempt;
@@ -126,6 +139,7 @@ final class UndecidedWrites {
    */
   void decideReady(BooleanSupplier mayDecide, Consumer<PendingWrite> unreadable) {
     scans.poll();
+    refuseHung(unreadable);
     if (ready.isEmpty() || !mayDecide.getAsBoolean()) {
       return;
     }
@@ -158,6 +172,23 @@ final class UndecidedWrites {
 
   void forEach(Consumer<PendingWrite> action) {
     all.forEach(write -> action.accept(write.attempt));
+  }
+
+  boolean isEmpty() {
+    return all.first() == null;
+  }
+
+  /** The oldest write has all its locks, so it can be waiting only for reads. */
+  private void refuseHung(Consumer<PendingWrite> unreadable) {
+    for (Write oldest = all.first();
+        oldest != null
+            && oldest.awaited > 0
+            && host.nanoTime() - oldest.progressNanos >= HUNG_NANOS;
+        oldest = all.first()) {
+      oldest.isGivenUp = true;
+      remove(oldest);
+      unreadable.accept(oldest.attempt);
+    }
   }
 
   private void remove(Write write) {
@@ -246,6 +277,7 @@ final class UndecidedWrites {
     // The oldest reads on regardless of memory, so that writes cannot all stop each other.
     boolean mayStop = !write.equals(all.first());
     write.rounds++;
+    write.progressNanos = host.nanoTime();
     write.awaited++;
     List<RowRead> missing = new ArrayList<>(write.attempt.reads.rows());
     missing.removeIf(row -> row.isRead);
@@ -301,8 +333,11 @@ final class UndecidedWrites {
   }
 
   private void onRead(Write write, @Nullable Long bytes) {
+    write.progressNanos = host.nanoTime();
     if (bytes == null) {
       write.hasFailed = true;
+    } else if (write.isGivenUp) {
+      old.add(-bytes);
     } else {
       write.attempt.oldBytes += bytes;
     }
@@ -310,7 +345,7 @@ final class UndecidedWrites {
   }
 
   private void onArrived(Write write) {
-    if (--write.awaited == 0) {
+    if (--write.awaited == 0 && !write.isGivenUp) {
       ready.add(write);
     }
   }
