@@ -17,6 +17,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.raft.AdminResult;
 import quarry.meta.consensus.raft.AdminResult.Outcome;
 import quarry.meta.consensus.replica.ConfirmedRequest;
@@ -105,6 +106,50 @@ class StalledVotersTest {
     assertThat(story.term()).isLessThanOrEqualTo(term + 1);
   }
 
+  /** The large write takes from about three seconds to three minutes to leave the leader. */
+  @OnManySeeds
+  void aLeaderWhoseLinksCrawlDoesNotKeepTheLead(long seed) {
+    Story story = new Story(seed, seed % 2 == 0 ? 3 : 5, 0);
+    story.world.runFor(3 * SECONDS);
+    Machine old = story.leader();
+    long term = story.term();
+    long speed = 500L << new Random(seed).nextInt(7);
+    story.followers().forEach(to -> streams(story).setSpeed(old.host(), to.host(), speed));
+
+    for (int second = 0; second < 13; second++) {
+      if (story.term() == term && node(old).isLeading()) {
+        writeLarge(story);
+      }
+      story.world.runFor(SECONDS);
+    }
+
+    assertThat(story.leader()).isNotEqualTo(old);
+    assertThat(story.acceptsWrite(story.leader())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEntryThatCrawlsFromAnyLeaderCommitsAtTheSecondTry(boolean isOneDown) {
+    Story story = new Story(1, 3, 0);
+    if (isOneDown) {
+      story.followers().getFirst().kill();
+    }
+    story.world.runFor(3 * SECONDS);
+    for (Machine from : story.cluster.voters()) {
+      story
+          .cluster
+          .voters()
+          .forEach(to -> streams(story).setSpeed(from.host(), to.host(), SLOW_LINK / 2));
+    }
+
+    List<Reply> first = writeLarge(story);
+    story.world.runFor(12 * SECONDS);
+    List<Reply> last = isOneDown ? first : writeLarge(story);
+    story.world.runFor(20 * SECONDS);
+
+    assertThat(last).extracting(Reply::getError).containsExactly(ErrorCode.OK);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
   void aLargeEntryReachesAListenerOverASlowLink(int voters) {
@@ -185,6 +230,26 @@ class StalledVotersTest {
     story.world.runFor(isBulk ? 2500 * MILLIS : 1500 * MILLIS);
 
     assertThat(story.leader()).isNotEqualTo(old);
+  }
+
+  @OnManySeeds
+  void aSoleVoterGoesOnWithoutAHungRead(long seed) {
+    Story story = new Story(seed, 1, 0);
+    Machine voter = story.leader();
+    List<Reply> replies = new ArrayList<>();
+    node(voter).stallNextRead(FOR_GOOD);
+    node(voter).handle(Requests.bulk(), replies::add);
+    story.world.runFor(SECONDS);
+    node(voter).handle(Requests.bulk(), replies::add);
+
+    story.world.runFor(10 * SECONDS);
+    long committed = story.committed();
+    story.world.runFor(5 * SECONDS);
+
+    assertThat(replies).hasSize(2);
+    assertThat(replies.getFirst().getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(replies.getLast().getIndex()).isPositive();
+    assertThat(story.committed()).as("the log's time goes on").isGreaterThan(committed + 3);
   }
 
   @OnManySeeds
@@ -286,10 +351,48 @@ class StalledVotersTest {
     assertThat(story.acceptsWrite(leader)).isTrue();
   }
 
+  @OnManySeeds
+  void aDiskThatHungJustBeforeARemovalDoesNotCountForIt(long seed) {
+    Story story = new Story(seed, 3, 0);
+    Machine leader = story.leader();
+    String hung = story.followers().getFirst().id();
+    String sound = story.followers().getLast().id();
+    story.world.runFor(new Random(seed).nextLong(SECONDS));
+    node(story.cluster.machine(hung)).stallDisk(FOR_GOOD);
+    VoterReplica voter = node(leader).voter();
+
+    assertThat(
+            verdict(story, leader, voter.removalOnceConfirmed(() -> voter.removeVoter(sound)))
+                .outcome())
+        .isEqualTo(Outcome.BUSY);
+    assertThat(
+            verdict(story, leader, voter.removalOnceConfirmed(() -> voter.removeVoter(hung)))
+                .outcome())
+        .isEqualTo(Outcome.PENDING);
+    assertThat(story.acceptsWrite(leader)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/voter-with-hung-disk-counts.md",
+      withExceptions = AssertionError.class)
+  void anIdleClustersStatusShowsAHungDiskWithinASecond() {
+    Story story = new Story(1, 3, 0);
+    story.world.runFor(100 * MILLIS);
+    node(story.followers().getFirst()).stallDisk(FOR_GOOD);
+
+    story.world.runFor(SECONDS);
+
+    assertThat(status(story.leader()).followers()).anyMatch(follower -> !follower.reachable());
+  }
+
   private static AdminResult askConfirmed(
       Story story, Machine machine, Function<VoterReplica, AdminResult> change) {
     VoterReplica voter = node(machine).voter();
-    ConfirmedRequest request = voter.onceConfirmed(() -> change.apply(voter));
+    return verdict(story, machine, voter.onceConfirmed(() -> change.apply(voter)));
+  }
+
+  private static AdminResult verdict(Story story, Machine machine, ConfirmedRequest request) {
     List<AdminResult> verdicts = new ArrayList<>();
     story.await(
         () -> {

@@ -144,6 +144,12 @@ final class Followers {
     return isQuorumOf(standingsIf(test));
   }
 
+  /** Whether the working followers alone could elect a leader. */
+  boolean areQuorumWithoutLeader() {
+    return Quorum.isMet(
+        voter.log().membership(), id -> incarnationIf(id, false, this::isReachable));
+  }
+
   List<RaftStatus.FollowerStatus> status() {
     return all().stream()
         .map(

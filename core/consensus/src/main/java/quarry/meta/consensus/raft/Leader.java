@@ -9,7 +9,6 @@ import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.latency.StallTimer;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.RaftMessage;
-import quarry.meta.consensus.wire.TakeOver;
 
 /** Appends entries, commits what a quorum has on disk, and leaves when it can no longer serve. */
 final class Leader implements Role {
@@ -28,11 +27,7 @@ final class Leader implements Role {
   /**
    * Set during a handover, when the log must stand still so that the successor can reach its end.
    */
-  private @Nullable Replicator successor;
-
-  private long successorIndex;
-  private long handoverEndsAt;
-  private long takeOverDueAt;
+  private @Nullable Handover handover;
 
   Leader(VoterContext voter, RollCall rollCall) {
     this.voter = voter;
@@ -61,7 +56,7 @@ final class Leader implements Role {
   }
 
   boolean acceptsProposals() {
-    return successor == null && isVoter();
+    return handover == null && isVoter();
   }
 
   /** Says that this voter's own disk hangs, which lasts if no other can take over; or empty. */
@@ -96,12 +91,11 @@ final class Leader implements Role {
     if (id != null && !Memberships.isVoter(voter.log().membership(), id)) {
       return AdminResult.refused(id + " is not a voter");
     }
-    if (successor == null) {
-      successor = bestSuccessor(id);
-      successorIndex = 0;
-      handoverEndsAt = voter.now() + voter.options().patienceNanos();
+    if (handover == null) {
+      Replicator successor = bestSuccessor(id);
+      handover = successor != null ? new Handover(voter, followers, successor) : null;
     }
-    if (successor == null) {
+    if (handover == null) {
       Replicator named = id == null ? null : followers.get(id);
       if (named != null && followers.isStalled(named)) {
         return AdminResult.refused(id + " takes " + followers.describeStall(named));
@@ -109,7 +103,7 @@ final class Leader implements Role {
       return AdminResult.refused(
           (id == null ? "no other voter is working" : id + " is not up") + " and verified");
     }
-    String chosen = successor.peer().id();
+    String chosen = handover.successorId();
     return id == null || id.equals(chosen)
         ? AdminResult.accepted("handing over to " + chosen)
         : AdminResult.busy("already handing over to " + chosen);
@@ -127,7 +121,7 @@ final class Leader implements Role {
       }
       voter.log().commit(index);
     }
-    if (successor == null) {
+    if (handover == null) {
       reconfiguration.poll();
     }
     if (voter.now() >= heartbeatAt) {
@@ -151,7 +145,16 @@ final class Leader implements Role {
     if (!isVoter()) {
       leaveToAVoter();
     }
-    continueHandover();
+    if (handover != null && handover.isOverdue()) {
+      LOG.warn(
+          "Stepping down in term {}: entries leave too slowly for a handover. Check this voter's"
+              + " network",
+          voter.record().term());
+      return new Follower(voter, voter.options().patienceNanos());
+    }
+    if (handover != null && !handover.advance()) {
+      handover = null;
+    }
     return this;
   }
 
@@ -222,30 +225,9 @@ final class Leader implements Role {
     return false;
   }
 
-  private void continueHandover() {
-    if (successor == null) {
-      return;
-    }
-    // Over a full link the rest of the log can take long, and giving up would only add to it.
-    if (successor.durableIndex() > successorIndex && successor.isCaughtUp()) {
-      successorIndex = successor.durableIndex();
-      handoverEndsAt = voter.now() + voter.options().patienceNanos();
-    }
-    if (voter.now() >= handoverEndsAt) {
-      LOG.warn("{} did not take over; still leading", successor.peer().id());
-      successor.onFailedToTakeOver();
-      successor = null;
-    } else if (successor.durableIndex() == voter.log().lastIndex()
-        && voter.now() >= takeOverDueAt) {
-      takeOverDueAt = voter.now() + voter.options().heartbeatNanos();
-      voter.send(
-          successor.peer(), RaftMessage.newBuilder().setTakeOver(TakeOver.getDefaultInstance()));
-    }
-  }
-
   /** A successor calls no roll, so it needs a verified majority. */
   private void leaveToAVoter() {
-    if (successor == null
+    if (handover == null
         && reconfiguration.isSettled()
         && Quorum.isMet(voter.log().membership(), followers.standingsIf(followers::isReachable))) {
       LOG.info("This leader is no voter: {}", handOver(null).message());

@@ -114,6 +114,14 @@ public record RaftOptions(
     return (2 * patienceNanos()) << Math.clamp(fruitlessTerms, 0, MAX_DOUBLINGS);
   }
 
+  /**
+   * How long a handover may wait for entries that crawl. By default their callers have given up by
+   * then, so dropping them fails no further call.
+   */
+  long longestHandoverNanos() {
+    return 10 * patienceNanos();
+  }
+
   /** How long other successors come before one that has failed to take over. */
   long passOverNanos() {
     return 30 * patienceNanos();

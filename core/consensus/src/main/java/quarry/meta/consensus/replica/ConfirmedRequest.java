@@ -15,11 +15,14 @@ public final class ConfirmedRequest {
   private final VoterReplica voter;
   private final Clock clock;
   private final Supplier<AdminResult> request;
+  private final @Nullable DiskProof disks;
   private final long ticket;
   private final long arrivedNanos;
   private boolean confirmed;
 
-  ConfirmedRequest(VoterReplica voter, Clock clock, Supplier<AdminResult> request) {
+  ConfirmedRequest(
+      VoterReplica voter, Clock clock, Supplier<AdminResult> request, @Nullable DiskProof disks) {
+    this.disks = disks;
     this.voter = voter;
     this.clock = clock;
     this.request = request;
@@ -37,7 +40,8 @@ public final class ConfirmedRequest {
           .anyMatch(other -> other.reachable() && other.silenceNanos() >= ageNanos)) {
         return null;
       }
-      confirmed = voter.gate().confirmedTicket() >= ticket;
+      confirmed =
+          voter.gate().confirmedTicket() >= ticket && (disks == null || disks.isComplete(raft));
       if (!confirmed) {
         return null;
       }

@@ -118,7 +118,13 @@ public final class VoterReplica extends AbstractReplica {
 
   /** Call when a request arrives whose answer may rest on what this voter believes. */
   public ConfirmedRequest onceConfirmed(Supplier<AdminResult> request) {
-    return new ConfirmedRequest(this, host.clock(), request);
+    return new ConfirmedRequest(this, host.clock(), request, null);
+  }
+
+  /** The same, and until each voter's disk has shown since then whether it works. */
+  public ConfirmedRequest removalOnceConfirmed(Supplier<AdminResult> removal) {
+    DiskProof disks = raft == null ? null : new DiskProof(raft, host.clock());
+    return new ConfirmedRequest(this, host.clock(), removal, disks);
   }
 
   public AdminResult addVoter(Peer peer) {

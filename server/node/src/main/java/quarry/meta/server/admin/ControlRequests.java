@@ -140,6 +140,8 @@ public final class ControlRequests implements RequestHandler {
         && !admin.getTransferLeader().equals(voter.status().self().getId())) {
       // A leader that cannot confirm anything must still be able to hand over.
       seeThrough(change, change.get(), 0, done);
+    } else if (admin.hasRemoveVoter()) {
+      confirm(voter.removalOnceConfirmed(change), change, 0, done);
     } else {
       confirm(voter.onceConfirmed(change), change, 0, done);
     }
