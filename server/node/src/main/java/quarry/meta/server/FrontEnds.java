@@ -111,7 +111,7 @@ final class FrontEnds {
     loops = openParts.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());
     ports = new Ports(config.listen(), loops, budget);
     BusiestNames buckets = new BusiestNames(System::nanoTime);
-    level = new ClusterLevel(replica, host.peers);
+    level = new ClusterLevel(replica, host.peers, discovery);
     RequestDispatcher.Parts parts =
         new RequestDispatcher.Parts(
             replica.gate(),

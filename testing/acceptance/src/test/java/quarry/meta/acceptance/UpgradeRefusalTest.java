@@ -1,6 +1,7 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.MessageLite;
 import java.io.DataInputStream;
@@ -54,6 +55,30 @@ class UpgradeRefusalTest {
       assertThat(replies)
           .anyMatch(reply -> reply.getMessage().contains("voter-3 is not answering"));
       assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.SECOND);
+    }
+  }
+
+  /** To the leader, a stopped listener looks like one that is between parents. */
+  @Test
+  void anOldListenerThatHasLeftTheTreeHoldsItUpForAWhile(@TempDir Path dir) throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, 1, 1)) {
+      cluster.stop("voter-1");
+      cluster.start("voter-1", Build.NEW);
+      cluster.awaitReady("voter-1");
+      String leader = cluster.file.node("voter-1").address();
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .until(
+              () ->
+                  tryUpgrade(leader).getMessage().equals("upgrade these nodes first: listener-1"));
+      long seen = System.nanoTime();
+
+      cluster.stop("listener-1");
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .until(() -> tryUpgrade(leader).getError() == ErrorCode.OK);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - seen)).isGreaterThan(Duration.ofSeconds(20));
     }
   }
 

@@ -16,6 +16,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.server.net.PeerNetwork;
+import quarry.meta.server.status.DiscoveryReplies;
 
 /** The cluster's format level: keeps requests within it, and raises it when an operator asks. */
 public final class ClusterLevel {
@@ -24,9 +25,10 @@ public final class ClusterLevel {
 
   private final Replica replica;
   private final PeerNetwork peers;
-  private final SecondLook secondLook = new SecondLook();
+  private final DiscoveryReplies discovery;
 
-  public ClusterLevel(Replica replica, PeerNetwork peers) {
+  public ClusterLevel(Replica replica, PeerNetwork peers, DiscoveryReplies discovery) {
+    this.discovery = discovery;
     this.replica = replica;
     this.peers = peers;
   }
@@ -57,12 +59,11 @@ public final class ClusterLevel {
       return new AdminResult(AdminResult.Outcome.NOT_LEADER, "this voter is not the leader");
     }
     if (level > peers.requiredLevel()) {
+      // First, so that any listener which a refusal names is also remembered.
+      String doubt = discovery.doubtAbout(level);
       List<NodeInfo> nodes = replica.directory();
       AdminResult objection = objectionTo(level, nodes);
       if (objection != null) {
-        if (objection.outcome() == AdminResult.Outcome.REFUSED) {
-          secondLook.forget();
-        }
         return objection;
       }
       Set<String> heard = nodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
@@ -76,9 +77,8 @@ public final class ClusterLevel {
           return new AdminResult(AdminResult.Outcome.BUSY, member.id() + problem);
         }
       }
-      if (!secondLook.confirms(System.nanoTime())) {
-        return new AdminResult(
-            AdminResult.Outcome.BUSY, "waiting a few seconds for every listener to report");
+      if (!doubt.isEmpty()) {
+        return new AdminResult(AdminResult.Outcome.BUSY, doubt);
       }
       peers.requireLevel(level);
     }

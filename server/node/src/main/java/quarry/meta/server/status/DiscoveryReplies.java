@@ -32,6 +32,9 @@ public final class DiscoveryReplies {
   /** A dead listener stays in the directory for longer than this. */
   private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A node that has just joined has had the reports of the whole tree after this long. */
+  private static final long FIRST_REPORTS_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final Reply NO_LEADER =
       Replies.error(ErrorCode.NOT_LEADER, "this node is not ready to take writes");
 
@@ -41,6 +44,10 @@ public final class DiscoveryReplies {
   private final MissingListeners listeners = new MissingListeners();
   private final VoterIps ips = new VoterIps();
   private long nextLookNanos = System.nanoTime();
+
+  /** When it first knew a leader, and so was in touch with the cluster. */
+  private @Nullable Long joinedNanos;
+
   private @Nullable Peer leader;
   private volatile Reply notLeader = NO_LEADER;
 
@@ -61,6 +68,7 @@ public final class DiscoveryReplies {
     Peer latest = replica.leader();
     if (!Objects.equals(latest, leader)) {
       leader = latest;
+      joinedNanos = Objects.requireNonNullElse(joinedNanos, now);
       notLeader =
           latest == null || latest.equals(self)
               ? NO_LEADER
@@ -79,6 +87,24 @@ public final class DiscoveryReplies {
   public List<NodeAddress> missingListeners() {
     listeners.look(replica.directory(), System.nanoTime());
     return listeners.missing();
+  }
+
+  /**
+   * Says which listeners may be running unreported, and too old for a format level. It is empty if
+   * none is suspected. Called on the core thread.
+   */
+  public String doubtAbout(int level) {
+    long now = System.nanoTime();
+    listeners.look(replica.directory(), now);
+    List<String> awaited = listeners.mayReturnBelow(level);
+    if (!awaited.isEmpty()) {
+      return "waiting up to %d s for %s, which may still run an older release; upgrade or stop them, and ask again"
+          .formatted(
+              TimeUnit.NANOSECONDS.toSeconds(MissingListeners.RETURN_NANOS),
+              String.join(", ", awaited));
+    }
+    boolean hasReports = joinedNanos != null && now - joinedNanos >= FIRST_REPORTS_NANOS;
+    return hasReports ? "" : "waiting a few seconds for every listener to report";
   }
 
   /** Takes the {@link #knownListeners} of this node's last run. Called before it starts. */

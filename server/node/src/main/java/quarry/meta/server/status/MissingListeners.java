@@ -17,6 +17,9 @@ import quarry.meta.protocol.wire.NodeAddress;
 final class MissingListeners {
   static final long REMEMBERED_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** A running listener that has lost its parent reports again well within this time. */
+  static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** Several times the largest cluster that was tested. The longest gone is forgotten first. */
   private static final int MAX_REMEMBERED = 4096;
 
@@ -66,18 +69,38 @@ final class MissingListeners {
     }
   }
 
-  /** As of the last look. One that has come back at another address is not missing. */
+  /** As of the last look. */
   List<NodeAddress> missing() {
+    return absent()
+        .map(Seen::listener)
+        .map(node -> NodeAddress.newBuilder().setId(node.getId()).setAddress(node.getAddress()))
+        .map(NodeAddress.Builder::build)
+        .toList();
+  }
+
+  /**
+   * The missing listeners that may only be between parents, and are not known to support a format
+   * level. One from this node's last run goes by its address.
+   */
+  List<String> mayReturnBelow(int level) {
+    Stream<String> recalled =
+        lookedNanos - recalledNanos < RETURN_NANOS ? unseen.stream() : Stream.empty();
+    Stream<String> lately =
+        absent()
+            .filter(each -> lookedNanos - each.nanos() < RETURN_NANOS)
+            .map(Seen::listener)
+            .filter(listener -> listener.getNewestLevel() < level)
+            .map(NodeInfo::getId);
+    return Stream.concat(lately, recalled).sorted().toList();
+  }
+
+  /** One that has come back at another address is not missing. */
+  private Stream<Seen> absent() {
     Set<String> present =
         seen.values().stream()
             .filter(each -> each.nanos() == lookedNanos)
             .map(each -> each.listener().getId())
             .collect(Collectors.toSet());
-    return seen.values().stream()
-        .filter(each -> !present.contains(each.listener().getId()))
-        .map(Seen::listener)
-        .map(node -> NodeAddress.newBuilder().setId(node.getId()).setAddress(node.getAddress()))
-        .map(NodeAddress.Builder::build)
-        .toList();
+    return seen.values().stream().filter(each -> !present.contains(each.listener().getId()));
   }
 }

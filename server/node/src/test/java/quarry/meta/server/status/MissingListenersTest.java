@@ -2,6 +2,7 @@ package quarry.meta.server.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.server.status.MissingListeners.REMEMBERED_NANOS;
+import static quarry.meta.server.status.MissingListeners.RETURN_NANOS;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,6 +44,30 @@ class MissingListenersTest {
     listeners.look(List.of(NodeInfo.newBuilder().setId("a").setAddress("new").build()), 1);
 
     assertThat(listeners.missing()).isEmpty();
+  }
+
+  @Test
+  void anUpgradeWaitsAWhileForAMissingListenerUnlessItWasNewEnough() {
+    listeners.recall(List.of("recalled"), 0);
+    listeners.look(List.of(atLevel("old", 2), atLevel("new", 3), atLevel("moved", 0)), 0);
+
+    listeners.look(List.of(), RETURN_NANOS - 1);
+    assertThat(listeners.mayReturnBelow(3)).containsExactly("moved", "old", "recalled");
+    listeners.look(List.of(), RETURN_NANOS);
+    assertThat(listeners.mayReturnBelow(3)).isEmpty();
+  }
+
+  @Test
+  void aListenerThatReturnsUpgradedIsNotAwaited() {
+    listeners.look(List.of(atLevel("a", 2), atLevel("b", 2)), 0);
+    listeners.look(
+        List.of(atLevel("a", 3), atLevel("b", 3).toBuilder().setAddress("new").build()), 1);
+
+    assertThat(listeners.mayReturnBelow(3)).isEmpty();
+  }
+
+  private static NodeInfo atLevel(String id, int level) {
+    return NodeInfo.newBuilder().setId(id).setAddress(id).setNewestLevel(level).build();
   }
 
   private List<String> missingAt(long nanos, String... present) {
