@@ -13,7 +13,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.protocol.ChannelBudgets;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.budget.Budget;
@@ -23,6 +27,8 @@ import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.StatResult;
+import quarry.meta.protocol.wire.WriteResult;
 
 /** What callers of a small node's HTTP port can make it hold. Time and bytes move when told to. */
 class HttpBudgetTest {
@@ -168,6 +174,43 @@ class HttpBudgetTest {
     assertThat(changes(Collections.nCopies(5000, change)))
         .startsWith("HTTP/1.1 503")
         .contains("too large for this node's heap");
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  /** JSON takes six bytes for each of these characters, and the node has 32 MiB for replies. */
+  @ParameterizedTest
+  @CsvSource({"5400, previous", "5700, previousGone"})
+  void aBatchIsAnsweredHoweverLargeItsDisplacedRecordsAre(int characters, String field) {
+    StatResult.Builder previous = StatResult.newBuilder();
+    previous
+        .getRecordBuilder()
+        .addUserMetadataBuilder()
+        .setName("m")
+        .setValue("\1".repeat(characters));
+    WriteResult result =
+        WriteResult.newBuilder()
+            .addAllPrevious(Collections.nCopies(1000, previous.build()))
+            .build();
+    String ops =
+        IntStream.range(0, 1000)
+            .mapToObj("{\"op\":\"delete\",\"key\":\"k%d\"}"::formatted)
+            .collect(Collectors.joining(","));
+    EmbeddedChannel caller = connect();
+    assertThat(
+            send(
+                caller,
+                post(
+                    "batch",
+                    "{\"bucket\":\"logs\",\"returnPrevious\":true,\"ops\":[" + ops + "]}")))
+        .isEmpty();
+
+    unanswered.remove().accept(Replies.ok(2, result));
+
+    String response = send(caller, "");
+    assertThat(response.substring(0, Math.min(response.length(), 300)))
+        .startsWith("HTTP/1.1 200")
+        .contains("{\"index\":2,\"" + field + "\":");
+    assertThat(caller.isOpen()).isTrue();
     assertThat(budget.usedBytes()).isZero();
   }
 

@@ -72,6 +72,11 @@ public final class Account {
     return pool.ceiling(Priority.LARGE);
   }
 
+  /** The same, for {@link #takeEssential}. */
+  public long mostEssentialBytes() {
+    return pool.ceiling(Priority.ESSENTIAL) + ALLOWANCE_BYTES;
+  }
+
   /** Whether to stop reading. Half of its share, so that what is already on its way still fits. */
   public boolean isFull() {
     return held > pool.shareBytes() / 2;

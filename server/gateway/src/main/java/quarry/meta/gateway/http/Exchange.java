@@ -140,6 +140,25 @@ public final class Exchange {
     connection.handler.handle(call);
   }
 
+  /** Responds with a write's outcome if there is room. If not, it must be told more briefly. */
+  public boolean tryRespond(Response outcome) {
+    outcome.add(INDEX_HEADER, index);
+    Account account = replyAccount();
+    long bytes = outcome.cost();
+    if (!account.takeEssential(bytes)) {
+      outcome.body.release();
+      return false;
+    }
+    release();
+    sender.send(this, outcome, account, bytes);
+    return true;
+  }
+
+  /** The length past which {@link #tryRespond} would fail even on an idle node. */
+  public int maxOutcomeBytes() {
+    return (int) Math.min(budget.replies.mostEssentialBytes(), Integer.MAX_VALUE);
+  }
+
   /** A response for which there is no room gives way to a refusal, unless it tells of a write. */
   public void respond(Response response) {
     if (index != 0) {

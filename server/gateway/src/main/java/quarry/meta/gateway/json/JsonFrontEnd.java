@@ -25,11 +25,14 @@ import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.WriteResult;
 
 /** Serves {@code POST /v1/<operation>}, and hands GETs to their pages. Thread-safe. */
 public final class JsonFrontEnd implements FrontEnd {
   private static final String PREFIX = "/v1/";
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+  private static final ByteString PREVIOUS_GONE =
+      WriteResult.newBuilder().setPreviousGone(true).build().toByteString();
 
   private final Credentials credentials;
   private final Map<String, Consumer<Exchange>> pages;
@@ -76,16 +79,39 @@ public final class JsonFrontEnd implements FrontEnd {
   private static void call(Exchange exchange, Request request) {
     exchange.call(
         request.hasWrite() ? withIdempotencyKey(request, exchange.head()) : request,
-        body ->
-            exchange.respond(
-                Json.response(
-                    HttpResponseStatus.OK,
-                    // A write has happened, so its outcome cannot give way to a refusal.
-                    request.hasWrite() ? Integer.MAX_VALUE : exchange.maxResponseBytes(),
-                    out -> {
-                      writePosition(exchange, out);
-                      new JsonReplyWriter(out).write(request, body);
-                    })));
+        body -> {
+          if (request.getWrite().hasBatch() && request.getWrite().getReturnPrevious()) {
+            respondWithPrevious(exchange, request, body);
+          } else {
+            // A write has happened, so its outcome cannot give way to a refusal.
+            int maxBytes = request.hasWrite() ? Integer.MAX_VALUE : exchange.maxResponseBytes();
+            exchange.respond(translate(exchange, request, body, maxBytes));
+          }
+        });
+  }
+
+  /** The batch has taken effect, and its caller is told so even if the records do not fit. */
+  private static void respondWithPrevious(Exchange exchange, Request batch, ByteString body) {
+    boolean isSent;
+    try {
+      isSent = exchange.tryRespond(translate(exchange, batch, body, exchange.maxOutcomeBytes()));
+    } catch (Refusal tooLarge) {
+      isSent = false;
+    }
+    if (!isSent) {
+      exchange.respond(translate(exchange, batch, body.concat(PREVIOUS_GONE), Integer.MAX_VALUE));
+    }
+  }
+
+  private static Response translate(
+      Exchange exchange, Request request, ByteString body, int maxBytes) {
+    return Json.response(
+        HttpResponseStatus.OK,
+        maxBytes,
+        out -> {
+          writePosition(exchange, out);
+          new JsonReplyWriter(out).write(request, body);
+        });
   }
 
   /** Whatever tells an index also carries the caller's session on to it. */
