@@ -60,8 +60,8 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
   private final int eventFd;
   private boolean closed;
 
-  /** Has the kernel hand back a read that it cannot start at once, and not block the loop. */
-  private int readFlags = RWF_NOWAIT;
+  /** The file system refuses {@link #RWF_NOWAIT}, without which a read could block the loop. */
+  private boolean couldBlock;
 
   /**
    * Throws if this kernel or container has no AIO to give.
@@ -92,7 +92,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
 
   @Override
   public void add(Folder.Reader file, long offset, int length, Done done) {
-    if (file instanceof DiskFile disk && disk.direct && !closed) {
+    if (file instanceof DiskFile disk && disk.direct && !closed && !couldBlock) {
       waiting.add(new Read(disk, offset, length, done));
     } else {
       fallBack(new Read(file, offset, length, done));
@@ -188,7 +188,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
     started[slot] = read;
     long at = slot * IOCB_BYTES;
     blocks.set(JAVA_LONG, at + IOCB_DATA, slot);
-    blocks.set(JAVA_INT, at + IOCB_RW_FLAGS, readFlags);
+    blocks.set(JAVA_INT, at + IOCB_RW_FLAGS, RWF_NOWAIT);
     blocks.set(JAVA_INT, at + IOCB_FILDES, ((DiskFile) read.file).fd);
     blocks.set(JAVA_LONG, at + IOCB_BUF, buffers.address() + (long) slot * MAX_BYTES);
     blocks.set(JAVA_LONG, at + IOCB_NBYTES, read.length);
@@ -205,8 +205,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
           Libc.syscall("io_submit", Libc.SYS_IO_SUBMIT, context, count, pointers.address(), 0, 0);
     } catch (IOException refused) {
       if (refused instanceof Libc.ErrnoException e && e.errno == Libc.EOPNOTSUPP) {
-        // This file system lacks the flag. Workers would cost three times as much for every read.
-        readFlags = 0;
+        couldBlock = true;
       }
       return 0;
     }

@@ -3,6 +3,7 @@ package quarry.meta.listenerstore.io;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -38,6 +39,22 @@ class AioQueueTest implements ReadQueue.Done {
       assertThat(read(Files.write(folder.resolve("dirty-" + i), page), PAGE)).isEqualTo(page);
     }
     assertThat(readByWorkers).isPositive();
+  }
+
+  /** A tmpfs refuses the flag. Before Linux 6.6 it has no direct reads either. */
+  @Test
+  void whereTheKernelCannotPromiseNotToWaitEveryReadGoesToAWorker() throws IOException {
+    Path memory = Path.of("/dev/shm");
+    assumeTrue(Files.isWritable(memory) && Files.getFileStore(memory).type().equals("tmpfs"));
+    Path file = Files.write(Files.createTempFile(memory, "aio", null), new byte[PAGE]);
+    try {
+      assertThat(read(file, PAGE, PAGE, PAGE)).isEqualTo(new byte[PAGE]);
+    } finally {
+      Files.delete(file);
+    }
+
+    assumeTrue(readByWorkers > 0, "this kernel's tmpfs takes the flag");
+    assertThat(readByWorkers).isEqualTo(3);
   }
 
   @Test
