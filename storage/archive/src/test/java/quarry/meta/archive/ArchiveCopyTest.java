@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.CrashingDisk.Crash;
 import quarry.meta.archive.CrashingDisk.Image;
 import quarry.meta.files.DurableFiles;
@@ -193,6 +194,25 @@ class ArchiveCopyTest extends ArchiveFixture {
       assertExact(churn(archiver, 1));
       assertThat(oldest).doesNotExist();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-archive-disk-is-not-relieved.md",
+      withExceptions = AssertionError.class)
+  void aShorterRetentionGivesRoomOnADiskThatTakesNoManifest() throws IOException {
+    Path oldest;
+    try (Archiver archiver = archiver(new ArchiveOptions(null, ofSeconds(10)))) {
+      Archive archive = catchUp(archiver);
+      oldest = folderOf(archive).pathOf(archive.manifest.getBases(0));
+      for (int round = 0; round < 8; round++) {
+        churn(archiver, 20);
+      }
+    }
+
+    failOnAFullDisk(new ArchiveOptions(ofSeconds(1), null), 0);
+
+    assertThat(oldest).doesNotExist();
   }
 
   @Test

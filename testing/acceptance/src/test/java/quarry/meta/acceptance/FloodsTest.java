@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -14,16 +15,19 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
@@ -112,7 +116,46 @@ class FloodsTest {
     flood(voter, i -> WorstShapes.request(shape.apply(i)));
   }
 
+  /** It depends on timing, so it counts as skipped if the listener lives. */
+  @Order(3)
+  @Test
+  @ExpectedToFail("journal/bugs/budgets-miss-what-requests-become.md")
+  void theListenerLivesThroughLargeReadsBesideTheHeaviestBatches() throws Exception {
+    ClusterFile.Node listener = cluster.describe().nodes().getLast();
+    List<IntFunction<Request.Builder>> reads =
+        Stream.of(
+                Request.OperationCase.STAT_MANY,
+                Request.OperationCase.LIST_OBJECTS,
+                Request.OperationCase.LIST_UPLOADS,
+                Request.OperationCase.LIST_BUCKETS,
+                Request.OperationCase.SCAN)
+            .flatMap(operation -> shapes.of(operation, 0).stream())
+            .toList();
+    IntFunction<Request.Builder> batch = shapes.of(Request.OperationCase.WRITE, 0).getFirst();
+
+    try (ExecutorService writer = Executors.newSingleThreadExecutor();
+        NativeSocket socket = connect(voter)) {
+      var _ =
+          writer.submit(
+              () -> {
+                while (true) {
+                  socket.ask(batch.apply(0));
+                }
+              });
+      for (int round = 0; round < 10; round++) {
+        burst(listener, i -> reads.get(i % reads.size()).apply(i));
+      }
+    }
+    abort("the listener lived this time");
+  }
+
   private void flood(ClusterFile.Node node, IntFunction<Request.Builder> shape)
+      throws IOException, InterruptedException {
+    burst(node, shape);
+    serveAnotherCaller();
+  }
+
+  private void burst(ClusterFile.Node node, IntFunction<Request.Builder> shape)
       throws IOException, InterruptedException {
     List<Request[]> packets = new ArrayList<>();
     for (int connection = 0; connection < CONNECTIONS; connection++) {
@@ -135,6 +178,9 @@ class FloodsTest {
         assertAlive();
       }
     }
+  }
+
+  private void serveAnotherCaller() {
     Put.Builder put = Put.newBuilder();
     put.getRecordBuilder().setKey(ByteString.copyFromUtf8("other")).setEtag("e");
     awaitAnswer(

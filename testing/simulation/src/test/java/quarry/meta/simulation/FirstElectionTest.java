@@ -6,12 +6,15 @@ import static quarry.meta.simulation.Story.status;
 import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.consensus.Peer;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
@@ -140,6 +143,26 @@ class FirstElectionTest {
     odd.start();
 
     assertThat(story.write()).isLessThan(2 * SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restored-configuration-stops-level-1.md",
+      withExceptions = AssertionError.class)
+  void aConfigurationThatListsALongRemovedVoterStopsNoRollCall() {
+    Story story = stoppedAtFirstLevel(3, 0);
+    Machine odd = story.cluster.machine("v2");
+    List<Peer> listed = new ArrayList<>(odd.configuration().voters());
+    listed.add(story.cluster.machine("v4").peer());
+    story.cluster.voters().forEach(Machine::cutPower);
+    odd.configure(new Configuration(listed, 0));
+
+    story.cluster.voters().forEach(Machine::start);
+    story.world.runFor(20 * SECONDS);
+
+    assertThat(story.cluster.leaders())
+        .as(status(story.cluster.machine("v1")).obstacle())
+        .isNotEmpty();
   }
 
   /** Nothing on either machine tells this from two voters of which one has a new disk. */

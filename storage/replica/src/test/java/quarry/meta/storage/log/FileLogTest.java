@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
@@ -256,6 +257,21 @@ class FileLogTest {
     assertThatThrownBy(() -> Logs.open(folder, Logs.TINY, new FullDisk(false), failure::complete))
         .hasMessageContaining("No space left");
     assertThat(folder).isDirectoryNotContaining(FullDisk::isCopy);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/log-rewritten-in-place-after-failed-sync.md",
+      withExceptions = IOException.class)
+  void aLogOpensOnAFullDiskAfterAFailedSync() throws IOException {
+    List<Entry> entries;
+    try (FileLog log = Logs.create(folder)) {
+      entries = Logs.fill(log, 20);
+    }
+
+    try (FileLog log = Logs.open(folder, Logs.TINY, new FullDisk(false), failure::complete)) {
+      assertThat(entries).containsAll(Logs.readAll(log));
+    }
   }
 
   @Test

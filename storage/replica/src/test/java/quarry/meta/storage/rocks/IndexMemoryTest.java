@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
@@ -96,6 +97,22 @@ class IndexMemoryTest {
         .hasMessageContaining("Give this node more memory");
     try (RocksStore larger = RocksStore.open(folder, TIGHT)) {
       assertThat(larger.isShortOfMemory()).isFalse();
+    }
+  }
+
+  /** A voter that is short of memory has to apply whatever the majority takes. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/voter-short-of-memory.md",
+      withExceptions = UnusableFolderException.class)
+  void aStoreThatWasFedPastItsRoomStillOpens() throws IOException {
+    StoreOptions store = new StoreOptions(RocksStore.SMALL_MEMORY_BYTES, 0, 100_000);
+    try (RocksStore open = RocksStore.create(folder, store)) {
+      addShortKeys(open, 0, 90_000);
+    }
+
+    try (RocksStore open = RocksStore.open(folder, store)) {
+      assertThat(open.isShortOfMemory()).isTrue();
     }
   }
 
