@@ -144,7 +144,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kJ13 | A Parquet commit misses a folder while the listeners are paused | refuted | By [a reading of the store's log](engines-under-faults.md), SeaweedFS itself listed the emptied folder |
 | kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | Hive and DistCp [remain](leads.md#clients-and-connectors). The other two held once, without faults, in testing/cases/proxy/executors-on-a-versioned-bucket |
 | | **Monitoring** | | |
-| kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | open | [The lag](bugs/alerts-miss-failures.md) is fixed. No fix: [the disk](bugs/voter-with-hung-disk-counts.md#what-remains) |
+| kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | narrowed | [The lag](bugs/alerts-miss-failures.md) and [removals](bugs/removal-counts-a-disk-that-just-hung.md) are fixed. [`status` is still late](bugs/voter-with-hung-disk-counts.md#what-remains) |
 | operator | In a partial partition, `spare_voters` or `status` misjudges the quorum. A refused listener is shown nowhere | not tried | Only reasoned |
 
 ## Security
@@ -200,11 +200,12 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kC19, kC20 | A small disk that fills quickly refuses keys early | open | [Small disks](bugs/small-disk-at-full-speed.md), [the reserve](bugs/disk-kept-for-others.md#what-remains) |
 | kC21 | A nearly full disk keeps a log from opening after a failed sync | narrowed | [Its entry](bugs/log-rewritten-in-place-after-failed-sync.md), `FileLogTest`. A hidden quota no longer does |
 | kC22 | A minority of voters runs out of memory | open | No fix: [its entry](bugs/voter-short-of-memory.md) |
-| kC23, kJ41 | A crawling link keeps the lead, or slows a copy | open | No fix: [the lead](bugs/leader-sends-heartbeats-and-no-entries.md), [the copy](bugs/copy-crawls-behind-delays.md) |
-| kC24 | One hung read stops a sole voter's large batches | open | No fix: [its entry](bugs/one-hung-read-stops-batches.md) |
+| kC23, kJ41 | A crawling link keeps the lead, or slows a copy | narrowed | [The lead](bugs/crawling-leader-keeps-the-lead.md) is fixed. [The copy](bugs/copy-crawls-behind-delays.md#what-remains) can still crawl |
+| kC24 | One hung read stops a sole voter's large batches | fixed | [Its entry](bugs/hung-read-stops-a-sole-voter.md) |
 | kC25 | A custom view stops if its `map` throws | assumption | Stopping is [what is promised](../docs/guides/ledgerview.md#failures), since a view that skipped the key would not equal the log. `DefinitionTest.suchAViewStopsNoBillingAndGoesOnExactlyOnceItsMapSucceeds` |
 | kC26 | An abandoned list steps over every deleted row | not tried | [Its entry](bugs/abandoned-lists.md). It may have been mended in 0.4.0 |
-| kC27 | `io_submit` blocks a loop where `RWF_NOWAIT` is refused | open | No fix: [its entry](bugs/aio-submit-blocks-the-loop.md) |
+| kC27 | `io_submit` blocks a loop where `RWF_NOWAIT` is refused | fixed | [Its entry](bugs/aio-submit-blocks-the-loop.md) |
+| kE26 | `upgrade` shuts out an old listener that is between parents | narrowed | [Its entry](bugs/upgrade-misses-a-listener-between-parents.md). It must be unheard for 30 s, or unknown to the leader |
 | kC28, kJ49 | An old release's `node.json` holds up an upgrade's first election | open | No fix: [its entry](bugs/restored-configuration-stops-level-1.md) |
 | kC29, kJ35, kJ37, kJ40, kJ46 to kJ48 | Stalls, stuck copies and changes of leader that were never explained | not tried | [None was traced](rows-without-a-case.md). [One stall of 10 s](histories-of-0.5.0.md) showed on 0.5.0 |
 | kC30, kJ42 | Java calls never end, and four seeds never recovered | not tried | [Probably fixed](rows-without-a-case.md#probably-fixed-and-not-shown-to-be) before 0.4.0 |

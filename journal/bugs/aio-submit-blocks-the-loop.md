@@ -27,6 +27,4 @@ version: in the source of 4.2.21, `SingleThreadIoEventLoop.run` calls it again a
 
 A read that is handed back costs about three times the CPU. On one virtual disk, none of 50,000 random reads was handed back, with either 16 or 128 under way. A disk with a shorter queue has not been tried.
 
-## What remains
-
-On a file system that refuses the flag, the queue goes on without it, so a loop can still wait there.
+On a file system that refuses the flag, such as tmpfs, every read now goes to a worker, at that cost. Release 0.4.0 went on without the flag there, so a loop could still wait.

@@ -29,6 +29,7 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 | Totals of buckets | A pinned page keeps only its own buckets' notes. The shared map has a bound, past which reads do the same | `BucketUsageTest`, `FloodsTest` |
 | XML of buckets and uploads | It is held once, in pieces, and refused once it could never be sent | `XmlTest` |
 | Forwarded `previous` records | `Forwarder` reserves the worst case first. If that could never fit, the batch waits for all the room for large replies | `ForwarderTest` |
+| `previous` as JSON | It stops at the budget for replies. The reply then has `previousGone`, where 0.4.0 closed the connection | `HttpBudgetTest` |
 | Pins | They reserve their settings and splits. `PrefixSplits` counts keys without keeping them | `FloodsTest` |
 | Sessions' answers | `PackedSession` takes about 5 bytes for each, and only a leader unpacks them | `PackedSessionTest` |
 | Roots of runs | `Root` keeps at most a thousandth of a run's size, and a search reads the index pages in between | `SmallHeapTest` |
@@ -53,7 +54,6 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 ## What remains
 
 - `load` holds every bucket's settings at once.
-- As in 0.4.0, a batch whose `previous` records exceed the whole budget for replies takes effect and loses its connection.
 - `FloodsTest` uses only the native port, one shape at a time. Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB.
 - `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.
 - A waiting read keeps its view's write buffers, which nothing charges.

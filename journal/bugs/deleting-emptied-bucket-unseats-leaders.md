@@ -29,6 +29,4 @@ interface does not say where such a step has stopped.
 
 Such a deletion takes as long as the search, and its caller may have to ask again. Other writes to that bucket wait up to two seconds.
 
-## What remains
-
-If one read of a search hangs for good while the disk serves all others, that bucket cannot be deleted until the lead moves.
+A search that hangs for good [is made again](hung-read-stops-a-sole-voter.md).

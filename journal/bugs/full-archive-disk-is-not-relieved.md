@@ -1,7 +1,7 @@
 # A shorter retention does not relieve the archive's full disk
 
 - **Kind:** crash or hang
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the archive's fixes
 - **Cases:** archive5/full-disk-not-relieved-by-shorter-retention
 
@@ -29,4 +29,5 @@ A copy that is under way when a write fails may lack expired files, and must be 
 
 ## What remains
 
-The disk must have room for a manifest, as for 0.2.0.
+The disk must have room for a manifest, as for 0.2.0. Deleting first would leave a manifest that names missing files.
+`ArchiveCopyTest.aShorterRetentionGivesRoomOnADiskThatTakesNoManifest` is expected to fail.

@@ -40,5 +40,4 @@ Writes stop for about 2.5 s each time that such a voter leads. If no other voter
 
 ## What remains
 
-A follower of 0.2.0 or older reports no bytes, and counts as being fed, so the rule needs a quorum of upgraded voters. A link that crawls is progress:
-such a leader leaves only by a handover, once a successor has its log.
+A follower of 0.2.0 or older reports no bytes, and counts as being fed, so the rule needs a quorum of upgraded voters. A link that crawls is progress, and has [its own fix](crawling-leader-keeps-the-lead.md).

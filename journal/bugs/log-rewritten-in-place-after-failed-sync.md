@@ -1,7 +1,7 @@
 # A voter counts entries whose sync failed, which ext4 has not stored
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** the fix of review/copy-is-installed-after-its-sync-failed, whose first attempt copied the log's method and failed
 - **Cases:** stores/full-disk-keeps-node-down, for a fault of the first fix
 
@@ -35,3 +35,4 @@ Each start copies up to one segment. The spare segment is deleted first.
 
 A node still needs room for the copy after a sync has really failed, and on a file system without direct I/O.
 Cutting the segment where the device differs, and appending the rest again, was rejected. The difference may be damage to acknowledged entries, and a crash after the cut would make that look like a clean end.
+`FileLogTest.aLogOpensOnAFullDiskAfterAFailedSync` is expected to fail.

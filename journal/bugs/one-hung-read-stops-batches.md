@@ -28,6 +28,4 @@ successor of a leader that gave way gets 5 s for a read until it has served well
 
 Each read from the disk is added to a set, and removed again. A successor whose own reads hang keeps the lead for 5 s, or up to 160 s after many quick moves.
 
-## What remains
-
-A sole voter has no successor, so its batches wait until the read ends or it is restarted.
+A sole voter has no successor, and has [its own fix](hung-read-stops-a-sole-voter.md).

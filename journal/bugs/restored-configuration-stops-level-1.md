@@ -1,7 +1,7 @@
 # A restored `node.json` from before two removals stops a roll call at format level 1
 
 - **Kind:** crash or hang
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** the simulator
 - **Cases:** none
 
@@ -43,3 +43,4 @@ All of it, until `upgrade` has run. Correct `voters` in the `node.json` that `st
 
 The sections above describe 0.3.0. The bug went with [the end of support for old programs](../old-releases.md). No cluster serves at level 1, and `RestoredConfigurationTest` shows that level 2 is not affected.
 If an old release left such a `node.json`, the first election of the upgrade waits, and `status` names the voter and the list to give it (`FirstElectionTest`, `ClusterFixtureTest`).
+`FirstElectionTest.aConfigurationThatListsALongRemovedVoterStopsNoRollCall` is expected to fail.

@@ -1,7 +1,7 @@
 # Only the leader's memory stopped new keys
 
 - **Kind:** crash or hang
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** a review of the known limits
 - **Cases:** none
 
@@ -29,4 +29,5 @@ No message changes, so a leader cannot tell which of the two a follower lacks, a
 
 ## What remains
 
-As with disks, a minority that is short stops nothing, and may run out.
+As with disks, a minority that is short stops nothing, and may run out. Refusing new keys for its sake would let one small machine stop the cluster, and filters cannot be paged out.
+`IndexMemoryTest.aStoreThatWasFedPastItsRoomStillOpens` is expected to fail.

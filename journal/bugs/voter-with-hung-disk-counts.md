@@ -1,7 +1,7 @@
 # A voter whose disk hangs counts as sound
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the replicated core, and of monitoring
 - **Cases:** consensus/remove-counts-voter-with-hung-disk, user/hung-disks-stop-writes-with-no-alert
 
@@ -30,4 +30,5 @@ A voter whose syncs take over 1 s counts only now and then, so a change of voter
 
 ## What remains
 
-A hung disk shows only once an entry is owed. That takes up to 2 s in an idle cluster, and until the next write at format level 1.
+`status` and `spare_voters` show a hung disk only a second after it is owed an entry, which takes up to 2 s in an idle cluster. [A removal waits for that](removal-counts-a-disk-that-just-hung.md).
+Only time tells a hung disk from a slow one, so a report could be exact only by waiting as long. `StalledVotersTest.anIdleClustersStatusShowsAHungDiskWithinASecond` is expected to fail.
