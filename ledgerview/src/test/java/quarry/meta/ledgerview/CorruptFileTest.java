@@ -28,6 +28,9 @@ import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.sql.Dialects;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseLink;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.view.BucketUsage;
+import quarry.meta.ledgerview.view.PrefixUsage;
+import quarry.meta.ledgerview.view.View;
 
 /** Pages of an SQLite file are overwritten while the mirror is stopped. */
 @Tag("slow")
@@ -41,6 +44,7 @@ class CorruptFileTest {
   private final FakeCluster cluster = new FakeCluster("cluster", new Random(1));
   private final Path folder;
   private final Path file;
+  private List<View> views = Rig.VIEWS;
   private long nowMs;
 
   CorruptFileTest(@TempDir Path folder) {
@@ -138,6 +142,63 @@ class CorruptFileTest {
     assertThat(filesWith("-corrupt-")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (n INTEGER PRIMARY KEY AUTOINCREMENT); SELECT seq FROM sqlite_sequence",
+        "CREATE TABLE t (n); SELECT rowid FROM t",
+        "CREATE TABLE t (n, \"true\"); SELECT n FROM t",
+        "CREATE TABLE t (n CHECK (n > 2)); SELECT n FROM t",
+        "CREATE TABLE t (twice AS (2 * n), n PRIMARY KEY) WITHOUT ROWID; SELECT twice FROM t",
+        "CREATE VIRTUAL TABLE t USING fts5(n); SELECT rowid FROM t('2')"
+      })
+  void aUsersTableStaysAsItWas(String tableAndQuery) throws Exception {
+    String[] parts = tableAndQuery.split(";", -1);
+    Engine.execute(
+        "jdbc:sqlite:" + file,
+        parts[0],
+        "CREATE VIEW broken AS SELECT * FROM dropped",
+        "PRAGMA ignore_check_constraints = ON",
+        "INSERT INTO t (n) VALUES (1), (2), (3)",
+        "DELETE FROM t WHERE n <> 2");
+    List<String> before = query(file, parts[1]);
+    List<String> schema = query(file, SCHEMA);
+    spoilRootOf(file, "ledgerview_rows_bucket_usage");
+
+    assertRecovers();
+    assertThat(query(file, parts[1])).hasSize(1).isEqualTo(before);
+    assertThat(query(file, SCHEMA)).isEqualTo(schema);
+  }
+
+  @Test
+  void theStoredDepthOutlivesTheCatalog() throws Exception {
+    assertThat(depthsAfterLosing("generations")).containsExactly("1", "2");
+  }
+
+  @Test
+  void aViewThatLostItsRowsWithTheCatalogIsBuiltAgain() throws Exception {
+    assertThat(depthsAfterLosing("generations", "rows_prefix_usage")).contains("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lost-catalog-changes-the-prefix-depth.md",
+      withExceptions = AssertionError.class)
+  void andKeepsItsDepth() throws Exception {
+    assertThat(depthsAfterLosing("generations", "rows_prefix_usage")).contains("2");
+  }
+
+  private List<String> depthsAfterLosing(String... tables) throws Exception {
+    cluster.write(new Op("b0", "a/b/c/d", 1, ""));
+    closePeriodsUpTo(21);
+    for (String table : tables) {
+      spoilRootOf(file, "ledgerview_" + table);
+    }
+    views = List.of(new BucketUsage(), PrefixUsage.atStoredDepth());
+    closePeriodsUpTo(22);
+    return query(file, "SELECT depth FROM prefix_usage ORDER BY 1");
+  }
+
   @Test
   void aPageOfClosedPeriodsCostsOnlyThoseAndIsKept() throws Exception {
     String leaves =
@@ -221,7 +282,7 @@ class CorruptFileTest {
   private List<RuntimeException> closePeriodsUpTo(int last) {
     cluster.clockMs = FakeCluster.START_MS + last * 10_000L;
     cluster.write();
-    try (MirrorProcess mirror = new MirrorProcess(file.toString(), cluster, Rig.VIEWS)) {
+    try (MirrorProcess mirror = new MirrorProcess(file.toString(), cluster, views)) {
       mirror.withMeter(new PeriodLength(10_000), null);
       for (int step = 0; step < 120; step++) {
         nowMs += 50;

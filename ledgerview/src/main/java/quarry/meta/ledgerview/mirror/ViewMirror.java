@@ -146,7 +146,8 @@ public final class ViewMirror {
   private boolean startBuildIfNeeded(ViewState state, long nowMs) {
     Generation newest = state.newest();
     if (newest == null) {
-      startBuild(view.definition(), "the view is new");
+      View first = view instanceof AdaptableView open ? open.fitting(store::highest) : view;
+      startBuild(first.definition(), "the view is new");
     } else if (isOurs(newest)) {
       redefinition.settle();
       // While a mirror of release 0.1.0 is at work, it would write to the new rows too.

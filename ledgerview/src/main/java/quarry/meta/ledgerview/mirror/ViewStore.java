@@ -20,6 +20,11 @@ public interface ViewStore {
   /** Whether a generation had this definition when a later one was started. */
   boolean hasHad(String definition);
 
+  /** A column's highest number in the newest rows, which may have outlived the catalog, or 0. */
+  default long highest(String column) {
+    return 0;
+  }
+
   /** Records why a generation does not advance, until its next commit. */
   void setProblem(Generation generation, String problem);
 

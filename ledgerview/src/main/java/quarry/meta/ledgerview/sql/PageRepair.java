@@ -116,6 +116,11 @@ final class PageRepair {
   void mendBookkeeping(DatabaseException failure) throws SQLException {
     for (Relation relation : named(failure, Schema.BOOKKEEPING)) {
       String table = relation.table;
+      if (failure.getCause() instanceof SQLException cause
+          && sql.dialect().isFailedRead(cause)
+          && isIrreplaceable(relation)) {
+        continue;
+      }
       if (!relation.isIndex && !OUTSIDE_METERS_LOCK.contains(table)) {
         LostRows.fenceMeter(sql);
       }
@@ -126,6 +131,12 @@ final class PageRepair {
         mend(relation);
       }
     }
+  }
+
+  private boolean isIrreplaceable(Relation relation) throws SQLException {
+    return !relation.isIndex
+        && (LostRows.PERIOD_TABLES.contains(relation.table)
+            || (Evidence.TABLES.contains(relation.table) && !new Schema(sql).hasEvidence()));
   }
 
   /** In the order of readers, whose wait would otherwise end a long salvage in a deadlock. */

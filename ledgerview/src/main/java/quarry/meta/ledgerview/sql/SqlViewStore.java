@@ -143,6 +143,18 @@ final class SqlViewStore implements ViewStore {
   }
 
   @Override
+  public long highest(String column) {
+    String query =
+        "SELECT max(\"%s\") FROM %2$s WHERE generation = (SELECT max(generation) FROM %2$s)"
+            .formatted(column, RowTable.nameFor(view));
+    try {
+      return own.transact(sql -> sql.query(query, row -> row.getLong(1)).getFirst());
+    } catch (DatabaseException e) {
+      throw noted(e);
+    }
+  }
+
+  @Override
   public boolean commit(Generation expected, Generation next, List<ViewRow> changes) {
     try {
       boolean committed = commitIfSound(expected, next, changes);

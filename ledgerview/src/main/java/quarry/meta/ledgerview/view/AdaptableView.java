@@ -1,5 +1,7 @@
 package quarry.meta.ledgerview.view;
 
+import java.util.function.ToLongFunction;
+
 /**
  * A view whose settings nobody has chosen, so that it keeps those in the database. Its own apply
  * only where the database does not have the view yet.
@@ -7,6 +9,9 @@ package quarry.meta.ledgerview.view;
 public interface AdaptableView extends View {
   /** The view that has this {@link #definition}. */
   View as(String definition);
+
+  /** The view for rows whose definition is unknown, by each column's highest number, or 0. */
+  View fitting(ToLongFunction<String> highest);
 
   /** The form of {@code view} that comes nearest to a stored definition. */
   static View adapt(View view, String definition) {

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.view;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Objects and bytes under each leading run of path segments. At depth 2, {@code a/b/c/d} counts
@@ -73,6 +74,11 @@ public final class PrefixUsage implements View {
     @Override
     public View as(String definition) {
       return defined(definition);
+    }
+
+    @Override
+    public View fitting(ToLongFunction<String> highest) {
+      return new PrefixUsage(Math.clamp(highest.applyAsLong("depth"), first.maxDepth, MAX_DEPTH));
     }
 
     @Override

@@ -86,6 +86,11 @@ public interface Dialect {
   /** Whether the database says that what it has stored is corrupt. A failed read is not that. */
   boolean isCorruption(SQLException failure);
 
+  /** Whether the disk is known to have refused a read. However long that lasts, it may recover. */
+  default boolean isFailedRead(SQLException failure) {
+    return false;
+  }
+
   /** Whether {@code TRUNCATE} gives a table new files, and so rids it of corrupt pages. */
   boolean canTruncate();
 

@@ -39,7 +39,7 @@ final class FailedReads {
   }
 
   /** Goes by the server's routine, since the message may be in any language. Empty if none. */
-  private static String unreadBlockIn(SQLException failure) {
+  static String unreadBlockIn(SQLException failure) {
     for (Throwable cause : failure) {
       ServerErrorMessage error =
           cause instanceof PSQLException refusal ? refusal.getServerErrorMessage() : null;

@@ -160,6 +160,11 @@ public final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public boolean isFailedRead(SQLException failure) {
+    return !FailedReads.unreadBlockIn(failure).isEmpty();
+  }
+
+  @Override
   public boolean canTruncate() {
     return true;
   }

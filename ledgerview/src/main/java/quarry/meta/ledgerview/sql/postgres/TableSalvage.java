@@ -143,7 +143,7 @@ final class TableSalvage {
       try {
         copier.copyOut(read, rows);
       } catch (SQLException e) {
-        if (!sql.dialect().isCorruption(e)) {
+        if (!sql.dialect().isCorruption(e) || sql.dialect().isFailedRead(e)) {
           throw e;
         }
         execute("ROLLBACK TO blocks; RELEASE blocks");

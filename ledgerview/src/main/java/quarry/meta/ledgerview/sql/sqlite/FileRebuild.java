@@ -7,9 +7,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -36,18 +33,9 @@ final class FileRebuild {
   /** Fewer than any draft has, so that the first step does not commit. */
   private static final int PAGES_PER_STEP = 4;
 
-  private static final String SCHEMA =
-      """
-      SELECT type = 'table', name, sql FROM sqlite_master
-      WHERE sql IS NOT NULL AND name NOT GLOB 'sqlite_*' ORDER BY rowid
-      """;
-
-  private record Entry(boolean isTable, String name, String statement) {}
-
   private final SqliteFile file;
   private final Sql live;
   private final FileMender mender;
-  private final Set<String> corrupt = new HashSet<>();
 
   FileRebuild(SqliteFile file, Sql live, FileMender mender) {
     this.file = file;
@@ -59,7 +47,7 @@ final class FileRebuild {
     // A new connection has no page in its cache, and one failed read proves nothing.
     try (DatabaseLink link = file.connectReader()) {
       Sql reader = new Sql(link.jdbc(), live.dialect());
-      if (isSound(reader, "1")) {
+      if (FileDraft.isSound(reader, "main", "1")) {
         return;
       }
       live.connection().setAutoCommit(true);
@@ -77,93 +65,43 @@ final class FileRebuild {
     String stamp = live.nowMs() + "-" + ProcessHandle.current().pid();
     Path draftFile = Path.of(real + "-draft-" + stamp);
     Path kept = Path.of(real + "-corrupt-" + stamp);
-    boolean mayBeReplaced = false;
+    boolean keeps = false;
     try {
       long version;
+      Set<String> corrupt;
       execute(live, "BEGIN IMMEDIATE");
       try {
         version = versionOf(reader);
         deleteOldDrafts(real);
         try (Connection draft = connect(createLike(real, draftFile))) {
-          fill(new Sql(draft, live.dialect()), reader, real);
-        }
-        if (mustKeepOldPages()) {
-          check(nativeOf(reader).backup("main", createLike(real, kept).toString(), null));
+          corrupt =
+              new FileDraft(new Sql(draft, live.dialect()), reader, real, kept, mender).fill();
         }
       } finally {
         execute(live, "ROLLBACK");
       }
       // A commit that fails may still have happened.
-      mayBeReplaced = true;
+      keeps = !corrupt.stream().allMatch(mender::isDerived);
       if (!install(draftFile, live, reader, version)) {
-        mayBeReplaced = false;
+        keeps = false;
         throw new SQLException("the corrupt file was written while it was rebuilt");
       }
       LOG.error(
           "{} was corrupt, and is rebuilt. These tables may have lost rows: {}{}",
           real,
           corrupt,
-          mustKeepOldPages() ? ". The old file is kept as " + kept : "");
+          keeps ? ". The old file is kept as " + kept : "");
     } finally {
       Files.deleteIfExists(draftFile);
-      if (!mayBeReplaced) {
+      if (!keeps) {
         Files.deleteIfExists(kept);
       }
     }
   }
 
-  private boolean mustKeepOldPages() {
-    return !corrupt.stream().allMatch(mender::isDerived);
-  }
-
-  private void fill(Sql draft, Sql reader, Path real) throws SQLException {
-    for (String setting : List.of("page_size", "user_version", "application_id")) {
-      execute(draft, "PRAGMA %s = %d".formatted(setting, pragma(reader, setting)));
-    }
-    List<Entry> schema =
-        reader.query(
-            SCHEMA, row -> new Entry(row.getBoolean(1), row.getString(2), row.getString(3)));
-    draft.update("ATTACH ? AS old", real.toUri() + "?mode=ro");
-    List<String> unreadable = new ArrayList<>();
-    for (Entry table : schema.stream().filter(Entry::isTable).toList()) {
-      execute(draft, table.statement);
-      if (!isSound(reader, quote(table.name))) {
-        corrupt.add(table.name);
-      }
-      boolean isGivenUp = corrupt.contains(table.name) && mender.isDerived(table.name);
-      if (!isGivenUp && !copy(draft, table.name, "true")) {
-        corrupt.add(table.name);
-        unreadable.add(table.name);
-      }
-    }
-    for (String table : unreadable) {
-      for (String part : mender.partsOf(draft, table)) {
-        copy(draft, table, part);
-      }
-    }
-    execute(draft, "DETACH old");
-    for (Entry entry : schema) {
-      if (!entry.isTable) {
-        execute(draft, entry.statement);
-      }
-    }
-    mender.settle(draft, corrupt);
-  }
-
-  /** Returns false, with no row copied, at a corrupt page. */
-  private static boolean copy(Sql draft, String table, String condition) throws SQLException {
-    try {
-      execute(
-          draft,
-          "INSERT OR IGNORE INTO main.%1$s SELECT * FROM old.%1$s NOT INDEXED WHERE %2$s"
-              .formatted(quote(table), condition));
-      return true;
-    } catch (SQLException e) {
-      if (!draft.dialect().isCorruption(e)) {
-        throw e;
-      }
-      return false;
-    }
+  /** Corrupt ones too. Throws at a failed read. */
+  static void copyPages(Sql reader, Path real, Path copy) throws SQLException, IOException {
+    check(nativeOf(reader).backup("main", createLike(real, copy).toString(), null));
   }
 
   /**
@@ -221,20 +159,6 @@ final class FileRebuild {
     return pragma(reader, "data_version");
   }
 
-  /** Of a table, or with a number of the whole file. */
-  private static boolean isSound(Sql reader, String scope) throws SQLException {
-    try {
-      return reader
-          .query("PRAGMA integrity_check(%s)".formatted(scope), row -> row.getString(1))
-          .equals(List.of("ok"));
-    } catch (SQLException e) {
-      if (!reader.dialect().isCorruption(e)) {
-        throw e;
-      }
-      return false;
-    }
-  }
-
   /** Those that a crash left. The caller must hold the write lock. */
   private static void deleteOldDrafts(Path real) throws IOException {
     for (Path path : DurableFiles.list(real.resolveSibling(""))) {
@@ -269,15 +193,11 @@ final class FileRebuild {
     }
   }
 
-  private static long pragma(Sql sql, String name) throws SQLException {
+  static long pragma(Sql sql, String name) throws SQLException {
     return sql.query("PRAGMA " + name, row -> row.getLong(1)).getFirst();
   }
 
-  private static String quote(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
-  }
-
-  private static void execute(Sql sql, String text) throws SQLException {
+  static void execute(Sql sql, String text) throws SQLException {
     try (Statement statement = sql.connection().createStatement()) {
       statement.execute(text);
     }

@@ -239,7 +239,7 @@ public final class Catalog {
     sql.update(
         "UPDATE ledgerview_generations SET damaged = 1, problem = NULL WHERE view_name = ?", view);
     List<StoredGeneration> generations = generations(true);
-    if (!generations.isEmpty()) {
+    if (hasDefinition(generations)) {
       startBuild(generations.getLast().generation().definition());
     }
   }
@@ -264,10 +264,15 @@ public final class Catalog {
   /** Withdraws whatever rows the view has, and starts a build in their place. */
   public void startOver() throws SQLException {
     List<StoredGeneration> generations = generations(true);
-    if (!generations.isEmpty()) {
+    if (hasDefinition(generations)) {
       sql.update("UPDATE ledgerview_generations SET state = 'retired' WHERE view_name = ?", view);
       startBuild(generations.getLast().generation().definition());
     }
+  }
+
+  /** The newest is retired only if the catalog was lost. A mirror then starts the build. */
+  private static boolean hasDefinition(List<StoredGeneration> generations) {
+    return !generations.isEmpty() && !generations.getLast().retired();
   }
 
   /** Locks and returns the retired generations. */
