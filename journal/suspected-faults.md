@@ -187,7 +187,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kC5 | Many small clients use up the connections in an overload | fixed | [Its entry](bugs/small-clients-use-up-connections.md). Not rerun with 50,000 |
 | kC6 | Reads fail while all listeners restart | narrowed | [Only beyond the followers' capacity](bugs/small-listeners-do-not-recover-from-a-surge.md#what-remains) |
 | kC13 | Reads fail after a long surge | fixed | [Its entry](bugs/reads-fail-after-a-long-surge.md). Not rerun at full size |
-| kC7 | A corrupt page of PostgreSQL's catalog or periods stalls the mirror | fixed | [Its entry](bugs/corrupt-index-stops-billing.md), `CorruptPagesTest` |
+| kC7 | A corrupt page of PostgreSQL's catalog or periods stalls the mirror | narrowed | [Its entry](bugs/corrupt-index-stops-billing.md), `CorruptPagesTest`. [An unreadable block of periods](bugs/failed-reads-lose-closed-periods.md#what-remains) still does |
 | kC8 | A corrupt SQLite file is not repaired | narrowed | [Its entry](bugs/corrupt-sqlite-file-is-not-repaired.md), `CorruptFileTest`. A corrupt schema still needs a copy |
 | kC9 | A bad sector in a small file keeps a node down | narrowed | [Its entry](bugs/bad-sector-keeps-node-down.md), `BadSectorsTest`. Small files and conversions heal |
 | kC10 | Many restarts defeat `--trust-disk` | fixed | [Its entry](bugs/many-restarts-defeat-trust-disk.md) |

@@ -97,6 +97,14 @@ class CorruptFileTest {
     assertThat(query(file, SCHEMA)).isEqualTo(schema);
   }
 
+  @Test
+  void aViewNeedsNoRestartAfterItsRepair() throws Exception {
+    spoilRootOf(file, "ledgerview_rows_bucket_usage");
+    closePeriodsUpTo(22);
+
+    assertThat(query(file, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("30");
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("corruptFiles", 12));
   }
@@ -213,6 +221,16 @@ class CorruptFileTest {
     assertThat(filesWith("-corrupt-")).hasSize(1);
     assertThat(Files.readAllBytes(filesWith("-corrupt-").getFirst()))
         .containsSequence(Arrays.copyOfRange(bytes, offset, offset + PAGE_BYTES));
+  }
+
+  @Test
+  void whatAKilledRebuildLeftIsDeleted() throws Exception {
+    for (String end : List.of("", "-old", "-old-journal")) {
+      Files.createFile(Path.of(file + "-draft-1800000000000-7" + end));
+    }
+    spoilRootOf(file, "ledgerview_rows_bucket_usage");
+
+    assertRecovers();
   }
 
   @Test

@@ -64,6 +64,7 @@ final class FileRebuild {
   private void rebuild(Sql reader, Path real) throws SQLException, IOException {
     String stamp = live.nowMs() + "-" + ProcessHandle.current().pid();
     Path draftFile = Path.of(real + "-draft-" + stamp);
+    Path copy = Path.of(draftFile + "-old");
     Path kept = Path.of(real + "-corrupt-" + stamp);
     boolean keeps = false;
     try {
@@ -75,13 +76,16 @@ final class FileRebuild {
         deleteOldDrafts(real);
         try (Connection draft = connect(createLike(real, draftFile))) {
           corrupt =
-              new FileDraft(new Sql(draft, live.dialect()), reader, real, kept, mender).fill();
+              new FileDraft(new Sql(draft, live.dialect()), reader, real, copy, mender).fill();
+        }
+        keeps = !corrupt.stream().allMatch(mender::isDerived);
+        if (keeps) {
+          new DurableFiles().rename(copy, kept);
         }
       } finally {
         execute(live, "ROLLBACK");
       }
-      // A commit that fails may still have happened.
-      keeps = !corrupt.stream().allMatch(mender::isDerived);
+      // A commit that fails may still have happened, so the old pages stay then.
       if (!install(draftFile, live, reader, version)) {
         keeps = false;
         throw new SQLException("the corrupt file was written while it was rebuilt");
@@ -93,6 +97,8 @@ final class FileRebuild {
           keeps ? ". The old file is kept as " + kept : "");
     } finally {
       Files.deleteIfExists(draftFile);
+      Files.deleteIfExists(copy);
+      Files.deleteIfExists(Path.of(copy + "-journal"));
       if (!keeps) {
         Files.deleteIfExists(kept);
       }
@@ -162,7 +168,8 @@ final class FileRebuild {
   /** Those that a crash left. The caller must hold the write lock. */
   private static void deleteOldDrafts(Path real) throws IOException {
     for (Path path : DurableFiles.list(real.resolveSibling(""))) {
-      if (path.toString().matches(Pattern.quote(real + "-draft-") + "\\d{13}-\\d+")) {
+      if (path.toString()
+          .matches(Pattern.quote(real + "-draft-") + "\\d{13}-\\d+(-old(-journal)?)?")) {
         Files.deleteIfExists(path);
       }
     }
