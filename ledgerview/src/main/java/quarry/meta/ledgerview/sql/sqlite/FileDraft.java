@@ -124,12 +124,13 @@ final class FileDraft {
         reader.query(COLUMNS, row -> row.getString(1), table, table).stream()
             .map(FileDraft::quote)
             .collect(joining(", "));
-    String insert =
-        "INSERT OR IGNORE INTO main.%1$s (%2$s) SELECT %2$s FROM %3$s.%1$s NOT INDEXED WHERE %4$s";
     return read(
         table,
         database -> {
-          execute(draft, insert.formatted(quote(table), columns, database, condition));
+          execute(
+              draft,
+              "INSERT OR IGNORE INTO main.%1$s (%2$s) SELECT %2$s FROM %3$s.%1$s NOT INDEXED WHERE %4$s"
+                  .formatted(quote(table), columns, database, condition));
           return true;
         });
   }
