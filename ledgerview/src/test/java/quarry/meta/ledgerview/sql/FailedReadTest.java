@@ -24,19 +24,21 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
 @Tag("slow")
 class FailedReadTest {
   /** Fails the first reads at one offset, in any file. */
-  private static final String FAILING_READS =
-      """
-      #define _GNU_SOURCE
-      #include <errno.h>
-      #include <sys/syscall.h>
-      #include <unistd.h>
-      ssize_t pread64(int fd, void *to, size_t bytes, off_t at) {
-        static int reads;
-        if (at == %s && bytes == 1024 && reads++ < %d) return errno = EIO, -1;
-        return syscall(SYS_pread64, fd, to, bytes, at);
-      }
-      ssize_t pread(int fd, void *to, size_t bytes, off_t at) { return pread64(fd, to, bytes, at); }
-      """;
+  private static String failingReads(String offset, int failures) {
+    return """
+    #define _GNU_SOURCE
+    #include <errno.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    ssize_t pread64(int fd, void *to, size_t bytes, off_t at) {
+      static int reads;
+      if (at == %s && bytes == 1024 && reads++ < %d) return errno = EIO, -1;
+      return syscall(SYS_pread64, fd, to, bytes, at);
+    }
+    ssize_t pread(int fd, void *to, size_t bytes, off_t at) { return pread64(fd, to, bytes, at); }
+    """
+        .formatted(offset, failures);
+  }
 
   /** Runs in a process of its own. */
   static final class Repair {
@@ -61,7 +63,7 @@ class FailedReadTest {
       writer.update(sql -> sql.update("INSERT INTO ledgerview_period_rows VALUES (1, 'b', '', 7)"));
       Files.writeString(
           folder.resolve("reads.c"),
-          FAILING_READS.formatted(writer.transact(sql -> texts(sql, root)).getFirst(), failures));
+          failingReads(writer.transact(sql -> texts(sql, root)).getFirst(), failures));
     }
     ProcessBuilder compile = new ProcessBuilder("sh", "-c", "cc -shared -fPIC -o reads.so reads.c");
     assumeTrue(run(compile, folder) == 0, "needs a C compiler");
