@@ -27,7 +27,7 @@
 
 ## Cost
 
-If every source is slow to begin, a copy starts up to 30 s later, and three more nodes make checkpoints, followers among them. Going back to the first was not built, since it may be the hung one.
+If every source is slow to begin, up to three more nodes make checkpoints, followers among them. [The first to be ready is used](copy-begins-late-when-every-source-is-slow.md).
 
 Receivers that recover together share their source's rate with those that came meanwhile. While all its listeners lag, a voter may feed up to twice its usual number.
 

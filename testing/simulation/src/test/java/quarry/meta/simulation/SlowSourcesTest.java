@@ -54,8 +54,7 @@ class SlowSourcesTest {
     story.cluster.inService().forEach(each -> node(each).checkpoints().slowDown(seconds * SECONDS));
     comeBackEmpty(story, List.of(empty));
 
-    // Three sources are passed over, after 10 s each.
-    story.world.runFor((30 + seconds + 15) * SECONDS);
+    story.world.runFor((seconds + 15) * SECONDS);
 
     assertThat(story.servesRead(empty)).isTrue();
   }

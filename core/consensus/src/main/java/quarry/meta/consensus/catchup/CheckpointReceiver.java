@@ -84,6 +84,7 @@ public final class CheckpointReceiver {
   private final ChainMember member;
   private final RoomCheck room;
   private final Crawl crawl;
+  private final SlowStarters slowStarters;
   private final SourceTimeouts timeouts = new SourceTimeouts();
   private SourcePicker.@Nullable Choice source;
 
@@ -119,6 +120,7 @@ public final class CheckpointReceiver {
     this.member = new ChainMember(onward, owner::directory, owner::reportSoon);
     this.room = new RoomCheck(host, owner::mayDropStoreFor);
     this.crawl = new Crawl(settings.snapshotBytesPerSecond());
+    this.slowStarters = new SlowStarters(lane);
     this.placedNanos = now;
     this.turnBeganNanos = now;
     this.nextActionNanos = now;
@@ -160,6 +162,9 @@ public final class CheckpointReceiver {
 
   /** Takes a source's message. */
   public void onMessage(Peer from, CatchUpMessage message) {
+    if (message.hasManifest() && isUsable(message.getManifest())) {
+      returnIfAwaited(from);
+    }
     if (installing != null || source == null || !source.source().id().equals(from.id())) {
       return;
     }
@@ -172,12 +177,30 @@ public final class CheckpointReceiver {
     }
   }
 
+  private void returnIfAwaited(Peer ready) {
+    SourcePicker.Choice earlier = slowStarters.take(ready);
+    if (earlier != null) {
+      long now = host.clock().nanos();
+      if (source != null && !source.source().id().equals(ready.id())) {
+        leaveSource(now);
+      }
+      source = earlier;
+      picker.onReadyFirst(ready);
+      timeouts.onChosen(now);
+    }
+  }
+
+  private boolean isUsable(CheckpointManifest manifest) {
+    return ManifestRules.isWellFormed(manifest)
+        && joinsLog(manifest)
+        && (takesRuns || manifest.getEngine() != CheckpointManifest.Engine.RUNS);
+  }
+
   private void onManifest(Peer from, CheckpointManifest manifest) {
-    if (!ManifestRules.isWellFormed(manifest)
-        || !joinsLog(manifest)
-        || (!takesRuns && manifest.getEngine() == CheckpointManifest.Engine.RUNS)) {
+    if (!isUsable(manifest)) {
       return;
     }
+    slowStarters.leaveAll();
     long now = onHeard();
     Download active = active();
     SourcePicker.Choice asked = Objects.requireNonNull(source);
@@ -341,14 +364,15 @@ public final class CheckpointReceiver {
       timeouts.onChosen(now);
     }
     nextActionNanos = now + (active() == null ? PICK_INTERVAL_NANOS : REPEAT_NANOS);
+    CheckpointRequest.Builder request =
+        CheckpointRequest.newBuilder()
+            .setAtLeast(host.log().base())
+            .setTakesRuns(takesRuns)
+            .setConvertingCores(room.canConvert() ? host.checkpoints().convertingCores() : 0)
+            .setCopy(describe());
+    slowStarters.askAgain(request.build(), now);
     if (source != null) {
-      CheckpointRequest.Builder request =
-          CheckpointRequest.newBuilder()
-              .setAtLeast(host.log().base())
-              .setTakesRuns(takesRuns)
-              .setConvertingCores(room.canConvert() ? host.checkpoints().convertingCores() : 0)
-              .setCopy(describe())
-              .setLastResort(source.lastResort() || active() != null);
+      request.setLastResort(source.lastResort() || active() != null);
       lane.send(source.source(), CatchUpMessage.newBuilder().setRequest(request));
     }
   }
@@ -371,7 +395,7 @@ public final class CheckpointReceiver {
       picker.onHung(asked.source());
       return true;
     }
-    if (!isSourceReplaceable() && passesOver(asked.source(), active, now)) {
+    if (!isSourceReplaceable() && passesOver(asked, active, now)) {
       LOG.info(
           "{} tries another source than {}, which is slow",
           settings.self().id(),
@@ -384,10 +408,17 @@ public final class CheckpointReceiver {
         && !picker.ahead(owner.directory(), describe(), host.log().base().getIndex()).isEmpty();
   }
 
-  private boolean passesOver(Peer slow, @Nullable Download active, long now) {
-    return active == null
-        ? timeouts.isSlowToBegin(now) && picker.passOverSlowStart(slow, owner.directory())
-        : crawl.isCrawling(active, now) && picker.passOverCrawl(slow, owner.directory());
+  private boolean passesOver(SourcePicker.Choice asked, @Nullable Download active, long now) {
+    Peer slow = asked.source();
+    if (active != null) {
+      return crawl.isCrawling(active, now) && picker.passOverCrawl(slow, owner.directory());
+    }
+    boolean passes =
+        timeouts.isSlowToBegin(now) && picker.passOverSlowStart(slow, owner.directory());
+    if (passes) {
+      slowStarters.add(asked, now);
+    }
+    return passes;
   }
 
   private boolean isSourceReplaceable() {

@@ -124,6 +124,11 @@ final class SourcePicker {
     return passes;
   }
 
+  /** A source that was passed over has made its checkpoint before any other. */
+  void onReadyFirst(Peer source) {
+    passedOver.remove(source.id());
+  }
+
   /** Returns whether to leave a source that crawls. If a second does, the cause is likely here. */
   boolean passOverCrawl(Peer source, List<NodeInfo> directory) {
     boolean passes = !hasLeftCrawl && passOver(source, directory);

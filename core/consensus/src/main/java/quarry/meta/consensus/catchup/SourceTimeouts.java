@@ -12,7 +12,7 @@ final class SourceTimeouts {
    * A source that answers but makes no checkpoint for this long is given up, and the next gets
    * twice as long. So no size is too large.
    */
-  private static final long PREPARING_NANOS = SECONDS.toNanos(60);
+  static final long PREPARING_NANOS = SECONDS.toNanos(60);
 
   /** After this long, a source that has not been tried is the better hope. */
   private static final long SLOW_START_NANOS = SECONDS.toNanos(10);
