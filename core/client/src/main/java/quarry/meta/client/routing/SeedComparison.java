@@ -34,6 +34,9 @@ final class SeedComparison {
   private OptionalLong firstGreetingAt = OptionalLong.empty();
   private @Nullable String disagreement;
 
+  /** The leaders last heard. Two are kept for good, since either may go away only for a while. */
+  private List<String> leaders = List.of();
+
   SeedComparison(
       List<String> seeds, ClusterIdentity identity, Remotes remotes, Discovery discovery) {
     this.discovery = discovery;
@@ -65,7 +68,7 @@ final class SeedComparison {
         identity.isHistoryInDoubt()
             && call.request.getHistoryId() == 0
             // A new writer dials every seed anyway. A crowd of new readers must not.
-            && (comparesClusters || !call.isRead() || histories.size() > 1);
+            && (comparesClusters || !call.isRead() || histories.size() > 1 || leaders.size() > 1);
     if (!(comparesClusters || comparesHistories)
         || seeds.size() == 1
         || call.node != null
@@ -88,7 +91,9 @@ final class SeedComparison {
    * A node that is left over from an earlier history serves nothing, and is no reason to refuse.
    */
   private boolean hasOneLiveHistory(Call call, long now) {
-    List<String> leaders = discovery.liveLeaders();
+    if (leaders.size() <= 1) {
+      leaders = discovery.liveLeaders();
+    }
     if (leaders.size() > 1) {
       return refuse(
           call,

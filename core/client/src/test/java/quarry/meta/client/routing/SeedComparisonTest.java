@@ -51,6 +51,23 @@ class SeedComparisonTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoHistoriesStayRefusedWhileEitherLeaderIsDown(boolean tls) {
+    for (String down : List.of("v1", "old")) {
+      ScriptedCluster restored = besideOldCluster(tls, "old", "v1");
+      restored.node(down.equals("v1") ? "old" : "v1").greetsAfterMs = 100;
+      assertThat(restored.call(WRITE).code()).isEqualTo(INVALID_ARGUMENT);
+
+      restored.node(down).kill();
+
+      for (int i = 0; i < 1000; i++) {
+        assertThat(restored.call(i % 2 == 0 ? WRITE : READ).code()).isEqualTo(INVALID_ARGUMENT);
+        restored.run(50);
+      }
+    }
+  }
+
   @Test
   void aSeedThatIsLeftOverFromAnEarlierHistoryIsNoReasonToRefuse() {
     ScriptedCluster restored = besideOldCluster(true, "old", "v2");
