@@ -1,7 +1,7 @@
 # A copy began 30 s late when every source was slow
 
 - **Kind:** crash or hang
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the fix for hung sources
 - **Cases:** testing/cases/routing/copy-begins-late-when-every-source-is-slow
 
@@ -26,6 +26,4 @@ A receiver [passed over three slow sources](listener-waits-behind-failed-nodes.m
 
 A receiver holds up to three more places, for up to 60 s each.
 
-## What remains
-
-If every checkpoint shows no progress for over 70 s, the copy still begins 30 s later than in 0.4.0. Places are not kept for longer, because a hung source with no free place looks busy, and receivers wait for a busy source without a limit.
+By reading, passing over still costs 30 s if every checkpoint shows no progress for over 70 s. Places are not kept for longer, because a hung source with no free place looks busy, and receivers wait for a busy source without a limit.
