@@ -148,6 +148,19 @@ class DetachedLogTest extends OnEachEngine {
     assertThat(completePeriods()).isEqualTo(20);
   }
 
+  /** With its record, these entries give 17, as in the test of a trimmed stretch above. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/billing-gap-is-never-filled.md",
+      withExceptions = AssertionError.class)
+  void soItIsIfOnlyADetachedLogHasItsEntries() throws Exception {
+    completePeriods();
+    Engine.execute(rig.url, "DELETE FROM ledgerview_gaps");
+    cluster.detached = new Detached(cluster, 25, 120);
+
+    assertThat(completePeriods()).isEqualTo(17);
+  }
+
   @Test
   void soIsOneWhoseRecordIsDamagedAsFarAsTheLogsReach() throws Exception {
     completePeriods();

@@ -188,6 +188,20 @@ class ClockStepRecordTest {
         .returns(node.wallMillis, ClockDoubt::toMs);
   }
 
+  @Test
+  void itTellsThemApartAfterTheNextRestartToo() {
+    long beforeMs = node.wallMillis;
+    restartAfter(68_000);
+    step(-8000);
+    node.run(new ResetTimeOp());
+    restartAfter(68_000);
+    step(-8000);
+
+    assertThat(node.run(new ResetTimeOp(true)).getError()).isEqualTo(ErrorCode.OK);
+
+    assertThat(history().doubts()).hasSize(2).last().returns(beforeMs, ClockDoubt::fromMs);
+  }
+
   private void step(long millis) {
     node.wallMillis += millis;
     node.write(Requests.put("key", "later"));

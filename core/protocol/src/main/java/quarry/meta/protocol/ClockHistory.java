@@ -140,9 +140,16 @@ public record ClockHistory(List<ClockDoubt> doubts, List<TimeStep> restarts) {
       return OptionalLong.empty();
     }
     TimeStep reset = new TimeStep(0, open.clockMs() - open.netMs(), open.clockMs());
-    List<TimeStep> earlier = restarts.stream().filter(r -> r.fromMs() < open.clockMs()).toList();
+    List<TimeStep> earlier =
+        restarts.stream().filter(r -> r.fromMs() < open.clockMs() && !endsDoubtOfDrift(r)).toList();
     long sinceMs = Math.min(open.firstStepMs(), reset.firstInDoubt(earlier));
     return sinceMs > open.fromMs() ? OptionalLong.of(sinceMs) : OptionalLong.empty();
+  }
+
+  /** Whether it is what {@link #confirmed} left of an earlier step back that doubted a month. */
+  private static boolean endsDoubtOfDrift(TimeStep restart) {
+    return restart.fromMs() == restart.toMs()
+        && restart.toMs() - restart.position() >= TimeStep.DOUBT_MS;
   }
 
   /**

@@ -22,8 +22,19 @@ final class ClockReadings {
   private static final int MAX_READINGS = 256;
 
   private record Reading(long logMs, long ownMs) {
+    /** When this was taken, if the later one is right. */
+    long timeBy(Reading later) {
+      return later.logMs - (later.ownMs - ownMs);
+    }
+
     boolean agreesWith(Reading later) {
-      return Math.abs((later.logMs - logMs) - (later.ownMs - ownMs)) <= AGREEMENT_MS;
+      return Math.abs(logMs - timeBy(later)) <= AGREEMENT_MS;
+    }
+
+    /** A late reading can only seem behind. */
+    boolean isAheadOutside(List<ClockDoubt> doubts, Reading right) {
+      return logMs - timeBy(right) > TimeStep.TOLERANCE_MS
+          && doubts.stream().noneMatch(doubt -> doubt.covers(timeBy(right)));
     }
 
     boolean runsOnTo(Reading next) {
@@ -36,7 +47,7 @@ final class ClockReadings {
 
   private Reading previous = new Reading(Long.MAX_VALUE, 0);
 
-  /** The mirror has applied the log's last entry, which has this time. */
+  /** This mirror or the active one has just applied the log's last entry, which has this time. */
   void caughtUp(long logMs, long nowMs) {
     Reading reading = new Reading(logMs, nowMs);
     if (logMs > previous.logMs && nowMs - previous.ownMs <= MAX_PAUSE_MS) {
@@ -52,7 +63,7 @@ final class ClockReadings {
 
   /**
    * If the last doubt has been confirmed, finds the latest time before its steps at which the
-   * clocks were as right as they are now.
+   * clocks were as right as they are now, and had not yet been seen ahead within it.
    *
    * @param logMs the time at which the log has these doubts. If it is stale, nothing is found
    */
@@ -63,10 +74,12 @@ final class ClockReadings {
     ClockDoubt doubt = doubts.getLast();
     long latestMs = Math.min(doubt.firstStepMs(), doubt.toMs());
     Reading confirmed = new Reading(logMs, nowMs);
-    return readings.stream()
+    List<ClockDoubt> earlier = doubts.subList(0, doubts.size() - 1);
+    return readings.reversed().stream()
         .filter(each -> each.logMs > doubt.fromMs() && each.logMs <= latestMs)
+        .takeWhile(each -> !each.isAheadOutside(earlier, confirmed))
         .filter(each -> each.agreesWith(confirmed))
-        .findFirst()
+        .reduce((_, later) -> later)
         .map(right -> new ClockCheck(doubt.fromMs(), doubt.clockMs(), right.logMs));
   }
 }

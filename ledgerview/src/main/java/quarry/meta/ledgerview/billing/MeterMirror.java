@@ -104,6 +104,9 @@ public final class MeterMirror {
     PeriodStore.Progress progress = store.progress(source.clusterId());
     storeClockOffsetMs = progress.view().readAtMs() - wallClock.millis();
     events.loaded(progress.view());
+    if (updater == null && progress.isCaughtUp() && !progress.version().equals(seen)) {
+      clocks.caughtUp(progress.lastEntryMs(), nowMs);
+    }
     seen = progress.version();
     if (updater == null && standby.mayWork(seen, nowMs)) {
       PeriodStore.Stored stored = store.load();

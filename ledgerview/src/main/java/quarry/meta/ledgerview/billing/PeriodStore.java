@@ -26,7 +26,13 @@ public interface PeriodStore {
   record Version(long writes, long index) {}
 
   /** What a mirror that stands by looks at. The view is unbuilt until the meter's first commit. */
-  record Progress(Version version, ViewState view) {}
+  record Progress(Version version, ViewState view, long lastEntryMs) {
+    /** Whether the meter had applied every entry that it knew of. */
+    boolean isCaughtUp() {
+      Generation last = view.published();
+      return last != null && last.index() >= last.freshness().sourceIndex();
+    }
+  }
 
   /**
    * The meter at its last commit.

@@ -75,7 +75,7 @@ final class SqlPeriodStore implements PeriodStore {
           shared.claim(sql, clusterId);
           MeterRow row = MeterRow.read(sql);
           row = row != null ? row : create(sql);
-          return new Progress(row.version(), row.view(sql.nowMs()));
+          return new Progress(row.version(), row.view(sql.nowMs()), row.lastEntryMs());
         });
   }
 

@@ -51,7 +51,7 @@ final class SimPeriodStore implements PeriodStore {
 
   @Override
   public Progress progress(String clusterId) {
-    return new Progress(version, ViewState.EMPTY);
+    return new Progress(version, ViewState.EMPTY, 0);
   }
 
   @Override
