@@ -87,6 +87,8 @@ as `WrongClocksTest.aGapThatHeldAResetIsNeverFilledAsExact` showed, so it now be
 
 `DetachedLogTest` has a lost record, a damaged one, and 19 gaps. `GapsTest.aGapWhoseRecordIsDamagedIsNotFilled` asserted the bug. Its replacement wants the true sums, and damages the record so that using it would fail.
 
+An independent model-run review found the replacement as strict. The old test guarded against trusting a damaged record, and the new one fails if the checksum is not compared. The rig also checks each filled period against the writes.
+
 ## What cannot be billed
 
 - Entries that neither a log nor one archive holds, or that a wrong clock dated.
@@ -95,6 +97,8 @@ as `WrongClocksTest.aGapThatHeldAResetIsNeverFilledAsExact` showed, so it now be
 - A stretch that reaches neither end of its gap. Entries hold changes, so without totals at one of its ends it gives no amounts, and no hash ties it to this history.
 - The time from a stretch's first entry to its second. The first one supplies the hash with which the rest is read.
 - A stretch before an adopted log's first measured entry, if no hash is known there and the other logs have moved on. That kind of gap stores no later hash.
+
+`DetachedLogTest.soItIsIfOnlyADetachedLogHasItsEntries` is expected to fail. `GapRecovery` asks only the present logs, and works back from the meter, which a detached stretch seldom reaches.
 
 ## A lead
 

@@ -43,3 +43,10 @@ and `ClockStepRecordTest` has `aRestoredLogTellsForGoodWhenItBegan`.
 
 One setting, one field of pins, and one column of `ledgerview_adoptions`. If 0.4.0 first ran the new cluster, or ran `adopt`, the old archive completes the periods between the two only with `--served-until`.
 Periods that 0.4.0 completed wrongly stay as they are.
+
+## Review of the changed tests
+
+An independent model-run review found each as strict as before.
+
+- `EntryLevels` admits `time-restored` below level 3, which is true to 0.3.0. A listener of that release followed a restored cluster at level 2, and the voter was rolled back to it and took writes.
+- `EveryTableTest` and `CorruptPagesTest` only gain a column and a row in their fixtures, and no assertion changed. But `began_ms` was 0 there, which is its default, so a repair that dropped it would have passed. It is now 6.

@@ -18,6 +18,7 @@ import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.ScanPosition;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.TimeReset;
@@ -361,6 +362,11 @@ final class FakeCluster implements Source {
     }
     Supplier<Reply> replica = () -> changes(applied, request.getReadChanges());
     return client == null ? replica.get() : client.read(request, replica);
+  }
+
+  void noteRestore(long timeMs) {
+    ByteString earlier = inPins.getSettingsMap().get(RestoreTime.SETTING);
+    inPins.putSettings(RestoreTime.SETTING, RestoreTime.append(earlier, timeMs));
   }
 
   private Map<String, ByteString> pinnedSettings() {

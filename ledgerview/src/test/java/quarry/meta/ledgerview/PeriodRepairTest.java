@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -241,17 +242,21 @@ class PeriodRepairTest extends OnEachEngine {
     assertThat(incomplete()).containsExactly("5", "6", "7", "8", "9");
   }
 
-  /** The old cluster runs until 6.5 s, and the new one's log has lost its beginning. */
+  /**
+   * The old cluster runs until 6.5 s, and the new one's log has lost its beginning. A restore
+   * before 0 s is the old cluster's own.
+   */
   @ParameterizedTest
-  @CsvSource({"4500, 5", ", 3"})
-  void norAnythingAfterTheNewClusterMayHaveBegun(@Nullable Long restoredMs, String first)
-      throws Exception {
+  @CsvSource({"4500, , 5", ", , 3", "4500, 6400, 5", "-9000, 4500, 5"})
+  void norAnythingAfterTheNewClusterMayHaveBegun(
+      @Nullable Long restoredMs, @Nullable Long againMs, String first) throws Exception {
     rig.stopCheckingPeriods();
     missEntries(0);
     cluster.writeRandom(30);
     Archive old = archiveUpTo(cluster.head());
     cluster = new FakeCluster("cluster-b", rig.random);
-    cluster.inPins.setRestoredMs(restoredMs == null ? 0 : FakeCluster.START_MS + restoredMs);
+    Stream.concat(Stream.ofNullable(restoredMs), Stream.ofNullable(againMs))
+        .forEach(timeMs -> cluster.noteRestore(FakeCluster.START_MS + timeMs));
     cluster.clockMs = FakeCluster.START_MS + 4500;
     cluster.writeRandom(30);
     cluster.compact();

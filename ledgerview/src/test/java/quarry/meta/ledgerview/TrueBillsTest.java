@@ -270,7 +270,7 @@ class TrueBillsTest {
     var inBackup = cluster.clocks;
     cluster = new FakeCluster(clusterId, rig.random);
     cluster.clocks = inBackup.unwatched(0, trueMs);
-    cluster.inPins.setRestoredMs(trueMs);
+    cluster.noteRestore(trueMs);
     log(writes.stream().flatMap(written -> written.ops().stream()).toArray(Op[]::new));
   }
 

@@ -3,6 +3,7 @@ package quarry.meta.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -10,6 +11,7 @@ import quarry.meta.namespace.write.op.ResetTimeOp;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -100,14 +102,28 @@ class ClockStepRecordTest {
 
   @Test
   void aRestoredLogTellsForGoodWhenItBegan() {
-    assertThat(pin().getRestoredMs()).isZero();
+    assertThat(restores()).isEmpty();
     node.restore(loader -> loader.add(BucketRecord.newBuilder().setName(Requests.BUCKET).build()));
     step(1000);
     long firstMs = node.wallMillis;
 
     restartAfter(1000);
 
-    assertThat(pin().getRestoredMs()).isEqualTo(firstMs);
+    assertThat(restores()).containsExactly(firstMs);
+
+    Pin backedUp = pin();
+    node.restore(
+        loader -> {
+          loader.add(BucketRecord.newBuilder().setName(Requests.BUCKET).build());
+          backedUp.getSettingsMap().forEach(loader::addSetting);
+        });
+    step(1000);
+
+    assertThat(restores()).containsExactly(firstMs, node.wallMillis);
+  }
+
+  private List<Long> restores() {
+    return RestoreTime.decode(pin().getSettingsMap().get(RestoreTime.SETTING));
   }
 
   private UnwatchedTime pinnedUnwatchedTime() {

@@ -1,23 +1,26 @@
 package quarry.meta.protocol;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The time of a restored or loaded cluster's first entry, before which it took no write. It is a
- * setting, so that it outlasts that entry.
+ * setting, so that it outlasts that entry. Backups carry it, and each restore adds its own.
  */
 public final class RestoreTime {
   public static final String SETTING = "time-restored";
 
   private RestoreTime() {}
 
-  /** Returns 0 if the setting is absent. */
-  public static long decode(@Nullable ByteString value) {
-    return value == null ? 0 : Long.parseLong(value.toStringUtf8());
+  /** In the order of the restores. */
+  public static List<Long> decode(@Nullable ByteString value) {
+    return NumberLines.parse(value, numbers -> numbers[0]);
   }
 
-  public static ByteString encode(long timeMs) {
-    return ByteString.copyFromUtf8(Long.toString(timeMs));
+  public static ByteString append(@Nullable ByteString value, long timeMs) {
+    List<Long> times = Stream.concat(decode(value).stream(), Stream.of(timeMs)).toList();
+    return NumberLines.format(times, each -> new long[] {each});
   }
 }

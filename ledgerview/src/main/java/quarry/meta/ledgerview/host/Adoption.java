@@ -16,6 +16,7 @@ import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.periods.Exactness;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
@@ -65,8 +66,8 @@ public final class Adoption {
           "the database mirrors cluster %s, not %s".formatted(mirrored, from));
     }
     long clusterMs = timeOf(cluster);
-    long beganMs = beginningOf(cluster);
     database.mendEvidence();
+    long beganMs = beginningOf(cluster, database.logExistedAtMs());
     long reachedMs = database.reachedMs();
     if (clocks != OldClocks.AHEAD && clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
       throw new IllegalStateException(
@@ -115,13 +116,17 @@ public final class Adoption {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** A time before which the cluster took no write, or 0 if it cannot tell one. */
-  private static long beginningOf(SourceReader cluster) {
+  /**
+   * A time before which the cluster took no write, or 0 if it cannot tell one. It may descend from
+   * others that were restored after {@code formerMs}, and callers may have used those too.
+   */
+  private static long beginningOf(SourceReader cluster, long formerMs) {
     Pin pin = cluster.settings(cluster.freshIndex()).get().body();
+    List<Long> restores = RestoreTime.decode(pin.getSettingsMap().get(RestoreTime.SETTING));
     long firstMs =
-        pin.getRestoredMs() != 0
-            ? pin.getRestoredMs()
-            : timesIn(cluster.resume(0, 0)).findFirst().orElse(0L);
+        restores.isEmpty()
+            ? timesIn(cluster.resume(0, 0)).findFirst().orElse(0L)
+            : restores.stream().filter(ms -> ms > formerMs).reduce(restores.getLast(), Math::min);
     // Its clocks may have been ahead then. Doubts with earlier steps came with its backup.
     return ClockDoubt.in(pin.getSettingsMap()).stream()
         .filter(doubt -> doubt.firstStepMs() >= firstMs - TimeStep.TOLERANCE_MS)

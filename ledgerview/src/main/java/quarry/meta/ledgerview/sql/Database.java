@@ -197,6 +197,11 @@ public final class Database implements AutoCloseable {
         });
   }
 
+  /** As {@link AdoptionTable#logExistedAtMs}. */
+  public long logExistedAtMs() {
+    return main.transact(sql -> new AdoptionTable(sql).logExistedAtMs());
+  }
+
   /** Where the meter took up its log again after a gap in this period, if that is recorded. */
   public Optional<Gap.End> endOfGapIn(ClosedPeriod period) {
     return new SqlGapStore(main).all().filter(gap -> gap.covers(period)).findFirst().map(Gap::end);

@@ -8,7 +8,6 @@ import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.Replies;
-import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.OpenPin;
@@ -53,7 +52,6 @@ record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Re
       if (unwatched != null) {
         pin.setUnwatchedTime(unwatched);
       }
-      pin.setRestoredMs(RestoreTime.decode(view.settings().get(RestoreTime.SETTING)));
       pin.setOtherRowsLevel(OtherRowScans.level(view.rows()));
     } else {
       // The caller's own changes and records have these clocks' times.

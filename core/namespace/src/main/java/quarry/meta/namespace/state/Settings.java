@@ -16,6 +16,7 @@ import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.TimeReset;
 
@@ -81,6 +82,7 @@ public final class Settings {
     return name.startsWith(CLASSES)
         || name.startsWith(TimeReset.PREFIX)
         || name.startsWith(RemovedBuckets.PREFIX)
+        || name.equals(RestoreTime.SETTING)
         || name.equals(ClockDoubt.SETTING);
   }
 

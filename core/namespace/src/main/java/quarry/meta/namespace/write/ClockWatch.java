@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static quarry.meta.protocol.TimeStep.TOLERANCE_MS;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -203,7 +204,8 @@ final class ClockWatch {
 
   /** For the first entry of a log that began with data. */
   void noteRestore(long clockMs, Draft draft) {
-    settings.set(settings.decided().with(RestoreTime.SETTING, RestoreTime.encode(clockMs)), draft);
+    ByteString times = RestoreTime.append(settings.decided().get(RestoreTime.SETTING), clockMs);
+    settings.set(settings.decided().with(RestoreTime.SETTING, times), draft);
   }
 
   private void noteUnwatchedUntil(long timeMs, Draft draft) {

@@ -95,6 +95,19 @@ public final class AdoptionTable {
     return sql.query(query, row -> row.getLong(1)).stream().findAny().orElse(Long.MIN_VALUE);
   }
 
+  /** An early time by which the meter's log had begun, or 0 if none is known. */
+  public long logExistedAtMs() throws SQLException {
+    String query =
+        """
+        SELECT coalesce(
+          (SELECT CASE WHEN began_ms > at_ms THEN began_ms ELSE at_ms END
+           FROM ledgerview_adoptions WHERE adoption > 0 ORDER BY adoption DESC LIMIT 1),
+          (SELECT min(end_ms) FROM ledgerview_periods),
+          (SELECT max(time_ms) FROM ledgerview_meter), 0)
+        """;
+    return sql.query(query, row -> row.getLong(1)).getFirst();
+  }
+
   /** Whether no part of a period is another log's. False if the database cannot tell. */
   public boolean isWhollyOf(Log log, StoredPeriod stored, Served served) throws SQLException {
     MeterRow.lock(sql);
