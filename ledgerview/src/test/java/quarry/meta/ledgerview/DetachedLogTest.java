@@ -148,7 +148,6 @@ class DetachedLogTest extends OnEachEngine {
     assertThat(completePeriods()).isEqualTo(20);
   }
 
-  /** With its record, these entries give 17, as in the test of a trimmed stretch above. */
   @Test
   @ExpectedToFail(
       value = "journal/bugs/billing-gap-is-never-filled.md",

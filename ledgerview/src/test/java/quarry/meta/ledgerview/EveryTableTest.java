@@ -54,7 +54,7 @@ class EveryTableTest extends OnEachEngine {
         "INSERT INTO ledgerview_time_doubts VALUES (-2, 5, NULL)",
         "INSERT INTO ledgerview_time_jumps VALUES (0, 1, 2)",
         "INSERT INTO ledgerview_time_resets VALUES (0, 4, 3)",
-        "INSERT INTO ledgerview_adoptions VALUES (1, 'a ''b'' +%', -7, 1, 0, 0, 0)",
+        "INSERT INTO ledgerview_adoptions VALUES (1, 'a ''b'' +%', -7, 1, 0, 0, 6)",
         "INSERT INTO ledgerview_clock_checks VALUES (1, 3, 2)",
         "INSERT INTO ledgerview_former_logs VALUES ('', 0), ('null', 7)");
   }

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -126,6 +127,35 @@ class TrueBillsTest {
           .contains(startOf(trueMs) - PERIOD_MS)
           .filteredOn(start -> start < rebootMs)
           .hasSize(!hasDrifted && (isWatched || isVouchedFor) ? 3 : 0);
+    }
+  }
+
+  @Test
+  void aStandbyThatRanThroughTheRebootKnowsItToo() throws Exception {
+    random = new Random(1);
+    try (Rig _ = open();
+        MirrorProcess standby = startMirror()) {
+      run(70);
+      catchUp(standby);
+      try (MirrorProcess active = startMirror()) {
+        for (int step = 0; step < 200; step++) {
+          trueMs += 2 * Rig.STEP_MS;
+          log();
+          rig.pollUnchecked(1, active);
+          rig.pollUnchecked(1, step < 20 ? active : standby);
+        }
+      }
+      long rebootMs = trueMs;
+      pass(60_000, standby);
+      errorMs = 8000;
+      cluster.clocks = cluster.clocks.unwatched(logMs, clockMs());
+      log();
+      measuredOutage(0, -8000, -8000);
+      pass(10_000, standby);
+      resetTime(false);
+      pass(1000, standby);
+
+      assertThat(check()).filteredOn(start -> start < rebootMs).hasSize(3);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import quarry.meta.client.ChangePages;
 import quarry.meta.client.QuarryException;
@@ -66,8 +67,8 @@ public final class Adoption {
           "the database mirrors cluster %s, not %s".formatted(mirrored, from));
     }
     long clusterMs = timeOf(cluster);
+    LongUnaryOperator beganMs = beginningOf(cluster);
     database.mendEvidence();
-    long beganMs = beginningOf(cluster, database.logExistedAtMs());
     long reachedMs = database.reachedMs();
     if (clocks != OldClocks.AHEAD && clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
       throw new IllegalStateException(
@@ -118,15 +119,20 @@ public final class Adoption {
 
   /**
    * A time before which the cluster took no write, or 0 if it cannot tell one. It may descend from
-   * others that were restored after {@code formerMs}, and callers may have used those too.
+   * others that were restored after the given time, and callers may have used those too.
    */
-  private static long beginningOf(SourceReader cluster, long formerMs) {
+  private static LongUnaryOperator beginningOf(SourceReader cluster) {
     Pin pin = cluster.settings(cluster.freshIndex()).get().body();
     List<Long> restores = RestoreTime.decode(pin.getSettingsMap().get(RestoreTime.SETTING));
-    long firstMs =
+    long ownMs =
         restores.isEmpty()
             ? timesIn(cluster.resume(0, 0)).findFirst().orElse(0L)
-            : restores.stream().filter(ms -> ms > formerMs).reduce(restores.getLast(), Math::min);
+            : restores.getLast();
+    return formerMs ->
+        earliestFor(pin, restores.stream().filter(ms -> ms > formerMs).reduce(ownMs, Math::min));
+  }
+
+  private static long earliestFor(Pin pin, long firstMs) {
     // Its clocks may have been ahead then. Doubts with earlier steps came with its backup.
     return ClockDoubt.in(pin.getSettingsMap()).stream()
         .filter(doubt -> doubt.firstStepMs() >= firstMs - TimeStep.TOLERANCE_MS)

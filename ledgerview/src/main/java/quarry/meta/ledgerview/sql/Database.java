@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.Gap;
@@ -110,17 +111,19 @@ public final class Database implements AutoCloseable {
 
   /** Adopts a log that has served callers since it began. */
   public void adopt(String clusterId, long historyId, long beganMs) {
-    adopt(clusterId, historyId, beganMs, beganMs);
+    adopt(clusterId, historyId, _ -> beganMs, beganMs);
   }
 
   /**
    * Turns the database to another cluster or history, such as a restored one. Closed periods stay
    * as they are, and every view is emptied to be built again. It may be repeated after a crash.
    *
-   * @param beganMs that log took no write before this time, which is 0 if it is unknown
+   * @param beganMs that log took no write before this time, which is 0 if it is unknown. It is
+   *     given a time by which the former log had begun
    * @param servedSinceMs since when that log alone serves callers; the present, if that is earlier
    */
-  public void adopt(String clusterId, long historyId, long beganMs, long servedSinceMs) {
+  public void adopt(
+      String clusterId, long historyId, LongUnaryOperator beganMs, long servedSinceMs) {
     MeterReading ahead = holdMeter();
     WriterConnection.Update adopt =
         sql -> {
@@ -142,7 +145,7 @@ public final class Database implements AutoCloseable {
             new AdoptionTable(sql)
                 .add(
                     new AdoptionTable.Log(formerCluster, meter.history().id()),
-                    beganMs,
+                    beganMs.applyAsLong(new AdoptionTable(sql).logExistedAtMs()),
                     servedSinceMs);
           }
         };
@@ -195,11 +198,6 @@ public final class Database implements AutoCloseable {
                       new AdoptionTable.Log(clusterId, proved.period().historyId()), before, served)
               && SqlPeriodStore.complete(sql, before, proved, clusterId);
         });
-  }
-
-  /** As {@link AdoptionTable#logExistedAtMs}. */
-  public long logExistedAtMs() {
-    return main.transact(sql -> new AdoptionTable(sql).logExistedAtMs());
   }
 
   /** Where the meter took up its log again after a gap in this period, if that is recorded. */
