@@ -96,6 +96,16 @@ No answer was wrong, and nothing failed in the first two steps. This load has no
 The host was quiet. The native read p99 and Ledgerview's lag were higher in every pair. We guess that the lag comes from checking the evidence at each commit, but did not time that alone.
 The S3 tail has now had a second outlier, and 0.4.0 had a smaller one. No answer was wrong, and nothing failed in the first two steps. The load still has no counted blobs or long hexadecimal keys.
 
+## At `ba944c03`
+
+The native step again, by the same method. The first pair's host was crowded.
+
+| Measure | 0.4.0 | `ba944c03` |
+|---|---|---|
+| Read p99, ms | 40.4, 4.8, 4.1 | 14.3, 6.0, 5.1 |
+| Write p99, ms | 65.3, 14.4, 12.6 | 23.0, 14.5, 15.3 |
+| Ledgerview's lag, p99, ms | 175, 63, 62 | 99, 72, 173 |
+
 ## Not timed
 
 JSON calls, among them writes with an idempotency key, which now do more work. TLS, the proxy, batches, the Hadoop connector, and data larger than memory.
