@@ -106,6 +106,22 @@ The native step again, by the same method. The first pair's host was crowded.
 | Write p99, ms | 65.3, 14.4, 12.6 | 23.0, 14.5, 15.3 |
 | Ledgerview's lag, p99, ms | 175, 63, 62 | 99, 72, 173 |
 
+## At `d76f5924`
+
+By the same method, after the changes to the client's routing and sessions, to credentials' turns at long replies, and to the log's segments.
+
+| Step | Measure | 0.4.0 | `d76f5924` |
+|---|---|---|---|
+| Native | Read p99, ms | 7.3, 4.0, 5.2 | 5.0, 4.1, 4.7 |
+| | Write p99, ms | 18.6, 11.9, 14.8 | 15.4, 12.0, 13.4 |
+| | Ledgerview's lag, p99, ms | 73, 52, 63 | 73, 52, 186 |
+| S3 | Read p50, ms | 3.0, 2.2, 2.4 | 72.2, 2.3, 2.5 |
+| | Read p99, ms | 160, 10.7, 98 | 537, 5.6, 116 |
+| Overload | Thousands of writes/s done | 154, 184, 185 | 184, 176, 176 |
+| The whole run | Waits for the host's processors, s | 178, 1.0, 5.0 | 15.7, 1.3, 1.0 |
+
+The first pair's host was crowded. In the two quiet pairs, 4% fewer writes were done in the overload. In the slowest S3 runs of both commits, the listener that took the calls used almost one whole core. We guess that one thread was saturated.
+
 ## Not timed
 
 JSON calls, among them writes with an idempotency key, which now do more work. TLS, the proxy, batches, the Hadoop connector, and data larger than memory.
