@@ -54,6 +54,7 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 ## What remains
 
 - `load` holds every bucket's settings at once.
-- `FloodsTest` uses only the native port, one shape at a time. Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB.
+- Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB. `Sizing` counts 48 MiB for applying, yet the budgets for requests and replies take another 24.
+  `FloodsTest.theListenerLivesThroughLargeReadsBesideTheHeaviestBatches` is expected to fail. It showed only with batches of inline bodies that do not compress. `FloodsTest` uses only the native port.
 - `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.
 - A waiting read keeps its view's write buffers, which nothing charges.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
@@ -128,10 +129,12 @@ class FloodsTest {
                 Request.OperationCase.LIST_OBJECTS,
                 Request.OperationCase.LIST_UPLOADS,
                 Request.OperationCase.LIST_BUCKETS,
+                Request.OperationCase.READ_CHANGES,
+                Request.OperationCase.OPEN_PIN,
                 Request.OperationCase.SCAN)
             .flatMap(operation -> shapes.of(operation, 0).stream())
             .toList();
-    IntFunction<Request.Builder> batch = shapes.of(Request.OperationCase.WRITE, 0).getFirst();
+    AtomicInteger batches = new AtomicInteger();
 
     try (ExecutorService writer = Executors.newSingleThreadExecutor();
         NativeSocket socket = connect(voter)) {
@@ -139,14 +142,15 @@ class FloodsTest {
           writer.submit(
               () -> {
                 while (true) {
-                  socket.ask(batch.apply(0));
+                  Reply reply = socket.ask(WorstShapes.request(shapes.incompressibleBatch()));
+                  batches.addAndGet(reply.getError() == ErrorCode.OK ? 1 : 0);
                 }
               });
       for (int round = 0; round < 10; round++) {
         burst(listener, i -> reads.get(i % reads.size()).apply(i));
       }
     }
-    abort("the listener lived this time");
+    abort("this time the listener lived through " + batches + " batches");
   }
 
   private void flood(ClusterFile.Node node, IntFunction<Request.Builder> shape)

@@ -279,6 +279,22 @@ final class WorstShapes {
     return complete;
   }
 
+  /** Its entry is as large on the wire as it is once decoded. */
+  Write.Builder incompressibleBatch() {
+    return batch(NAMES, i -> BatchOp.newBuilder().setPut(put(incompressible(i))));
+  }
+
+  private ObjectRecord.Builder incompressible(int number) {
+    String text = new String(random.ints(2000, 'A', 'z').toArray(), 0, 2000);
+    return empty(number)
+        .setKey(copyFromUtf8("h").concat(key(number).substring(1)))
+        .setEtag(text.substring(0, Limits.ETAG_BYTES))
+        .setSize(Limits.INLINE_BODY_BYTES)
+        .setBody(bytes(Limits.INLINE_BODY_BYTES))
+        .setLocation(bytes(Limits.LOCATION_BYTES))
+        .addUserMetadata(MetadataEntry.newBuilder().setName("m").setValue(text));
+  }
+
   private Write.Builder fullBatch() {
     return batch(FULL, i -> BatchOp.newBuilder().setPut(put(full(i))));
   }
