@@ -85,6 +85,16 @@ def beyond_the_share():
     report_beside([TENANT], TENANT)
 
 
+def refused_beyond_the_share():
+    url = TENANT.generate_presigned_url("list_objects_v2", LONG | after(short_page(TENANT)))
+    jobs = leave_unread(TENANT, SHARE)
+    proxy = http.client.HTTPSConnection(DOMAIN, int(PORT), context=TLS)
+    proxy.request("GET", url.removeprefix(PROXY) + "&max-keys=1")
+    print(proxy.getresponse().status)
+    for job in jobs:
+        job.close()
+
+
 def with_no_place_left():
     report_beside([TENANT, SECOND_KEY], OTHER_TENANT)
 

@@ -28,17 +28,20 @@ record Retries(Duration limit) {
         return work.apply();
       } catch (InterruptedException | InterruptedCallException e) {
         throw interrupted(e);
-      } catch (QuarryException e) {
+      } catch (QuarryException | Endpoint.NoAnswerException e) {
         long now = System.nanoTime();
         firstFailure = isFirst ? now : firstFailure;
-        boolean mayPass =
-            (e.code() == ErrorCode.UNAVAILABLE && !e.isUnknownAuthority())
-                || e.code() == ErrorCode.PIN_LOST;
+        boolean mayPass = !(e instanceof QuarryException failure) || mayPass(failure);
         if (!mayPass || Duration.ofNanos(now - firstFailure).compareTo(limit) >= 0) {
           throw e;
         }
       }
     }
+  }
+
+  private static boolean mayPass(QuarryException e) {
+    return (e.code() == ErrorCode.UNAVAILABLE && !e.isUnknownAuthority())
+        || e.code() == ErrorCode.PIN_LOST;
   }
 
   /** Waits for a result, and throws its {@link QuarryException} as a blocking call would. */

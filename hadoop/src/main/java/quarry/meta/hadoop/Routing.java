@@ -87,33 +87,31 @@ final class Routing implements AutoCloseable {
     if (endpoint == null) {
       return true;
     }
-    Optional<String> named;
-    try {
-      named = endpoint.askClusterId();
-    } catch (IOException first) {
-      // The proxy cannot say while the cluster is down, and an outage must not switch to S3A.
-      retries.run(() -> session.list(firstKey()));
-      try {
-        named = endpoint.askClusterId();
-      } catch (IOException second) {
-        onUnconfirmed(endpoint, "could not be asked for its cluster: " + second);
-        return false;
-      }
-    }
+    Optional<String> named = retries.run(() -> ask(endpoint));
     if (named.isEmpty() || !named.get().equals(retries.run(client::clusterId))) {
-      onUnconfirmed(endpoint, "does not name the cluster of the seeds");
+      onUnconfirmed(endpoint);
       return false;
     }
     unconfirmed = null;
     return true;
   }
 
-  private void onUnconfirmed(Endpoint endpoint, String problem) {
+  private Optional<String> ask(Endpoint endpoint) throws IOException {
+    try {
+      return endpoint.askClusterId();
+    } catch (Endpoint.NoAnswerException e) {
+      // If the cluster refuses the bucket, S3A answers wherever the endpoint leads.
+      session.list(firstKey());
+      throw e;
+    }
+  }
+
+  private void onUnconfirmed(Endpoint endpoint) {
     if (!refused.getAndSet(true)) {
       logPlainS3a(
           bucket,
-          "%s %s. If it is Quarry's endpoint, name it in %s"
-              .formatted(endpoint.url(), problem, Settings.SEEDS_ENDPOINT));
+          "%s does not name the cluster of the seeds. If it is Quarry's endpoint, name it in %s"
+              .formatted(endpoint.url(), Settings.SEEDS_ENDPOINT));
     }
   }
 

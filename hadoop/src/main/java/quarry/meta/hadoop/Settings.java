@@ -1,6 +1,8 @@
 package quarry.meta.hadoop;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -73,7 +75,15 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
     }
     String endpoint = conf.getTrimmed(ENDPOINT);
     String scheme = conf.getBoolean("fs.s3a.connection.ssl.enabled", true) ? "https://" : "http://";
-    return new Endpoint(endpoint.contains("://") ? endpoint : scheme + endpoint);
+    return new Endpoint(endpoint.contains("://") ? endpoint : scheme + endpoint, httpProxy(conf));
+  }
+
+  private static @Nullable Proxy httpProxy(Configuration conf) {
+    String host = conf.getTrimmed("fs.s3a.proxy.host", "");
+    int port = conf.getInt("fs.s3a.proxy.port", -1);
+    return host.isEmpty() || port < 0
+        ? null
+        : new Proxy(Proxy.Type.HTTP, InetSocketAddress.createUnresolved(host, port));
   }
 
   private static boolean hasTemporaryKeys(Configuration conf) throws IOException {

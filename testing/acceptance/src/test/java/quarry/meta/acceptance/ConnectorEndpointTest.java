@@ -25,6 +25,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The connector answers only for an endpoint that is named, or that names the same cluster. */
 @ExtendWith(SharedCluster.Extension.class)
@@ -43,6 +44,7 @@ class ConnectorEndpointTest {
   private final AtomicInteger questions = new AtomicInteger();
   private volatile String storesCluster = "";
   private volatile int statusOfAnswer = 403;
+  private volatile int questionsInOutage;
 
   ConnectorEndpointTest(SharedCluster cluster) throws IOException {
     bucket = cluster.newBucket();
@@ -59,8 +61,7 @@ class ConnectorEndpointTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       if (exchange.getRequestHeaders().containsKey("x-quarry-which-cluster")) {
-        questions.incrementAndGet();
-        if (!storesCluster.isEmpty()) {
+        if (questions.incrementAndGet() > questionsInOutage && !storesCluster.isEmpty()) {
           exchange.getResponseHeaders().set("x-quarry-cluster", storesCluster);
         }
         exchange.sendResponseHeaders(statusOfAnswer, -1);
@@ -125,15 +126,49 @@ class ConnectorEndpointTest {
   }
 
   @Test
-  void anEndpointThatCouldNotSayIsAskedAgain() throws IOException {
-    statusOfAnswer = 503;
+  void anEndpointThatNamedNoClusterIsAskedAgain() throws IOException {
     try (FileSystem files = HadoopFiles.open(bucket, settings)) {
       assertThat(size(files)).isEqualTo(SIZE_IN_STORE);
 
       storesCluster = clusterId;
-      statusOfAnswer = 403;
 
       await().atMost(MixedCluster.PATIENCE).until(() -> size(files) == SIZE_IN_CLUSTER);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 500, 502, 503, 504})
+  void aCallWaitsForAnEndpointThatCannotSayYet(int status) throws IOException {
+    storesCluster = clusterId;
+    statusOfAnswer = status;
+    questionsInOutage = 5;
+
+    assertThat(size(settings)).isEqualTo(SIZE_IN_CLUSTER);
+  }
+
+  @Test
+  void anEndpointThatNeverSaysFailsACallUnlessTheClusterRefusesTheBucket() throws IOException {
+    statusOfAnswer = 503;
+    settings.set("fs.s3a.quarry.retry.time", "0s");
+
+    assertThatThrownBy(() -> size(settings))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("fs.s3a.quarry.endpoint");
+    try (FileSystem files = HadoopFiles.open(bucket + "-absent", settings)) {
+      assertThat(size(files)).isEqualTo(SIZE_IN_STORE);
+    }
+  }
+
+  @Test
+  void theQuestionGoesThroughTheJobsHttpProxy() throws IOException {
+    storesCluster = clusterId;
+    try (Socket closed = new Socket()) {
+      closed.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      settings.set("fs.s3a.endpoint", "http://127.0.0.1:" + closed.getLocalPort() + "/");
+      settings.set("fs.s3a.proxy.host", "127.0.0.1");
+      settings.setInt("fs.s3a.proxy.port", store.getAddress().getPort());
+
+      assertThat(size(settings)).isEqualTo(SIZE_IN_CLUSTER);
     }
   }
 

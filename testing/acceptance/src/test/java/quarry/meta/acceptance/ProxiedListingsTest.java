@@ -86,6 +86,11 @@ class ProxiedListingsTest {
   }
 
   @Test
+  void aRefusalBeyondTheShareKeepsItsStatus() throws IOException {
+    assertThat(site.listings("refused_beyond_the_share")).isEqualTo("403\n");
+  }
+
+  @Test
   void theStoreAnswersOnceSeveralKeysHoldEveryPlace() throws IOException {
     assertThat(site.listings("with_no_place_left")).isEqualTo("first: store, later: listener\n");
   }
