@@ -140,6 +140,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kW13, kJ26, engines | A HEAD through the proxy lacks the store's headers or class, so a rename erases them | fixed | [Its entry](bugs/rename-erases-unknown-headers.md), `ProxiedAnswersTest`. Listings [still say `STANDARD`](bugs/proxy-differs-from-the-store.md) for an unrecorded class |
 | engines | HeadBucket through the proxy always says `us-east-1` | fixed | [Its entry](bugs/proxy-differs-from-the-store.md) |
 | engines | A job for another store is answered from Quarry's bucket | fixed | [Its entry](bugs/connector-answers-for-another-store.md) |
+| engines | A job that starts during an outage lists with S3A | fixed | [Its entry](bugs/outage-switches-a-new-job-to-s3a.md) |
 | engines | The connector gives stale or torn answers in a partition | refuted | None of 8,528 calls over 23 partitions did. No bug was planted to test that checker |
 | kJ13 | A Parquet commit misses a folder while the listeners are paused | refuted | By [a reading of the store's log](engines-under-faults.md), SeaweedFS itself listed the emptied folder |
 | kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | Hive and DistCp [remain](leads.md#clients-and-connectors). The other two held once, without faults, in testing/cases/proxy/executors-on-a-versioned-bucket |

@@ -41,10 +41,20 @@ Where a setting stands is a guess at what was meant, so the connector no longer 
 ## Cost
 
 One more request for each file system whose endpoint is not named. A job that goes straight to Quarry, or through a proxy or listeners of 0.4.0, uses plain S3A until the setting names its endpoint.
-So does one that starts while no listener is ready, until one is. The request does not use `fs.s3a.proxy.host`. Anyone who can reach the proxy can learn the cluster's id.
+One that starts while no listener is ready [waits for one](outage-switches-a-new-job-to-s3a.md). Anyone who can reach the proxy can learn the cluster's id.
 
 ## Tests
 
 `ConnectorEndpointTest` tries 16 layouts of the settings against the same cluster, another cluster and a plain store, and checks whose object the job sees.
 It replaces `SparkDefaultsTest`, which checked only helper methods and passed without its fix, and `ConnectorTest`'s test of `core-site.xml`, whose other store was a listener of the same cluster.
 `ProxiedListingsTest.theConnectorCanLearnWhichClusterListsHere` and `SparkTest` cover the proxy.
+
+## Independent model-run review
+
+The fix caused [one new bug](outage-switches-a-new-job-to-s3a.md), which is fixed.
+
+A job with the three settings of 0.4.0's manual listed and read its files in every layout tried, on the Hadoop of Spark 4.0. Its listings showed one moment through the new proxy, with either release's `site.cfg`.
+Straight to the store, or through 0.4.0's proxy, they did so only after the changelog's step. Nodes of 0.4.0 were not tried.
+
+- `ConnectorEndpointTest` is stricter than the tests that it replaces. Six of its seven runs failed on the connector from before the fix, two of the layout runs with the wrong store's object.
+- `ConnectorFaultTest` keeps its assertions, limits and workload. But it now names its endpoint, so it no longer puts a job with three settings through faults. The new bug's tests do.

@@ -24,3 +24,7 @@ By the settings, a dead server of Quarry's is noticed within 12 s, not 6 s, and 
 ## Tests
 
 `ProxiedListingsTest.aSlowHandshakeDoesNotTakeTheStoreOutOfService`.
+
+## Independent model-run review
+
+The test fails with the earlier settings. The times under Cost were not measured. They also apply to the first pages that [a full share](tenants-share-pools-and-queues.md) sends to Quarry.

@@ -38,3 +38,13 @@ A cluster whose callers share one credential can use a sixteenth less of each po
 ## What remains
 
 The proxy knows keys, and not tenants. Eight keys for each listener can still hold up later pages, and two keys that are both beyond their shares wait in one queue (`aKeyBeyondItsShareDoesNotWaitForAnother`, expected to fail). Its 9,000 connections from jobs are not shared out.
+
+## Independent model-run review
+
+`ProxySite` only gained keys and helpers, which ease no test. The proxy's shares caused [one small bug](proxy-turns-a-later-pages-refusal-into-503.md), which is fixed.
+After 800 pages from 150 callers, and 89 abandoned ones, a key's share was still exactly 64. One run with two listeners showed two more costs:
+
+| One key | Before | With shares |
+|---|---|---|
+| Unread later pages before the next gets 503 | 128, or 64 for each listener | 88, which more listeners do not raise |
+| A first page beside 64 unread ones, when Quarry has just failed | A listener answers | 503 for 5 s after a kill. No answer in 5 s during a pause |
