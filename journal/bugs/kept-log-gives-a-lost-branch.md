@@ -44,6 +44,12 @@ These were rejected:
 `DetachedProofTest.throughForksElectionsResetsAndDamage` is a seeded model on real files, which checks both halves of the rule. `aLostBranchIsNotGivenThoughItsForkIsTrimmedAndBothHaveTheSameTerm` is this bug.
 The model's first form expected spooled entries to need no cursor's era, and two thirds of its seeds showed that they can.
 
+An independent model-run review judged the tests that changed, and found one loss of cover:
+
+- The test of `committedBefore` asserted the rule that was this bug. The model's writes that never commit replace it.
+- The test of `contradicts` skipped two elections in a row, and the model does not. But the model sends only sound cursors, and so missed [a case that `contradicts` had refused](one-cursor-unlocks-a-lost-branch.md).
+- `ColdLogTest` and `ReplicaStorageTest` now assert that an uncommitted entry is not given, where they asserted that it was not held. That is as strict for readers. The two tests of the commit note check the note itself, since keeping no longer uses it.
+
 ## Cost
 
 A segment is a few hundred bytes longer, and the log begins one more after an install or an upgrade. A detached file is read through once, for its first reader.
@@ -52,7 +58,7 @@ After a rollback, 0.4.0 neither serves nor deletes the files that this release h
 ## What remains
 
 - A stretch that names no membership and holds none is served only from a cursor with an era, and only up to the next election. That is one that 0.4.0 kept, or the spool of a copy that never finished. Readers get `CursorCompacted`, even with `include_detached`. Nothing in such files tells them from a lost branch of the same term. `DetachedProofTest.andSoAreThoseAfterAnElection` is expected to fail.
-- For such a stretch the cursor's era is believed. A node of 0.4.0 that has already given a reader a lost branch has put the wrong era in its cursor.
+- For such a stretch the cursor's era is believed, [unless the fork shows](one-cursor-unlocks-a-lost-branch.md). A node of 0.4.0 that has already given a reader a lost branch has put the wrong era in its cursor.
 - Below format level 3, entries that are over 64 eras old cannot be proved.
 - Voters that were cloned with their memory share an era on both branches.
 - `LastCopyGuard` still does not see a salvaged log, so such a listener rejoins. Its lost branch stays in `damaged/log`.

@@ -24,3 +24,5 @@ An empty page keeps the hash that the reader sent, and a quiet reader is not mov
 ## Tests
 
 `ColdLogTest.entriesAreGivenAsFarAsTheCommittedLogHasThem` and `soAreThoseOfALaterTerm`, and `ChangeFeedTest.anEmptyPageKeepsTheCursorsHashThoughTheLogHasStartedAfresh`.
+
+An independent model-run review found the first two as strict as before: each still checks every entry up to the last committed one, and that the next is refused.

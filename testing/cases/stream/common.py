@@ -5,6 +5,13 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "disks"))
 from rig import *
 
+OLD = Path.cwd() / "target/release-0.4.0/quarry-meta"
+
+
+def under_the_old_release(node):
+    node.launcher = OLD
+    return node
+
 
 def cursor_now(node):
     return need("a cursor", lambda: node.call("open-pin", leaseMs=1)[1].get("cursor"))

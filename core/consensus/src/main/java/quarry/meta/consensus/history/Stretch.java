@@ -82,7 +82,7 @@ public record Stretch(
     long proven = 0;
     for (Era era : eras()) {
       long shared = lastSharedIndex(era, eraAt);
-      if (shared == 0) {
+      if (shared == 0 || beginsElsewhere(era, eraAt)) {
         continue;
       }
       boolean isSameEntry =
@@ -102,6 +102,17 @@ public record Stretch(
     long own = eras().getLast().fingerprint;
     long theirs = eraAt.applyAsLong(last.getIndex());
     return own != UNKNOWN && theirs != UNKNOWN && own != theirs;
+  }
+
+  /**
+   * Two logs that share an entry agree on where its era begins. This finds out a cursor that has
+   * the hash of one log and the era of the other.
+   */
+  private boolean beginsElsewhere(Era era, LongUnaryOperator eraAt) {
+    long theirs = eraAt.applyAsLong(era.firstIndex);
+    return (theirs != UNKNOWN && theirs != era.fingerprint)
+        || (era.firstIndex > base.getIndex()
+            && eraAt.applyAsLong(era.firstIndex - 1) == era.fingerprint);
   }
 
   /** Zero if there is none, or the other log's era begins later and ends sooner. */

@@ -167,6 +167,36 @@ class DetachedProofTest {
   }
 
   @Test
+  void aCursorWithALostHashAndThePresentEraProvesNothingAcrossTheFork() {
+    startNameless();
+    Branch lost = cluster;
+    cluster = lost.forkAfter(30).elect().nameAStart().write(200);
+    copyACheckpoint();
+
+    for (long index = 31; index < lost.size(); index++) {
+      long era = cluster.eras().applyAsLong(index);
+      LogPosition mixed = new LogPosition(0, index, era, lost.at(index).getHash());
+      assertThat(Logs.proven(log, mixed, 1, cluster.eras())).as("after %d", index).isEmpty();
+    }
+    assertThat(Logs.proven(log, cluster.cursorAt(30), 1, cluster.eras())).isEmpty();
+    assertThat(Logs.proven(log, cluster.cursorAt(29), 4000, cluster.eras())).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/one-cursor-unlocks-a-lost-branch.md",
+      withExceptions = AssertionError.class)
+  void norOnceTheForkIsTrimmed() {
+    startNameless();
+    long lostHash = cluster.at(20).getHash();
+    cluster = cluster.forkAfter(5).elect().nameAStart().write(200);
+    copyACheckpoint();
+    LogPosition mixed = new LogPosition(0, 20, cluster.eras().applyAsLong(20), lostHash);
+
+    assertThat(Logs.proven(log, mixed, 1, cluster.eras())).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/kept-log-gives-a-lost-branch.md",
       withExceptions = AssertionError.class)
