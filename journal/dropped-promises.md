@@ -20,7 +20,7 @@ No guard was removed to see its test fail.
 | C9 | Overloaded listeners send no read to a voter | Unless half of the listeners are down or have just returned | `OverloadTest.refusalsForLoadAreWaitedOutAndNotTakenToTheVoters` |
 | J8 | A connection with over 64 waiting requests is closed | No. The node stops reading from it instead, and answers every request | `HttpBudgetTest.pipelinedRequestsWaitAsBytesAndAreAllAnswered` shows the opposite, with 300 |
 | S14 | The proxy sends plain HEADs and listings to listeners | Only for complete buckets. Elsewhere a listener's 404 could be wrong | `ProxyTest.listenersAnswerForABucketOnlyWhileItIsMarkedComplete` |
-| CS10 | The example store collects any bucket | No. It needs `countBlobs` | None for the earlier promise. `ObjectStoreTest` covers today's store |
+| CS10 | The example store collects any bucket | No. It needs `countBlobs` | None for the earlier promise. `ObjectStoreExampleTest` covers today's store |
 | L8 | `verify` exits with 0 only if every row was compared | Yes. **Restored** to the Ledgerview guide | `AuditTest.aCutIsRefusedWhenItCannotBeExact`, `LedgerviewCommandsTest.noCommandPassesABadDatabase` |
 | L9 | Commands fail on totals that are impossible, missing or beyond the log | Yes, though the last needs a cluster that answers. **Restored** to the Ledgerview guide | `DamageTest.impossibleTotalsAreRefusedEvenWithoutAChecksum`, `LedgerviewCommandsTest.noCommandPassesABadDatabase` |
 | L16 | On SIGTERM the mirror empties the `-wal` file | Unless a write has failed, or a reader has a transaction open. **Restored** with those limits | `SqliteFileTest.aStoppedMirrorsFileIsWholeAloneThoughAnotherProgramHasItOpen`, which closes the mirror and sends no signal |
