@@ -31,3 +31,5 @@ One flag for a slow installation, and one small file in the user's home for each
 ## What remains
 
 A machine with no record still founds the cluster again if its authority is under three days old, or if it has no TLS. In the first case every file and every answer is the same as for a new cluster, which must be founded.
+
+`BootstrapTest.aMachineWithNoRecordDoesNotFoundItAgain` shows the first case, and is expected to fail.

@@ -37,3 +37,5 @@ A voter rewrites a small file when its listeners change. A node that needs a che
 
 Nodes of 0.2.0 name no others, so the client then asks only the voters and the listeners that are offered. A reader waits at most 15 s for a node, since a dead one cannot be told from a retired one. The archiver and the meter ask again later.
 `ParentSearch` asks only some of the listeners, and does not wait for a node to restart. A JSON caller hears from one node, and must try the others itself.
+
+`LogSearchTest.soIsOneThatIsAwayForHalfOfTheCallsTimeout` shows a reader that stops waiting, and is expected to fail.

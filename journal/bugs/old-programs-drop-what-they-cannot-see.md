@@ -45,6 +45,8 @@ Release 0.4.0 refuses the new versions too, so importers and the readers of an a
 - Puts are not checked while the leader runs 0.4.0.
 - [A move in two calls](batch-moves-lose-parts.md#what-remains) is not recognised, nor is an old import's row that has no time.
 
+`OldReleaseBugsTest.anOldImportKeepsTheAttributesInALaterReleasesExportOrFails` shows the loss from an export of 0.4.0, and is expected to fail.
+
 ## Tests
 
 `OldProgramsTest` and `ExportFileTest` take the fields of level 3 from the schema, and fail at one that they do not know. `ArchiveVersionTest` and `OldCallersTest` cover the archive and the two ports.

@@ -24,3 +24,7 @@ Any checksum used to satisfy any announced algorithm. The two are now compared.
 ## Tests and cost
 
 `SharedSdkIdsTest` and `S3SignatureTest`. Under an old leader, a copy whose `If-Match` fails takes one more read.
+
+## What remains
+
+`OldReleaseBugsTest.anEmptyObjectWithALocationIsCopiedUnderAnOldLeader` shows the 403 under a leader of 0.4.0, and is expected to fail.

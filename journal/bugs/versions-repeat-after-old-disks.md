@@ -49,3 +49,5 @@ The test is `RestoredVersionsTest.versionsDifferThoughTheClocksWentBackWithTheDi
 ## What remains
 
 A leader of 0.4.0 skips only the time, and one of 0.3.0 nothing.
+
+`OldReleaseBugsTest.anOldLeaderOnAnOldDiskRepeatsNoVersion` shows it for 0.3.0, and is expected to fail.

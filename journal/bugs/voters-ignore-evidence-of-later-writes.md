@@ -54,3 +54,5 @@ Returning to the real folders after a mistaken `--create` has served needs the n
 - A listener of a lost branch stops a roll call if it has never met the present voters, and is ahead of their commits in both index and term. Nothing tells it from a listener beside old images, so the operator decides, [once](discarded-proof-stops-a-later-roll-call.md).
 - Folders that 0.4.0 loaded, or that were loaded without the voter's `--watermark-dir`, have no note. Copies of them from before the first start still pass for a new restore.
 - `bootstrap` from an unused or read-only admin folder has [its own entry](bootstrap-founds-a-lost-cluster.md).
+
+`CommitEvidenceTest.oldImagesDoNotServeWhileTheListenerIsCutOff` shows the unheard witness, and is expected to fail.

@@ -35,6 +35,8 @@ A version takes five bytes from a cluster's first write on. It used to reach tha
 
 Nothing shows another cluster if it is at every seed that answers in time. A mirror's first start, and `ledgerview adopt`, still take the first cluster that answers. TLS, `--dir` and `clusterId` rule both out.
 
+`SeedComparisonTest.nothingIsSentToAnotherClusterWhileTheOnlyTrueSeedIsPaused` shows it for a client, and is expected to fail.
+
 ## Tests
 
 `SeedComparisonTest`, and `ClusterMadeAgainTest`.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.Commands;
@@ -178,6 +179,22 @@ class BootstrapTest {
     Cli.Run run = bootstrap("deputy", "--record=" + temp.resolve("elsewhere"));
     assertThat(run.err()).contains("was founded at", "Nothing was done");
     assertThat(run.code()).isEqualTo(CONFLICT);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "journal/bugs/bootstrap-founds-a-lost-cluster.md",
+      withExceptions = AssertionError.class)
+  void aMachineWithNoRecordDoesNotFoundItAgain() throws Exception {
+    start(1, 2, 3);
+    foundAndWrite();
+    loseVotersDisks(true);
+
+    Files.delete(folder("admin").resolve(clusterId + ".founded"));
+    Path otherHome = Files.createDirectory(temp.resolve("home"));
+
+    assertThat(bootstrapWithHome(otherHome)).contains("Nothing was done");
   }
 
   @Test

@@ -411,7 +411,7 @@ class OldDisksTest {
         .until(() -> cluster.status(VOTER), status -> status != null && status.getReady());
   }
 
-  private static void copy(Path from, Path to) throws IOException {
+  static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> paths = Files.walk(from)) {
       for (Path path : paths.toList()) {
         Files.copy(path, to.resolve(from.relativize(path)));

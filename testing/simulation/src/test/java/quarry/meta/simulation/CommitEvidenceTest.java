@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.Watermark;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Cluster;
@@ -18,6 +19,7 @@ import quarry.meta.simulation.cluster.Configuration;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.disk.DiskImage;
+import quarry.meta.simulation.world.Violation;
 import quarry.meta.simulation.world.World;
 
 /** However many disks go back, no voter goes on against a proof of a commit that it lacks. */
@@ -62,6 +64,26 @@ class CommitEvidenceTest {
     startOn(voters.subList(2, 3), images.subList(2, 3));
 
     assertRefused(story, "Listener l1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/voters-ignore-evidence-of-later-writes.md",
+      withExceptions = Violation.class)
+  void oldImagesDoNotServeWhileTheListenerIsCutOff() {
+    Story story = new Story(1, 3, 1);
+    List<Machine> voters = story.cluster.voters();
+    Machine listener = story.cluster.machine("l1");
+    List<DiskImage> images = copies(voters);
+    story.write();
+    story.read(listener);
+    voters.forEach(Machine::cutPower);
+    story.isolate(List.of(listener));
+
+    startOn(voters, images);
+    story.world.runFor(15 * SECONDS);
+
+    assertThat(story.cluster.leaders()).isEmpty();
   }
 
   @OnManySeeds

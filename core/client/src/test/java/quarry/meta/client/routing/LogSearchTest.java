@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Replies;
@@ -107,6 +108,22 @@ class LogSearchTest {
 
     restarting.dead = false;
     cluster.run(500);
+
+    assertThat(outcome).containsExactly(OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/history-given-up-before-every-node-is-asked.md",
+      withExceptions = AssertionError.class)
+  void soIsOneThatIsAwayForHalfOfTheCallsTimeout() {
+    Node away = withTheChanges("l7");
+    away.kill();
+    List<ErrorCode> outcome = startWithTimeout(60);
+    cluster.run(30_000);
+
+    away.dead = false;
+    cluster.run(29_000);
 
     assertThat(outcome).containsExactly(OK);
   }

@@ -39,6 +39,20 @@ class SeedComparisonTest {
         .allMatch(node -> node.writes.isEmpty() && node.reads.isEmpty());
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/write-reaches-another-cluster.md",
+      withExceptions = AssertionError.class)
+  void nothingIsSentToAnotherClusterWhileTheOnlyTrueSeedIsPaused() {
+    cluster.node("v1").clusterId = "two";
+    cluster.node("v2").clusterId = "two";
+    cluster.node("v3").paused = true;
+
+    cluster.call(WRITE);
+
+    assertThat(cluster.node("v1").writes).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nothingIsSentWhileTheSeedsAreOfTwoHistoriesThatHaveLeaders(boolean tls) {
