@@ -1,7 +1,7 @@
 # A second restore lets the old archive complete the first one's periods
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the fixes to exact periods
 - **Cases:** testing/cases/bills/second-restore-hides-the-first
 
@@ -29,4 +29,7 @@ Two more rows of `PeriodRepairTest.norAnythingAfterTheNewClusterMayHaveBegun`, a
 
 14 bytes in backups and pins for each restore. Releases 0.3.0 and 0.4.0 restore and archive the setting unread.
 
+## What remains
+
 A cluster in between leaves no trace if it ran 0.4.0, or if the last one was not restored from it. Nor is one noticed that began within the database's first period. Only `--served-until` can then tell when callers left.
+By reading, a backup that a node of 0.4.0 serves may lack the setting too. `PeriodRepairTest.norAfterARestoreThatLeftNoTrace` is expected to fail.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchiveOfPage;
 import quarry.meta.follow.SourceReader;
@@ -270,6 +271,15 @@ class PeriodRepairTest extends OnEachEngine {
         .anyMatch(result -> String.valueOf(result.problem()).contains("--served-until"));
 
     assertThat(incomplete()).startsWith(first).contains("5", "6");
+  }
+
+  /** The callers moved at 4.5 s, to a cluster whose release recorded no restore. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/second-restore-hides-the-first.md",
+      withExceptions = AssertionError.class)
+  void norAfterARestoreThatLeftNoTrace() throws Exception {
+    norAnythingAfterTheNewClusterMayHaveBegun(null, 6400L, "5");
   }
 
   @Test
