@@ -7,6 +7,14 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A listener that replaces a damaged store deletes its sound log](listener-drops-its-log-with-its-store.md) |
+| fixed | [A rebuilt SQLite file changes a user's tables](rebuilt-file-changes-a-users-tables.md) |
+| fixed | [A refused client wrote to the old history while the new leader restarted](refused-client-writes-to-the-old-history.md) |
+| fixed | [A rescue refused a listener's store for one flipped bit in its manifest](rescue-refuses-a-listeners-flipped-manifest.md) |
+| fixed | [A resumed import skips the rows of a bucket that it makes again](resumed-import-skips-a-removed-bucket.md) |
+| fixed | [One zeroed sector costs the change stream other, sound segments](zeroed-sector-costs-sound-segments.md) |
+| narrowed | [Failed reads lose closed periods](failed-reads-lose-closed-periods.md) |
+| open | [An upgrade hides a kept log from the archiver](upgrade-hides-a-kept-log.md) |
 | fixed | [A migration drops a user's view](migration-drops-a-users-view.md) |
 | fixed | [A refusal was forgotten when the last leader of 0.4.0 went](refusal-is-forgotten-when-the-old-leader-goes.md) |
 | fixed | [A rescue takes a bad sector for a torn write, and does not warn](bad-sector-beside-zeros-passes-for-a-tear.md) |
@@ -16,7 +24,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One operation's attributes turn off the guard for a whole batch](batch-erases-attributes-of-a-put-back-record.md) |
 | fixed | [The second call with an SDK's id is forgotten with the first](second-call-of-an-id-is-forgotten-early.md) |
 | narrowed | [A forked worker's equal S3 write is acknowledged and not made](forked-workers-equal-write-is-skipped.md) |
-| narrowed | [A kept log lacked its last writes, or refused a cursor that had lost its hash](kept-log-lacks-its-last-write.md) |
+| fixed | [A kept log lacked its last writes, or refused a cursor that had lost its hash](kept-log-lacks-its-last-write.md) |
 | narrowed | [A new client wrote to an earlier restore that still ran among its seeds](old-cluster-among-the-seeds.md) |
 | narrowed | [An untrue `--writers-stopped` brings back a deleted key in silence](untrue-writers-stopped-revives-keys.md) |
 | narrowed | [`bootstrap` founded a lost cluster again from an unused admin folder](bootstrap-founds-a-lost-cluster.md) |
@@ -90,7 +98,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A rescue understates which writes it lacks](rescue-understates-what-it-lacks.md) |
 | fixed | [A returning node dropped the only copy of a gap's entries](returning-listener-drops-the-last-copy.md) |
 | fixed | [A second crash lowered a voter's commit note](second-crash-lowers-the-commit-note.md) |
-| fixed | [A voter counts entries whose sync failed, which ext4 has not stored](log-rewritten-in-place-after-failed-sync.md) |
+| narrowed | [A voter counts entries whose sync failed, which ext4 has not stored](log-rewritten-in-place-after-failed-sync.md) |
 | fixed | [A voter forgets its history until its store flushes](voter-forgets-its-history.md) |
 | fixed | [A write goes to another cluster or history than the one it was meant for](write-names-no-cluster.md) |
 | fixed | [A write session of one history was used in the next](session-used-in-another-history.md) |
@@ -129,6 +137,14 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A job that starts during an outage lists with S3A](outage-switches-a-new-job-to-s3a.md) |
+| fixed | [A mirror's check of the clocks makes an earlier wrong month exact](clock-check-lifts-an-earlier-error.md) |
+| fixed | [A tenant's `compare` takes a long enough log for too short](tenants-compare-takes-the-log-for-short.md) |
+| fixed | [The proxy turns a later page's refusal into 503](proxy-turns-a-later-pages-refusal-into-503.md) |
+| narrowed | [A kept log streams a lost branch as the cluster's changes](kept-log-gives-a-lost-branch.md) |
+| narrowed | [A second restore lets the old archive complete the first one's periods](second-restore-hides-the-first.md) |
+| narrowed | [One reader's cursor made a node stream a lost branch to all](one-cursor-unlocks-a-lost-branch.md) |
+| narrowed | [`compare` takes the writes of a wrong clock for later ones](compare-excuses-writes-of-a-wrong-clock.md) |
 | fixed | [A restart of months ago hides a drift, and a wrong bill stays exact](old-restart-hides-a-drift.md) |
 | narrowed | [Small steps and drift of most clocks leave wrong bills exact](small-steps-and-drift-leave-bills-exact.md) |
 | fixed | [A repeated S3 put named a later log index](s3-retry-names-a-later-index.md) |
@@ -138,8 +154,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The connector pairs Spark's seeds with a bucket's endpoint in Hadoop's file](connector-pairs-settings-of-two-files.md) |
 | fixed | [`cp -r --if-absent` took a target with another body for a copy](copy-passes-over-another-body.md) |
 | fixed | [A leap of the leader's own clocks voids a month of exact bills](one-machines-clock-voids-past-bills.md) |
-| open | [An idle old cluster's archive completes its successor's periods](idle-old-cluster-completes-its-successors-periods.md) |
-| open | [Another branch of the log fills a billing gap](lost-branch-fills-a-gap.md) |
+| fixed | [An idle old cluster's archive completes its successor's periods](idle-old-cluster-completes-its-successors-periods.md) |
+| narrowed | [Another branch of the log fills a billing gap](lost-branch-fills-a-gap.md) |
 | fixed | [An emptied bucket kept a line of zero on its bills](emptied-account-stays-on-bills.md) |
 | open | [Clocks that nobody watched left wrong bills exact](clocks-that-nobody-watched.md) |
 | fixed | [`compare` lets any later write explain another body](compare-excuses-another-body.md) |
@@ -157,7 +173,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An adopted log billed, or spoiled, time that it had not served](adopted-log-bills-time-it-did-not-serve.md) |
 | fixed | [The Java client misjudges a snapshot's or a stream's position](client-reports-false-positions.md) |
 | fixed | [`compare` misjudges times, and skips empty inventories](compare-misjudges-times-and-buckets.md) |
-| narrowed | [The connector answers for another store's bucket](connector-answers-for-another-store.md) |
+| fixed | [The connector answers for another store's bucket](connector-answers-for-another-store.md) |
 | fixed | [S3's date conditions were misread or dropped](date-conditions-are-misread.md) |
 | fixed | [The example store read an inline object as empty](example-reads-inline-objects-as-empty.md) |
 | fixed | [Filtered listings were garbled, or failed at some lengths](filtered-pages-are-garbled.md) |
@@ -187,7 +203,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [An operator's request that the network delayed undoes a later one](delayed-admin-request-undoes-a-later-one.md) |
 | narrowed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
 | narrowed | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
-| fixed | [Periods that a reset under 0.2.0 left unmarked stayed exact](periods-left-unmarked-by-0.2.0.md) |
+| narrowed | [Periods that a reset under 0.2.0 left unmarked stayed exact](periods-left-unmarked-by-0.2.0.md) |
 | assumed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |
 | fixed | [Through the proxy, a HEAD lacks headers that the store's GET has](head-lacks-the-stores-headers.md) |
 | fixed | [A client reports another history where there is none](false-wrong-cluster.md) |
@@ -207,7 +223,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A second reset leaves wrong periods complete](second-reset-forgets-the-jump.md) |
 | fixed | [A standby's reader finds a truncated view empty](standby-reader-sees-truncated-view.md) |
 | fixed | [A view was rebuilt into columns of another type](view-kept-old-column-types.md) |
-| fixed | [A voter whose disk hangs counts as sound](voter-with-hung-disk-counts.md) |
+| narrowed | [A voter whose disk hangs counts as sound](voter-with-hung-disk-counts.md) |
 | fixed | [An archive gives an older namespace for a moment that the clocks jumped over](archive-answers-for-a-moment-that-a-clock-jumped-over.md) |
 | fixed | [An earlier export gave a bucket its time](earlier-export-dates-a-bucket.md) |
 | fixed | [An exit code or a reply says what did not happen](exit-code-says-what-did-not-happen.md) |
@@ -237,6 +253,9 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A second restore forgot confirmed revocations](second-restore-forgets-revocations.md) |
+| fixed | [Every local user could read a node's log and store](data-files-follow-the-umask.md) |
+| open | [A forged count of revocations keeps a reader on revoked seeds](count-of-revocations-is-unsigned.md) |
 | fixed | [A malformed database address shows its password](malformed-address-shows-its-password.md) |
 | fixed | [An archive's manifest shows keys to every user](archive-manifest-shows-keys-to-every-user.md) |
 | fixed | [A flood of `/healthz` fails `/readyz`](flood-of-probes-fails-readiness.md) |
@@ -249,12 +268,12 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One tenant stalls or breaks the proxy's shared connections](tenant-breaks-the-proxys-shared-connections.md) |
 | narrowed | [One tenant can fill pools and queues that all share](tenants-share-pools-and-queues.md) |
 | narrowed | [A node took another cluster's root secret](secret-names-no-cluster.md) |
-| fixed | [A node took another cluster's list of revocations](revocations-name-no-cluster.md) |
-| fixed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
+| narrowed | [A node took another cluster's list of revocations](revocations-name-no-cluster.md) |
+| narrowed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
 | narrowed | [After a restore, the new authority adopts secrets that had leaked](new-authority-forgets-leaked-secrets.md) |
 | fixed | [At format level 1, another credential could take over a write session](session-taken-over-at-level-1.md) |
 | narrowed | [One credential with many connections takes the processor](processor-shared-by-connection.md) |
-| fixed | [A leaked secret could be adopted again, if it was dropped before the revocation](leaked-adopted-key-comes-back.md) |
+| narrowed | [A leaked secret could be adopted again, if it was dropped before the revocation](leaked-adopted-key-comes-back.md) |
 | fixed | [A restored cluster accepted the old cluster's adopted S3 keys](adopted-keys-of-another-cluster.md) |
 | fixed | [Certificates of a retired authority were still served](retired-authority-still-served.md) |
 | fixed | [Credential commands hit the wrong cluster, each other, or the quorum](credential-commands-trust-their-surroundings.md) |
@@ -270,10 +289,21 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A burst of connections takes Quarry out of the proxy's service](proxy-marks-quarry-down-in-a-burst.md) |
+| fixed | [A client with TLS never wrote if all its seeds had gone](client-never-writes-after-its-seeds-go.md) |
+| fixed | [A copy began 30 s late when every source was slow](copy-begins-late-when-every-source-is-slow.md) |
+| fixed | [A fifth of reads go on failing after a long surge](reads-fail-after-a-long-surge.md) |
+| fixed | [A leader whose links crawl keeps the lead](crawling-leader-keeps-the-lead.md) |
+| fixed | [A listener whose spool has filled its disk never comes back](spool-keeps-a-listener-down.md) |
+| fixed | [A refused start by root shut the running node out of its data folder](refused-start-shuts-node-out.md) |
+| fixed | [A removal counts a disk that has only just hung](removal-counts-a-disk-that-just-hung.md) |
+| fixed | [In an overload, small clients used up the nodes' connections](small-clients-use-up-connections.md) |
+| fixed | [One hung read stops a sole voter's batches, or a bucket's deletion](hung-read-stops-a-sole-voter.md) |
+| narrowed | [A corrupt SQLite file is not repaired](corrupt-sqlite-file-is-not-repaired.md) |
 | open | [Forked workers that retry a 504 hold up their own write for good](retries-hold-up-a-write-for-good.md) |
 | fixed | [A passing read fault sets a whole folder aside](passing-read-fault-empties-a-folder.md) |
 | fixed | [A remembered 504 stalls the writes of a node of 0.4.0](remembered-504-stalls-an-old-node.md) |
-| narrowed | [A corrupt page of the records of clocks stops billing](corrupt-page-of-clock-records-stops-billing.md) |
+| fixed | [A corrupt page of the records of clocks stops billing](corrupt-page-of-clock-records-stops-billing.md) |
 | fixed | [`replace-authority` hands out a revocation that was never confirmed](unconfirmed-revocation-stops-the-cluster.md) |
 | fixed | [A discarded proof stops a later roll call](discarded-proof-stops-a-later-roll-call.md) |
 | fixed | [An interrupted `credentials renew` is refused when repeated](interrupted-renewal-is-refused.md) |
@@ -281,14 +311,14 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A slow configuration disk fails a sole voter's writes](slow-watermark-fails-a-sole-voters-writes.md) |
 | open | [Budgets of memory miss what requests and data grow into](budgets-miss-what-requests-become.md) |
 | fixed | [A client kept the term of a lost branch](client-keeps-a-term-of-a-lost-branch.md) |
-| narrowed | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
+| fixed | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
 | fixed | [The connector stalls jobs that S3A could serve](connector-stalls-jobs.md) |
 | fixed | [A failed reload breaks the proxy's reads](failed-reload-breaks-the-proxys-reads.md) |
 | fixed | [Filling a listener exhausted the voters' heaps](filling-a-listener-exhausts-voters.md) |
 | fixed | [A flipped bit in a MANIFEST record's type hangs a voter](flipped-bit-hangs-a-voter.md) |
 | fixed | [`import` runs out of heap over records with much metadata](import-holds-too-many-stored-records.md) |
 | fixed | [A leader that accepts no new connection stops writes](leader-that-accepts-no-connection.md) |
-| narrowed | [A sound listener waits behind hung or unreachable nodes](listener-waits-behind-failed-nodes.md) |
+| fixed | [A sound listener waits behind hung or unreachable nodes](listener-waits-behind-failed-nodes.md) |
 | fixed | [Clients and listeners stayed with one address of a seed's name](one-address-of-a-seed-name.md) |
 | fixed | [One slow disk made elections endless](one-slow-disk-makes-elections-endless.md) |
 | fixed | [Writes that read ranges exhausted or stalled the leader](range-scans-exhaust-the-leader.md) |
@@ -310,7 +340,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A listener with no room for a second copy fills its disk and stays down](listener-without-room-for-a-copy.md) |
 | fixed | [A write's own entry expired its session, and stopped the leader](entry-expires-its-own-session.md) |
 | fixed | [The page cache hid a bad sector from the search for it](page-cache-hides-a-bad-sector.md) |
-| fixed | [A restored `node.json` from before two removals stops a roll call at format level 1](restored-configuration-stops-level-1.md) |
+| narrowed | [A restored `node.json` from before two removals stops a roll call at format level 1](restored-configuration-stops-level-1.md) |
 | fixed | [A view that is slower than the log never catches up](views-fall-behind-for-good.md) |
 | fixed | [An export, backup or base starts again when its pin is lost](long-scan-starts-again.md) |
 | fixed | [An operator's command of 0.2.0 can get no turn](old-operator-never-gets-a-turn.md) |
@@ -342,10 +372,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A local cluster's processes take another cluster's credentials from the environment](children-inherit-credentials.md) |
 | fixed | [A mirror never opened an SQLite file through a symbolic link](linked-sqlite-file-never-opened.md) |
 | fixed | [A restore with a grown cluster's configuration elected nobody after a reboot](restore-with-voters-added-never-elects.md) |
-| fixed | [A shorter retention does not relieve the archive's full disk](full-archive-disk-is-not-relieved.md) |
+| narrowed | [A shorter retention does not relieve the archive's full disk](full-archive-disk-is-not-relieved.md) |
 | fixed | [A voter with a lost store refused the only checkpoints there were](lost-store-refuses-its-only-copy.md) |
 | fixed | [A voter's catch-up starts again after a long copy](voter-copies-again-after-long-copy.md) |
-| fixed | [A voter's checkpoint crawled behind delays that come and go](copy-crawls-behind-delays.md) |
+| narrowed | [A voter's checkpoint crawled behind delays that come and go](copy-crawls-behind-delays.md) |
 | fixed | [An operator's caller with a short timeout locks itself out](impatient-operator-locks-itself-out.md) |
 | fixed | [Another user's look at a stopped SQLite database locks the mirror out](reader-locks-the-mirror-out.md) |
 | fixed | [Deleting a full bucket exhausted the leader's heap](delete-bucket-exhausts-heap.md) |
@@ -360,7 +390,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One read, or a run of overwrites, ended the smallest listeners](reply-built-before-it-is-weighed.md) |
 | fixed | [One request's `caller` made an entry that killed its readers](forged-caller.md) |
 | fixed | [One reused seed stops a mirror or archiver that starts](reused-seed-stops-mirror-and-archiver.md) |
-| fixed | [Only the leader's memory stopped new keys](voter-short-of-memory.md) |
+| narrowed | [Only the leader's memory stopped new keys](voter-short-of-memory.md) |
 | fixed | [Pinned scans exhausted a 64 MiB listener](pinned-scans-end-smallest-listener.md) |
 | fixed | [Pipelined renames exhausted the leader's heap](pipelined-renames-exhaust-heap.md) |
 | fixed | [PostgreSQL's `quote_all_identifiers` stopped the mirror](quoted-identifiers-stopped-the-mirror.md) |
@@ -389,7 +419,15 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
-| open | [A small correction after a reboot voids a month of exact bills](correction-after-a-reboot-voids-past-bills.md) |
+| fixed | [A second correction after a reboot voids the month that the first had spared](second-correction-voids-past-bills.md) |
+| fixed | [A standby mirror that ran through a reboot saves no bills](standby-mirror-saves-no-bills.md) |
+| fixed | [A tenant's export fails beside writes to multipart objects](tenants-export-fails-beside-writes.md) |
+| fixed | [An undo that passes a quota blames deletes](undo-blames-deletes-for-a-quota.md) |
+| fixed | [One failed finish leaves an import's other migrations open](one-failed-finish-leaves-other-migrations.md) |
+| fixed | [`upgrade` misses an old listener that is between parents](upgrade-misses-a-listener-between-parents.md) |
+| narrowed | [A jump of years fills the database, and its alert hides real gaps](jump-of-years-fills-the-database.md) |
+| narrowed | [A lost catalog changes the prefix depth](lost-catalog-changes-the-prefix-depth.md) |
+| fixed | [A small correction after a reboot voids a month of exact bills](correction-after-a-reboot-voids-past-bills.md) |
 | fixed | [A bad sector in a small file that it does not need stops a rescue](bad-sector-in-a-needless-file-stops-the-rescue.md) |
 | fixed | [After a stopped import, a bucket never frees a blob again](stopped-import-ends-all-frees.md) |
 | fixed | [Leaders that each lasted under 30 s never aged the remembered answers](short-leaders-never-age-answers.md) |

@@ -1,6 +1,9 @@
 # `import` replaced an object that a rename brought with an older time
 
-**Fixed** before any release had it. `MigrationTest.norDoesItOutsideAMigration` showed it.
+- **Kind:** lost data
+- **State:** fixed
+
+No release had it. `MigrationTest.norDoesItOutsideAMigration` showed it.
 
 An inventory lists a key with a time. Afterwards a rename with `keepModified` puts an older object at that key. The row was now provably newer by the two times, which was all that
 the import had, so it replaced the object and exited with 0.
