@@ -7,6 +7,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [`import` replaced an object that a rename brought with an older time](import-replaces-a-renamed-object.md) |
 | fixed | [A listener that replaces a damaged store deletes its sound log](listener-drops-its-log-with-its-store.md) |
 | fixed | [A rebuilt SQLite file changes a user's tables](rebuilt-file-changes-a-users-tables.md) |
 | fixed | [A refused client wrote to the old history while the new leader restarted](refused-client-writes-to-the-old-history.md) |
