@@ -190,6 +190,8 @@ The reviews are model-labelled.
 | [measured-builds](measured-builds.md) | Which build each current figure is of, and the runs that they replaced | Yes |
 | [release-0.1.0-figures](release-0.1.0-figures.md) | Every recorded run of that release | No. [performance.md](../docs/reference/performance.md) has the current figures |
 | [release-0.3.0-figures](release-0.3.0-figures.md) | Every figure that 0.3.0 published | No |
+| [release-0.4.0-figures](release-0.4.0-figures.md) | The figures of 0.4.0, with those of 0.3.0 and of earlier builds beside them | As of 0.4.0 |
+| [tuned-thresholds](tuned-thresholds.md) | Reasons and thresholds that the manual leaves out | Yes |
 | [the-number-in-0.4.0](the-number-in-0.4.0.md) | The main job on an idle machine, beside 0.3.0, before the work on bursts | Yes |
 | [bursts](bursts.md) | The doubled second: a shorter tick, `core` ahead of the loops, late reads that stepped aside, since removed, and the generator's faults | Yes |
 | [ten-minutes-and-the-peer](ten-minutes-and-the-peer.md) | The main job for ten minutes, `engines`, the best peer, a listener with little memory, and S3 | Yes |
