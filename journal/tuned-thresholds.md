@@ -6,7 +6,7 @@ The manual says what the product does. This page keeps the reasons for some of i
 
 | Rule | Reason |
 |---|---|
-| Leadership leaves a slow leader only once | An overload would slow any leader |
+| An overload moves leadership only once | An overload would slow any leader |
 | A successor allows a store read 5 s at first | The read may be slow on every voter |
 | A leader with a wrong clock hands over | It may reject valid certificates |
 | A node waits 5 s before it answers 504 | By then the write's deadline has passed, so it either has its place in the leader's log or never will |
