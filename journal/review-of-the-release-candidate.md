@@ -107,7 +107,7 @@ A fourth model-labelled review read 97f26380, and tried `export --deleted` on on
 | A rename, a chain of renames, a rename and then a delete, a rename over another key | The right keys |
 | Copies within and between buckets, a copied multipart object, objects without a location, a removed bucket | The right keys |
 | An archive of 0.3.0 | 99 of 99 rows, the same as with `keep` |
-| A million objects | 99,999 of 99,999 rows, in [1.7 times the time of `keep`](bugs/undone-delete-guesses-moves.md#fix) |
+| A million objects | 99,999 of 99,999 rows, in [1.7 times the time of `keep`](bugs/undone-delete-guesses-moves.md#the-first-fix) |
 | A put and a delete from a marked bucket to an unmarked one, or to a key that is then overwritten | [The old key is exported without a refusal](bugs/undone-delete-guesses-moves.md#what-remains), so the bug is only narrowed |
 
 A fault run of 60 s (seed 232342411) passed. Its cores were overloaded, so it had four faults and only one export of deleted objects, which was not refused.
