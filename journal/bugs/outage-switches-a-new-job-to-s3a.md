@@ -29,3 +29,4 @@ A job for another store fails too, if that store's root cannot be asked and Quar
 
 In `ConnectorEndpointTest`: `aCallWaitsForAnEndpointThatCannotSayYet`, `anEndpointThatNeverSaysFailsACallUnlessTheClusterRefusesTheBucket` and `theQuestionGoesThroughTheJobsHttpProxy`.
 `anEndpointThatCouldNotSayIsAskedAgain` demanded the switch to S3A after a 503. `anEndpointThatNamedNoClusterIsAskedAgain` makes the same assertions after a 403.
+An independent model-run review, by reading, accepted that as no easing. The old test asserted the bug itself, and two new tests cover a 503 that passes and one that lasts. No test has a 503 during a later check, once the bucket is on S3A.

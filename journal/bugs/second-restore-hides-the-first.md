@@ -24,6 +24,7 @@ Keeping only the first restore's time was rejected, since every later restore wo
 ## Tests
 
 Two more rows of `PeriodRepairTest.norAnythingAfterTheNewClusterMayHaveBegun`, and `ClockStepRecordTest.aRestoredLogTellsForGoodWhenItBegan`.
+An independent model-run review, by reading, accepted the change to the latter as stricter. It makes both old assertions on the setting that replaced the field, and adds a second restore.
 
 ## Cost
 
