@@ -38,3 +38,8 @@ A tenant is not shown where in the log a reset lies. Its changed keys stay undec
 ## What remains
 
 A node of 0.4.0 tells a tenant of no doubt or reset. The tenant then notices wrong clocks only while the log's time is ahead, or if its own entries show the fall.
+
+Independent model-run testing showed it in two runs of two. Run a voter of 0.4.0 with TLS, and set its clock an hour ahead. Put one key of a tenant's bucket and delete another, and make 300 puts elsewhere. Set the clock, and run `reset-time`.
+The tenant's `compare` of a later inventory, which lists only the deleted key, counts both as changed and exits with 0. At a voter of 0.5.0, both are undecided.
+
+By reading, a tenant's `LogClock` also misses a reset between its pin and its status call. That race was not run. A pin from just before the reset had a doubt that covered the inventory, which alone left the key undecided.

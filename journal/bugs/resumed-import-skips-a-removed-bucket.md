@@ -26,6 +26,13 @@ The first idea was to skip if the change stream shows no delete. It was not buil
 
 `ChunkedImportTest` makes seeded changes between the two runs. `TransferTest` had asserted that a resumed `--revive` counts a deleted key as written and leaves it deleted; it now expects the key.
 
+An independent model-run review accepted that change, from `stoppedImportResumesBehindItsLastChunk` to `resumedImportBringsBackKeysOfEveryChunk`. The old assertion demanded the bug: of two deleted keys, `--revive` brought back only the one in the later chunk. The new test has the same workload, and its assertions are as exact.
+Alone it would also pass if the note were ignored. `ChunkedImportTest.aResumedImportWritesExactlyTheRowsThatAreNotThere` covers that, since untouched records must keep their versions under `--overwrite`. Together they are as strict.
+
 ## Cost
 
 A resumed import reads every key that is done, and reports it as unchanged. On a busy machine with one voter, a run that checked 1,000,000 rows took 11.9 s, and the run that had stored them 12.9 s. So resuming saves writes, but little time. With `--overwrite` it writes again the rows that have parts or no time.
+
+A resumed `--revive` now also undoes the deletes that clients made between the runs in finished chunks, and a resumed `--overwrite` their puts too. Release 0.4.0 left those alone.
+Independent model-run testing stopped an import of 110,000 rows at a quota of 105,000, changed its first keys, and repeated it. With `countBlobs` and `--blobs-kept`, it exited with 0 and stored blobs that had been announced as free between the runs.
+That is what those options allow in any run, and the collector must ignore such `frees`. During a migration nothing was announced, and an import with neither option kept every change.
