@@ -21,3 +21,4 @@ With two restarts it succeeded. The `export` of 0.4.0 outlasted all 14, and wrot
 ## Fixes tried
 
 Keeping the parts across pins, by upload id and time, was not enough. The export still failed after 11 restarts, because pins that had made progress counted towards the ten.
+With the count also reset by each pin that had read new parts, it outlasted all 14 restarts, in one run. That change is not in the product yet.
