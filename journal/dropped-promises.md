@@ -44,5 +44,5 @@ No guard was removed to see its test fail.
 | 3, 6, 7, 12, 14 | Writes without listeners, a session's token in an error, a retried copy, the largest multipart objects, scans by credential | The code was fixed, and the pages agree. They state the limits that remain |
 | 10, 11, 13, 16, 19, 20, 21, 22, 23 | Remembered refusals, `--overwrite`, the rules for blobs, a base's pin, slow owners, reboots, listeners' disks, TLS, a mirror's load | The wording was corrected |
 | 15, 17, 18 | The archive's gaps, a delayed administrative request, the proxy's tokens | Each page now names the exception. The bugs are open, and are in the README |
-| 8, 9 | `Idempotency-Key` below level 3, and the meaning of 503 | The pages agree with the code. **`openapi.yaml` still has the old wording of both** |
+| 8, 9 | `Idempotency-Key` below level 3, and the meaning of 503 | The pages and `openapi.yaml` agree with the code |
 | 1, 2, 4, 5 | Bounded-stale reads at a cut-off node, a missing voter after most reboot, incomplete periods, the scale that was tested | The pages agree with each other, and still promise less than the original requirements. They say so |

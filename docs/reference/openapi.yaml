@@ -735,7 +735,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Attempts with the same key take effect once, for at least 15 minutes. Ignored below format level 3
+      description: Attempts with the same key take effect once, for at least 15 minutes. Below format level 3, the write gets UpgradeRequired
       schema: {type: string, minLength: 1, maxLength: 255}
     Deadline:
       name: x-quarry-deadline
@@ -744,7 +744,7 @@ components:
       schema: {$ref: "#/components/schemas/Count"}
   responses:
     Error:
-      description: Status 503 means that nothing happened, and 504 that a write may have happened
+      description: Status 503 means that this attempt had no effect, and 504 that a write may have happened
       content:
         application/json:
           schema:
