@@ -160,3 +160,9 @@ The wait is right to begin anew in each process: what listeners told an earlier 
 ## A first sweep of 0.5.0
 
 At `ba944c03`, seeds 5,000,000 to 5,015,999 all passed. Every second block of 2,000 ran with `--voters`. The sweep was meant to reach 100,000 seeds, and was stopped to free the machine.
+
+At `3540a8ed`, seeds 6,000,000 to 6,051,999 ran in the same way. No safety check failed, and three made no progress, all without `--voters`:
+
+- 6005295: [one slow disk after a power cut](bugs/slow-disk-prolongs-a-roll-call.md).
+- 6028146: after power cuts of a new cluster at format level 1, four voters had empty logs and the fifth had nine entries. All refused to elect, and told the operator to create them again. Whether the faults had left the assumptions is not yet traced.
+- 6040338: no write at format level 1 either. It is not yet traced.

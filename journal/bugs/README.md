@@ -290,6 +290,9 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A mirror that was refused for two histories never recovers](refused-mirror-never-recovers.md) |
+| open | [One slow disk keeps the cluster down long after a power cut](slow-disk-prolongs-a-roll-call.md) |
+| open | [The only possible leader keeps stepping down over slow links](only-possible-leader-keeps-stepping-down.md) |
 | fixed | [A burst of connections takes Quarry out of the proxy's service](proxy-marks-quarry-down-in-a-burst.md) |
 | fixed | [A client with TLS never wrote if all its seeds had gone](client-never-writes-after-its-seeds-go.md) |
 | fixed | [A copy began 30 s late when every source was slow](copy-begins-late-when-every-source-is-slow.md) |
@@ -420,6 +423,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A tenant's export reads its parts again after each lost pin](tenants-export-starts-its-parts-again.md) |
+| open | [`compare` fails while a node has no room for a pin](compare-needs-room-for-a-pin.md) |
 | fixed | [A second correction after a reboot voids the month that the first had spared](second-correction-voids-past-bills.md) |
 | fixed | [A standby mirror that ran through a reboot saves no bills](standby-mirror-saves-no-bills.md) |
 | fixed | [A tenant's export fails beside writes to multipart objects](tenants-export-fails-beside-writes.md) |

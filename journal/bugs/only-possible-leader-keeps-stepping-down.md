@@ -3,7 +3,7 @@
 - **Kind:** crash or hang
 - **State:** open
 - **Found by:** independent model-run testing of the fixes for sick machines
-- **Cases:** none
+- **Cases:** testing/cases/elections/crawling-links
 
 ## How it showed
 
@@ -30,4 +30,8 @@ A fix to try: step down only if the followers report that they hear a quorum wit
 
 ## Tests
 
-None. `StalledVotersTest.anEntryThatCrawlsFromAnyLeaderCommitsAtTheSecondTry` passes.
+The case is expected to fail. `StalledVotersTest.anEntryThatCrawlsFromAnyLeaderCommitsAtTheSecondTry` passes.
+
+## A second attempt
+
+With the step-down for `isOverdue` in `Leader.poll` disabled, the handover finished and puts resumed after 21 s, in one run. That probably fails `aLeaderWhoseLinksCrawlDoesNotKeepTheLead`.

@@ -25,3 +25,5 @@ By reading, the Hadoop connector's `SharedClient` stays refused too, until every
 Restart the mirror. No fix has been tried, for lack of time. The mirror should exit at this refusal, as the archiver does. It needs a way to tell it from other `INVALID_ARGUMENT` errors.
 
 Making a new client within the mirror was rejected on paper, since it would take the old history while the new leader restarts.
+
+The case is `testing/cases/operator/refused-mirror-never-recovers`.

@@ -3,7 +3,7 @@
 - **Kind:** other
 - **State:** open
 - **Found by:** independent model-run testing of the fixes to `import`, `compare` and `export`
-- **Cases:** none
+- **Cases:** testing/cases/runbook/tenants-export-starts-its-parts-again
 
 ## How it showed
 
