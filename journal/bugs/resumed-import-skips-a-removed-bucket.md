@@ -31,8 +31,6 @@ Alone it would also pass if the note were ignored. `ChunkedImportTest.aResumedIm
 
 ## Cost
 
-A resumed import reads every key that is done, and reports it as unchanged. On a busy machine with one voter, a run that checked 1,000,000 rows took 11.9 s, and the run that had stored them 12.9 s. So resuming saves writes, but little time. With `--overwrite` it writes again the rows that have parts or no time.
+A resumed import reads every key that is done, and reports it as unchanged. On a busy machine with one voter, a run that checked 1,000,000 rows took 11.9 s, and the run that had stored them 12.9 s. So resuming saves writes, but little time.
 
-A resumed `--revive` now also undoes the deletes that clients made between the runs in finished chunks, and a resumed `--overwrite` their puts too. Release 0.4.0 left those alone.
-Independent model-run testing stopped an import of 110,000 rows at a quota of 105,000, changed its first keys, and repeated it. With `countBlobs` and `--blobs-kept`, it exited with 0 and stored blobs that had been announced as free between the runs.
-That is what those options allow in any run, and the collector must ignore such `frees`. During a migration nothing was announced, and an import with neither option kept every change.
+The first form of this fix wrote the missing rows again, and so [undid clients' changes](resumed-import-undoes-later-changes.md). They are now reported instead, unless the run has made their bucket. The two tests above were replaced then, and `aResumedImportFillsABucketThatItMakesAgain` shows this bug.

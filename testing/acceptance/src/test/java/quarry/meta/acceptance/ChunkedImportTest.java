@@ -1,18 +1,21 @@
 package quarry.meta.acceptance;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -51,34 +54,111 @@ class ChunkedImportTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-  void aResumedImportWritesExactlyTheRowsThatAreNotThere(int seed) throws IOException {
+  void aResumedImportKeepsAndReportsWhatClientsChanged(int seed) throws IOException {
     boolean overwrites = seed % 2 == 0;
     Object[] command = stoppedImport(overwrites ? "--overwrite" : "--revive");
     Random random = new Random(seed);
-    Map<String, Long> untouched = new HashMap<>();
+    int untouched = 0;
     for (ObjectInfo object : objects()) {
       switch (random.nextInt(overwrites ? 4 : 3)) {
-        case 0 -> untouched.put(object.key(), object.version());
+        case 0 -> untouched++;
         case 1 -> client.delete(bucket, object.key());
         case 2 -> client.rename(bucket, object.key(), "moved-" + object.key());
         default -> client.put(bucket, PutOp.of(object.key(), 2, "other"));
       }
     }
-    if (seed < 2) {
-      cli.ok("rm", "-r", bucket);
-      cli.ok("rb", bucket);
-      untouched.clear();
-    }
+    Map<String, Long> before = versions();
+
+    Cli.Run run = cli.run(command);
+
+    assertThat(versions())
+        .hasSize(before.size() + 1)
+        .containsAllEntriesOf(before)
+        .containsKey("kz");
+    assertThat(run.code()).isEqualTo(4);
+    assertThat(run.err()).contains("Resuming", "a client may have changed");
+    assertThat(run.json().path("written").asInt()).isOne();
+    assertThat(run.json().path("unsettled").asInt()).isEqualTo(KEYS - untouched);
+
+    cli.ok(command);
+    assertThat(objects()).hasSize(KEYS + 1).allMatch(object -> object.etag().equals("e"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--overwrite", "--revive"})
+  void aResumedImportFillsABucketThatItMakesAgain(String option) throws IOException {
+    Object[] command = stoppedImport(option);
+    cli.ok("rm", "-r", bucket);
+    cli.ok("rb", bucket);
 
     Cli.Run run = cli.ok(command);
 
     assertThat(objects()).hasSize(KEYS + 1).allMatch(object -> object.etag().equals("e"));
     assertThat(run.err()).contains("Resuming");
-    assertThat(run.json().path("written").asInt()).isEqualTo(KEYS + 1 - untouched.size());
-    untouched.forEach(
-        (key, version) ->
-            assertThat(client.stat(bucket, key).object().orElseThrow().version())
-                .isEqualTo(version));
+    assertThat(run.json().path("written").asInt()).isEqualTo(KEYS + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResumedImportStoresNoFreedBlob(boolean removesBucket) throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
+    Object[] command = stoppedImportOf(",\"location\":\"YmxvYg==\"", "--overwrite", "--blobs-kept");
+    cli.ok("rm", "-r", bucket);
+    if (removesBucket) {
+      cli.ok("rb", bucket);
+    }
+
+    assertThat(cli.run(command).code()).isEqualTo(4);
+    assertThat(versions()).containsOnlyKeys(removesBucket ? List.of("ky", "kz") : List.of("kz"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        ",\"modifiedMs\":1500,\"placedMs\":2500,\"userMetadata\":{\"b\":\"1\",\"a\":\"2\"}",
+        ",\"location\":\"YmxvYg==\",\"contentType\":\"a/b\",\"storageClass\":\"GLACIER\"",
+        ",\"partCount\":1,\"parts\":[{\"partNumber\":1,\"size\":1,\"etag\":\"p\",\"location\":\"YmxvYg==\"}]"
+      })
+  void aResumedImportRecognisesItsOwnRecords(String fields) throws IOException {
+    Object[] command = stoppedImportOf(fields, "--overwrite");
+    Map<String, Long> before = versions();
+
+    assertThat(cli.ok(command).json().path("unchanged").asInt()).isEqualTo(KEYS);
+    assertThat(versions()).hasSize(KEYS + 1).containsAllEntriesOf(before);
+  }
+
+  @Test
+  void aResumedImportWritesTheRowsThatWereStillWaiting() throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
+    client.put(bucket, PutOp.of("k0", 1, "old").location(ByteString.copyFromUtf8("blob")));
+    Path file =
+        Files.writeString(dir.resolve("keys.csv"), "key,size,etag\nkz,1,e\n" + chunkOf("k#,1,e\n"));
+    Observer stopper =
+        new Observer() {
+          @Override
+          public void onNotice(String message) {}
+
+          @Override
+          public void onProgress(double fraction, long rows) {
+            if (rows == CHUNK_ROWS && objects().size() == KEYS) {
+              throw new IllegalStateException("stopped");
+            }
+          }
+        };
+    ImportOptions options =
+        new ImportOptions(null, bucket, StandardCharsets.UTF_8, null, true, false, 0);
+    assertThatThrownBy(() -> new Importer(List.of(file), options, stopper).load(client, dir, true))
+        .hasMessage("stopped");
+    assertThat(objects().getFirst().etag()).isEqualTo("old");
+    client.delete(bucket, "k1");
+
+    Cli.Run run =
+        cli.run(
+            "import", file, "--bucket", bucket, "--state-dir", dir, "--overwrite", "--blobs-kept");
+
+    assertThat(run.out()).contains("Imported 2 objects", " 1 unsettled");
+    assertThat(objects()).hasSize(KEYS).allMatch(object -> object.etag().equals("e"));
   }
 
   @Test
@@ -141,7 +221,28 @@ class ChunkedImportTest {
         Files.writeString(
             dir.resolve("keys.csv"),
             "key,size,etag,modifiedMs\nkz,1,e,1500\n" + chunkOf("k#,1,e,1500\n"));
-    Object[] command = {"import", file, "--bucket", bucket, "--state-dir", dir, "--json", option};
+    return stopAtQuota(file, option);
+  }
+
+  /** Likewise, with these further JSON fields in the rows of the keys that have numbers. */
+  private Object[] stoppedImportOf(String fields, String... options) throws IOException {
+    String rows =
+        IntStream.range(1, KEYS).mapToObj(key -> jsonRow("k" + key, fields)).collect(joining())
+            + jsonRow("ky", "").repeat(CHUNK_ROWS)
+            + jsonRow("kz", "");
+    return stopAtQuota(Files.writeString(dir.resolve("keys.jsonl"), rows), options);
+  }
+
+  private static String jsonRow(String key, String fields) {
+    return "{\"key\":\"%s\",\"size\":1,\"etag\":\"e\"%s}\n".formatted(key, fields);
+  }
+
+  private Object[] stopAtQuota(Path file, String... options) {
+    Object[] command =
+        Stream.<Object>concat(
+                Stream.of("import", file, "--bucket", bucket, "--state-dir", dir, "--json"),
+                Stream.of(options))
+            .toArray();
     client.updateBucket(bucket, BucketUpdate.of().quotaObjects(KEYS));
     assertThat(cli.run(command).code()).isNotZero();
     assertThat(objects()).hasSize(KEYS);
@@ -202,6 +303,10 @@ class ChunkedImportTest {
         .mapToObj(key -> row.replace("#", "" + key))
         .collect(joining())
         .repeat(CHUNK_ROWS / KEYS);
+  }
+
+  private Map<String, Long> versions() {
+    return objects().stream().collect(toMap(ObjectInfo::key, ObjectInfo::version));
   }
 
   private List<ObjectInfo> objects() {

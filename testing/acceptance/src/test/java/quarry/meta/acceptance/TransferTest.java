@@ -207,7 +207,7 @@ class TransferTest {
   }
 
   @Test
-  void resumedImportBringsBackKeysOfEveryChunk() throws IOException {
+  void resumedImportReportsAKeyThatWasDeletedBehindIt() throws IOException {
     // Repeated keys fill a chunk without filling the shared cluster.
     Path file = dir.resolve("keys.csv");
     Files.writeString(
@@ -233,8 +233,8 @@ class TransferTest {
     assertThat(resumed.code()).isEqualTo(2);
     assertThat(resumed.out())
         .isEqualTo(
-            "{\"written\":2,\"unchanged\":0,\"superseded\":99999,\"bad\":1,\"removed\":0,\"unsettled\":0}\n");
-    assertThat(records()).extracting(ObjectRecord::getSize).containsExactly(1L, 2L);
+            "{\"written\":1,\"unchanged\":0,\"superseded\":99999,\"bad\":1,\"removed\":0,\"unsettled\":1}\n");
+    assertThat(records()).extracting(ObjectRecord::getSize).containsExactly(2L);
     assertThat(dir).isDirectoryNotContaining("glob:**.json");
   }
 

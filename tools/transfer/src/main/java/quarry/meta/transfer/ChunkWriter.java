@@ -1,6 +1,9 @@
 package quarry.meta.transfer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,6 +57,8 @@ final class ChunkWriter {
 
   /** The buckets that were missing, and that somebody else made before the import could. */
   private final Set<String> madeByOthers = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> madeBuckets = ConcurrentHashMap.newKeySet();
 
   /** See {@link Importer#load}. */
   private final boolean blobsKept;
@@ -232,9 +237,18 @@ final class ChunkWriter {
     return takeTally();
   }
 
-  /** Says whether an earlier run has done the next chunk. */
-  void expectStored(boolean expectsStored) {
-    batches.expectStored(expectsStored);
+  /** Says how far an earlier run has come, and after how many rows the next chunk ends. */
+  void follow(ResumePoint earlier, long rows) {
+    batches.follow(new EarlierRun(rows <= earlier.rows(), earlier.waiting(), madeBuckets));
+  }
+
+  /** The keys of the chunks so far that have yet to be written, by bucket. */
+  Map<String, Set<String>> waiting() {
+    return batches.heldBack.waiting().stream()
+        .collect(
+            groupingBy(
+                HeldBack.Change::bucket,
+                mapping(held -> held.key().key().toStringUtf8(), toSet())));
   }
 
   private void writeHeldBack() {
@@ -399,6 +413,7 @@ final class ChunkWriter {
     return configs
         .create(bucket, createdMs, config)
         .thenRun(changes::addBucket)
+        .thenRun(() -> madeBuckets.add(bucket))
         .exceptionallyCompose(
             thrown -> {
               if (thrown.getCause() instanceof QuarryException refused

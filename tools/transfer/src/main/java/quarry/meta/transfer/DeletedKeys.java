@@ -45,6 +45,9 @@ final class DeletedKeys {
   final ListingMarks listings;
   final UnguardedPuts unguarded;
 
+  /** Whether rows take keys that were deleted. */
+  final boolean revives;
+
   /** Whether the cluster's format level has tombstones. */
   final boolean areTracked;
 
@@ -55,7 +58,6 @@ final class DeletedKeys {
   final @Nullable String vetoOfFreeKeys;
 
   private final QuarryClient client;
-  private final boolean revives;
   private final List<LoggedDeletes> streams;
   private final @Nullable LoggedDeletes sinceFirstRun;
 

@@ -63,7 +63,7 @@ final class ImportWriter {
 
   private volatile boolean setsAside = true;
   private volatile boolean holdsBack = true;
-  private volatile boolean expectsStored;
+  private volatile EarlierRun earlier = EarlierRun.NONE;
 
   ImportWriter(
       QuarryClient client,
@@ -184,12 +184,9 @@ final class ImportWriter {
     this.holdsBack = holdsBack;
   }
 
-  /**
-   * Says whether an earlier run has stored the rows. Their keys are then read first, and no equal
-   * record is written again. Call it while no batch is under way.
-   */
-  void expectStored(boolean expectsStored) {
-    this.expectsStored = expectsStored;
+  /** Says what an earlier run has done with the rows. Call it while no batch is under way. */
+  void follow(EarlierRun earlier) {
+    this.earlier = earlier;
   }
 
   private CompletableFuture<Void> attempt(Job job, List<KeyRows> keys, int round) {
@@ -201,7 +198,7 @@ final class ImportWriter {
     }
     Plan unread = new Plan(job.bucket, deletes, deletes.trackingOf(job.bucket), overwrite);
     if (round == 1
-        && !expectsStored
+        && !earlier.didChunk()
         && keys.stream().noneMatch(KeyRows::found)
         && unread.unseen(keys).pending.size() == keys.size()) {
       return send(job, unread, round);
@@ -225,7 +222,7 @@ final class ImportWriter {
     Plan.Drops ofCounted = holdsBack ? Plan.Drops.HELD_BACK : Plan.Drops.MADE;
     ofCounted = blobsKept ? ofCounted : Plan.Drops.REFUSED;
     return new Plan(job.bucket, deletes, found.tracking(), overwrite)
-        .repeating(expectsStored)
+        .after(earlier)
         .against(
             found.keys().stream().filter(key -> key.isClients() == ofClients).toList(),
             found.hasCountedBlobs() ? ofCounted : Plan.Drops.MADE);

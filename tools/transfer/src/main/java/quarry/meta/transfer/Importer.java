@@ -137,12 +137,13 @@ public final class Importer {
         stored =
             CompletableFuture.supplyAsync(
                 () -> {
-                  writer.expectStored(rows <= start.rows());
+                  writer.follow(start, rows);
                   ImportCounts tally = writer.write(chunk, rows == input.size());
                   ImportReport report = before.report().plus(tally.report());
                   announce(tally, report.bad() + input.dropped().bad());
                   if (rows > start.rows() && rows < input.size()) {
-                    Uncheck.run(() -> start.advancedTo(rows, client).write(stateFile));
+                    Uncheck.run(
+                        () -> start.advancedTo(rows, writer.waiting(), client).write(stateFile));
                   }
                   return new Progress(rows, report);
                 },

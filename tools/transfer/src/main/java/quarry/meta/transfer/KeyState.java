@@ -36,9 +36,21 @@ record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toT
     return new KeyState(record, timeMs != 0, true, timeMs % MINUTE_MS == 0);
   }
 
-  /** Whether a put of it would leave exactly that record. */
+  /** Whether a put of it would leave that record, apart from what the cluster assigns. */
   boolean isStoredAs(KeyState other) {
-    return dated && !deleted && stored(record.getKey(), record).equals(other);
+    return !deleted
+        && hasBlobsOf(other)
+        && (!dated || record.getModifiedMs() == other.record.getModifiedMs())
+        && stored(record.getKey(), record).unassigned().equals(other.unassigned());
+  }
+
+  private ObjectRecord unassigned() {
+    return record.toBuilder()
+        .clearModifiedMs()
+        .clearPlacedMs()
+        .clearUploadId()
+        .clearPartCount()
+        .build();
   }
 
   KeyState with(ObjectRecord other) {

@@ -23,6 +23,10 @@ final class Plan {
   private static final String REMOVED_MEANWHILE =
       "the bucket may have been removed while the import ran; import the file again to find out";
 
+  private static final String CHANGED_BETWEEN_RUNS =
+      "a client may have changed the key since the interrupted run; if the row is still right, and"
+          + " its data still there, import the file again once this run has ended";
+
   private static final String FREES_BLOB =
       "the row would take a counted blob from its record, and so announce it as free; if that is"
           + " right, add --blobs-kept";
@@ -58,7 +62,7 @@ final class Plan {
   private final DeletedKeys deletes;
   private final DeleteTracking tracking;
   private final boolean overwrite;
-  private boolean isRepeat;
+  private EarlierRun earlier = EarlierRun.NONE;
 
   Plan(String bucket, DeletedKeys deletes, DeleteTracking tracking, boolean overwrite) {
     this.bucket = bucket;
@@ -67,9 +71,9 @@ final class Plan {
     this.overwrite = overwrite;
   }
 
-  /** Says whether an earlier run has stored the rows, so that an equal record is its own. */
-  Plan repeating(boolean isRepeat) {
-    this.isRepeat = isRepeat;
+  /** Keeps the keys that an earlier run has finished as they are. */
+  Plan after(EarlierRun earlier) {
+    this.earlier = earlier;
     return this;
   }
 
@@ -107,10 +111,11 @@ final class Plan {
     }
     KeyState state = winner.state();
     boolean dropsBlobs = stored.hasBlobs() && !state.hasBlobsOf(stored);
-    if (overwrite
-        ? isRepeat && !key.isClients() && state.isStoredAs(stored)
-        : state.equals(stored)) {
+    boolean isFinished = earlier.finished(bucket, key.rows());
+    if (overwrite ? isFinished && state.isStoredAs(stored) : state.equals(stored)) {
       leave(settlement).unchanged();
+    } else if (isFinished) {
+      leave(settlement).unsettledAlike(winner.row().place(), CHANGED_BETWEEN_RUNS);
     } else if (dropsBlobs && drops == Drops.REFUSED) {
       leave(settlement).unsettledAlike(winner.row().place(), FREES_BLOB);
     } else if (dropsBlobs && drops == Drops.HELD_BACK) {
@@ -158,6 +163,10 @@ final class Plan {
       leave(settlement).unsettledAlike(winner.row().place(), REMOVED_MEANWHILE);
     } else if (!winner.state().deleted() && deletes.vetoOfFreeKeys != null) {
       leave(settlement).unsettledAlike(winner.row().place(), deletes.vetoOfFreeKeys);
+    } else if (!winner.state().deleted()
+        && deletes.revives
+        && earlier.forbidsReviving(bucket, key, winner.state())) {
+      leave(settlement).unsettledAlike(winner.row().place(), CHANGED_BETWEEN_RUNS);
     } else if (!winner.state().deleted()) {
       takers.add(winner.row());
       PutOp put = put(winner).ifAbsent();

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
 import quarry.meta.backup.Branch;
 import quarry.meta.client.Cursor;
@@ -14,18 +16,20 @@ import quarry.meta.files.WholeFile;
 
 /**
  * How far an import has come. It proves nothing about the rows before this position, since anyone
- * may have deleted or replaced them. A later run only expects them, and so reads before it writes.
+ * may have deleted or replaced them. A later run checks them, as {@link EarlierRun} says.
  *
  * @param version of the file's format
  * @param rows how many rows of the {@link SortedInput} are done
+ * @param waiting the keys among those that are still held back, by bucket
  * @param firstIndex the log's index before the import's first run; 0 in {@link #START}
  * @param cursor the token of a place in the log that covers those rows; empty in {@link #START}
  */
-record ResumePoint(int version, long rows, long firstIndex, String cursor) {
+record ResumePoint(
+    int version, long rows, Map<String, Set<String>> waiting, long firstIndex, String cursor) {
   /** Earlier versions have other fields, so they are not resumed. */
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
 
-  static final ResumePoint START = new ResumePoint(VERSION, 0, 0, "");
+  static final ResumePoint START = new ResumePoint(VERSION, 0, Map.of(), 0, "");
 
   /**
    * The name covers everything that gives a position its meaning, so a changed file starts afresh.
@@ -52,7 +56,12 @@ record ResumePoint(int version, long rows, long firstIndex, String cursor) {
     try {
       ResumePoint saved =
           Presence.exists(file) ? JsonRows.JSON.readValue(file.toFile(), ResumePoint.class) : START;
-      return saved != null && saved.version == VERSION && saved.cursor != null ? saved : START;
+      return saved != null
+              && saved.version == VERSION
+              && saved.waiting != null
+              && saved.cursor != null
+          ? saved
+          : START;
     } catch (JsonProcessingException damaged) {
       return START;
     }
@@ -67,13 +76,13 @@ record ResumePoint(int version, long rows, long firstIndex, String cursor) {
     }
   }
 
-  ResumePoint advancedTo(long newRows, Session writer) {
-    return new ResumePoint(VERSION, newRows, firstIndex, Branch.mark(writer).token());
+  ResumePoint advancedTo(long newRows, Map<String, Set<String>> nowWaiting, Session writer) {
+    return new ResumePoint(VERSION, newRows, nowWaiting, firstIndex, Branch.mark(writer).token());
   }
 
   static ResumePoint startIn(Session session) {
     long firstIndex = session.readIndex();
-    return new ResumePoint(VERSION, 0, firstIndex, Branch.mark(session).token());
+    return new ResumePoint(VERSION, 0, Map.of(), firstIndex, Branch.mark(session).token());
   }
 
   void write(Path file) throws IOException {

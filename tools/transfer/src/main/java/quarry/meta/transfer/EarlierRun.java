@@ -1,0 +1,25 @@
+package quarry.meta.transfer;
+
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What an interrupted run of the same import has done with a chunk. A key that it had finished, and
+ * that lacks its row now, may have been changed by a client since. No option covers undoing that.
+ *
+ * @param didChunk whether it came to the end of the chunk
+ * @param waiting the keys that it still held back, by bucket
+ * @param remadeBuckets the buckets that the present run has had to make
+ */
+record EarlierRun(boolean didChunk, Map<String, Set<String>> waiting, Set<String> remadeBuckets) {
+  static final EarlierRun NONE = new EarlierRun(false, Map.of(), Set.of());
+
+  boolean finished(String bucket, KeyRows key) {
+    return didChunk && !waiting.getOrDefault(bucket, Set.of()).contains(key.key().toStringUtf8());
+  }
+
+  /** A bucket that is made again is filled again, but its removal has freed its blobs. */
+  boolean forbidsReviving(String bucket, KeyRows key, KeyState state) {
+    return finished(bucket, key) && (state.hasBlobs() || !remadeBuckets.contains(bucket));
+  }
+}
