@@ -15,7 +15,7 @@ In the simulator, the leader's entries left at 0.5 to 32 KB/s, beside a batch of
 
 ## Fix
 
-`Handover` goes on while entries to the successor, and to every quorum, are moving but over 0.3 s old. If that is still so after 10 s, the leader steps down, provided that the working followers are a quorum without it.
+`Handover` goes on while entries to the successor, and to every quorum, are moving but over 0.3 s old. If that is still so after 10 s, the leader steps down, provided that the working followers are a quorum without it, and that it [has committed in its term](only-possible-leader-keeps-stepping-down.md).
 
 `SlowLeaderRule` alone still judges who is fit, so an entry that would crawl from any leader moves the lead once, and then commits. Stepping down at once was not chosen: where all links are slow, it would drop a write that was about to commit.
 

@@ -1,7 +1,7 @@
 # The only possible leader keeps stepping down over slow links
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes for sick machines
 - **Cases:** testing/cases/elections/crawling-links
 
@@ -23,15 +23,21 @@ It came with [the fix for a crawling leader](crawling-leader-keeps-the-lead.md).
 
 ## Fix
 
-None yet. One attempt failed: stepping down only if `hasCommittedInTerm()`. `StalledVotersTest` passed, but no put succeeded in 65 s, because in its second term the leader stepped down through `isFeedingNoQuorum`.
-A guess is that the earlier term's copy of the entry, which is still on the connection, raises `LinkProgress.arrivingBytes`, so that the new copy shows no progress.
+A leader steps down for an overdue handover only if it has committed in its term. One that was elected again with the entry has not, so it sends the entry to its end, and then hands over.
+Puts resumed after 42 s in both runs of the case, and after 43 s with half the rate and half the batch. With `--own`, where the others can elect a leader, they still resume after 12 s.
 
-A fix to try: step down only if the followers report that they hear a quorum without the leader.
+## Other attempts
+
+- The same condition had been tried once before, and given up. In that one run no put succeeded in 65 s, because the leader left its second term through `isFeedingNoQuorum`. This did not recur in four runs, and is unexplained.
+  We had guessed that the earlier term's copy leaves `LinkProgress.arrivingBytes` too high, but the term's first matching probe resets it. That rule's patience doubles with each term that commits nothing.
+- Without any step-down for `isOverdue`, puts resumed after 21 s. But a leader whose own links crawl would then stop writes for as long as its entries take to leave, which can be minutes.
+- Followers could report whether they hear a quorum without the leader. That would save the second copy, but needs a new field, and was not built.
 
 ## Tests
 
-The case is expected to fail. `StalledVotersTest.anEntryThatCrawlsFromAnyLeaderCommitsAtTheSecondTry` passes.
+`StalledVotersTest.aCrawlingEntryCommitsThoughTheFollowersCannotReachEachOther`, and the case.
 
-## A second attempt
+## Cost
 
-With the step-down for `isOverdue` in `Leader.poll` disabled, the handover finished and puts resumed after 21 s, in one run. That probably fails `aLeaderWhoseLinksCrawlDoesNotKeepTheLead`.
+Where only one voter can win, the entry crosses twice, so writes stop about twice as long as on 0.4.0.
+A leader whose links crawl from the start of its term keeps the lead until the entries that it was elected with have crossed, even if the others could elect one of themselves.

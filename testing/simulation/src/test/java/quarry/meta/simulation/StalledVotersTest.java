@@ -96,7 +96,7 @@ class StalledVotersTest {
   void aLargeEntryOnSlowLinksUnseatsNobody(long seed) {
     Story story = new Story(seed, 3, 0);
     long term = story.term();
-    slowEveryLink(story);
+    slowEveryLink(story, SLOW_LINK);
     long start = story.world.now();
     List<Reply> replies = writeLarge(story);
     story.await(() -> !replies.isEmpty());
@@ -148,6 +148,25 @@ class StalledVotersTest {
     story.world.runFor(20 * SECONDS);
 
     assertThat(last).extracting(Reply::getError).containsExactly(ErrorCode.OK);
+  }
+
+  /** The large write takes about 17 seconds to cross a link. */
+  @OnManySeeds
+  void aCrawlingEntryCommitsThoughTheFollowersCannotReachEachOther(long seed) {
+    Story story = new Story(seed, seed % 2 == 0 ? 3 : 5, 0);
+    story.world.runFor(3 * SECONDS);
+    long term = story.term();
+    List<Machine> followers = story.followers();
+    for (Machine from : followers) {
+      followers.stream().filter(to -> !to.equals(from)).forEach(to -> story.cut(from, to));
+    }
+    slowEveryLink(story, SLOW_LINK / 2);
+
+    writeLarge(story);
+    story.world.runFor(45 * SECONDS);
+
+    assertThat(story.acceptsWrite(story.leader())).isTrue();
+    assertThat(story.term()).isLessThanOrEqualTo(term + 3);
   }
 
   @ParameterizedTest
@@ -408,12 +427,9 @@ class StalledVotersTest {
     return story.cluster.network().streams();
   }
 
-  private static void slowEveryLink(Story story) {
+  private static void slowEveryLink(Story story, long speed) {
     for (Machine from : story.cluster.voters()) {
-      story
-          .cluster
-          .voters()
-          .forEach(to -> streams(story).setSpeed(from.host(), to.host(), SLOW_LINK));
+      story.cluster.voters().forEach(to -> streams(story).setSpeed(from.host(), to.host(), speed));
     }
   }
 

@@ -145,7 +145,9 @@ final class Leader implements Role {
     if (!isVoter()) {
       leaveToAVoter();
     }
-    if (handover != null && handover.isOverdue()) {
+    // Before its first commit, this leader is sending the log that won it the election. It may be
+    // the only one that can win, and would then send the same entries from their start each term.
+    if (handover != null && hasCommittedInTerm() && handover.isOverdue()) {
       LOG.warn(
           "Stepping down in term {}: entries leave too slowly for a handover. Check this voter's"
               + " network",
