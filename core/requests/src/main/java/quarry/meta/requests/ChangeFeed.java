@@ -284,7 +284,7 @@ public final class ChangeFeed {
         log.fetchCold(from, maxBytes, entries -> sendCold(fetching, entries, applied));
       } else {
         log.fetchDetached(
-            poll.cursor(),
+            poll.cursorIn(gate.lineage()),
             maxBytes,
             gate.lineage()::eraAt,
             entries -> sendCold(fetching, entries, applied),

@@ -2,6 +2,7 @@ package quarry.meta.requests;
 
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import quarry.meta.consensus.history.Lineage;
 import quarry.meta.namespace.ChangeFilter;
 import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -32,6 +33,24 @@ record ChangePoll(
     long era = seen.index() == request.getAfterIndex() ? seen.era() : LogPosition.UNKNOWN;
     return new LogPosition(
         LogPosition.UNKNOWN, request.getAfterIndex(), era, request.getAfterHash());
+  }
+
+  /**
+   * The cursor, with the only era that it can have if it names none. Archives and mirrors store
+   * only a history and a hash. The hash of a reader that includes detached entries may be of any
+   * log.
+   */
+  LogPosition cursorIn(Lineage lineage) {
+    LogPosition cursor = cursor();
+    boolean wasCommittedInHistory =
+        cursor.hash() != LogPosition.UNKNOWN
+            && !request.getIncludeDetached()
+            && seen.historyId() != LogPosition.UNKNOWN
+            && seen.historyId() == lineage.historyId();
+    return cursor.era() == LogPosition.UNKNOWN && wasCommittedInHistory
+        ? new LogPosition(
+            cursor.historyId(), cursor.index(), lineage.onlyEraAt(cursor.index()), cursor.hash())
+        : cursor;
   }
 
   boolean isDue(long nowNanos) {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.wire.Entry;
@@ -197,6 +198,33 @@ class ChangeFeedTest extends ReadFixture {
       assertThat(log.lastCursor)
           .isEqualTo(new LogPosition(0, 2, seenIndex == 2 ? 11 : 0, log.positionAt(2).getHash()));
     }
+  }
+
+  @Test
+  void aStoredHashGetsItsEraFromAHistoryThatHadNotForkedByThen() {
+    log.compact(4, 0);
+    log.detachedThrough = 4;
+    replica.identify(7);
+    Eras.Builder eras =
+        Eras.newBuilder().addFirstIndexes(1).addFingerprints(11).setRestartsKnownFrom(2);
+    replica.know(eras.addRestartIndexes(2).build(), 5);
+    ReadChanges.Builder stored = after(3).setAfterHash(log.positionAt(3).getHash());
+
+    assertThat(eraForProof(stored, 7)).isEqualTo(11);
+    assertThat(eraForProof(stored, 0)).isZero();
+    assertThat(eraForProof(stored.clone().setIncludeDetached(true), 7)).isZero();
+    replica.know(eras.addRestartIndexes(3).build(), 5);
+    assertThat(eraForProof(stored, 7)).isZero();
+  }
+
+  private long eraForProof(ReadChanges.Builder cursor, long historyId) {
+    read(
+        Request.newBuilder()
+            .setMaxStalenessMs(60_000)
+            .setHistoryId(historyId)
+            .setReadChanges(cursor));
+    take(OK);
+    return Objects.requireNonNull(log.lastCursor).era();
   }
 
   @Test

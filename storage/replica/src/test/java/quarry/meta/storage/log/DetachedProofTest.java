@@ -21,10 +21,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.HashChain;
+import quarry.meta.consensus.history.Lineage;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
+import quarry.meta.consensus.wire.Position;
 import quarry.meta.protocol.LogPosition;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
@@ -205,6 +208,50 @@ class DetachedProofTest {
     copyACheckpoint();
 
     assertThat(Logs.proven(log, cluster.cursorAt(62), 1, cluster.eras())).hasSize(1);
+  }
+
+  @Test
+  void anArchivesPositionProvesThemThoughTheVotersHaveSinceRestarted() {
+    startNameless();
+    cluster.elect().nameAStart();
+    copyACheckpoint();
+
+    assertThat(afterStored(cluster.at(20))).isEqualTo(cluster.between(20, 21));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 9, 10, 30, 61, 62, 63, 80})
+  void butNeverALostBranch(int fork) {
+    startNameless();
+    Branch lost = cluster;
+    cluster = lost.forkAfter(fork).elect().nameAStart().write(200);
+    copyACheckpoint();
+
+    for (long index = 10; index < lost.size(); index++) {
+      assertThat(afterStored(lost.at(index)))
+          .allMatch(entry -> cluster.has(HashChain.positionOf(entry)));
+    }
+    assertThat(served()).allMatch(entry -> cluster.has(HashChain.positionOf(entry)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/upgrade-hides-a-kept-log.md",
+      withExceptions = AssertionError.class)
+  void anArchivesPositionProvesThemAfterAnEarlierPowerCut() {
+    cluster.write(3).elect().nameAStart();
+    startNameless();
+    copyACheckpoint();
+
+    assertThat(afterStored(cluster.at(20))).isEqualTo(cluster.between(20, 21));
+  }
+
+  /** The next entry for a reader that has stored no era. */
+  private List<Entry> afterStored(Position stored) {
+    Lineage lineage = Lineage.of(cluster.stateAt(cluster.size()));
+    long index = stored.getIndex();
+    LogPosition cursor = new LogPosition(0, index, lineage.onlyEraAt(index), stored.getHash());
+    return Logs.proven(log, cursor, 1, lineage::eraAt);
   }
 
   /** As release 0.4.0 leaves a log. */
