@@ -163,6 +163,7 @@ At `ba944c03`, seeds 5,000,000 to 5,015,999 all passed. Every second block of 2,
 
 At `3540a8ed`, seeds 6,000,000 to 6,051,999 ran in the same way. No safety check failed, and three made no progress, all without `--voters`:
 
-- 6005295: [one slow disk after a power cut](bugs/slow-disk-prolongs-a-roll-call.md).
-- 6028146: after power cuts of a new cluster at format level 1, four voters had empty logs and the fifth had nine entries. All refused to elect, and told the operator to create them again. Whether the faults had left the assumptions is not yet traced.
-- 6040338: no write at format level 1 either. It is not yet traced.
+- 6005295: [one slow disk after a power cut](bugs/slow-disk-prolongs-a-roll-call.md). It recovers 2 s after the deadline.
+- 6028146 and 6040338: [most voters on wrong folders before the first commit](bugs/wrong-folders-stop-a-new-cluster.md).
+
+All three replay at `ecf74306`. Both bugs are open, and have scripted tests.

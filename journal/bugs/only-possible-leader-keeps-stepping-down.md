@@ -28,16 +28,18 @@ Puts resumed after 42 s in both runs of the case, and after 43 s with half the r
 
 ## Other attempts
 
-- The same condition had been tried once before, and given up. In that one run no put succeeded in 65 s, because the leader left its second term through `isFeedingNoQuorum`. This did not recur in four runs, and is unexplained.
-  We had guessed that the earlier term's copy leaves `LinkProgress.arrivingBytes` too high, but the term's first matching probe resets it. That rule's patience doubles with each term that commits nothing.
+- The same condition had been tried once before, and given up. In that one run no put succeeded in 65 s, because the leader left its second term through `isFeedingNoQuorum`.
+  That did not recur in four real runs, but the simulator shows it on slower links. It ends by itself, since that rule's patience doubles with each term that commits nothing.
+  We had guessed that the earlier term's copy leaves `LinkProgress.arrivingBytes` too high, but the term's first matching probe resets it. A likelier cause, not traced, is that the probes which queued behind that copy take over 2 s to cross, and count as no progress.
 - Without any step-down for `isOverdue`, puts resumed after 21 s. But a leader whose own links crawl would then stop writes for as long as its entries take to leave, which can be minutes.
 - Followers could report whether they hear a quorum without the leader. That would save the second copy, but needs a new field, and was not built.
 
 ## Tests
 
-`StalledVotersTest.aCrawlingEntryCommitsThoughTheFollowersCannotReachEachOther`, and the case.
+`StalledVotersTest.aCrawlingEntryCommitsThoughTheFollowersCannotReachEachOther`, and the case. Without the fix, the test fails with three voters, and passes with five.
+In 120 such simulated runs at 3 to 10 KB/s, writes always resumed. The longest took 126 s and five terms, for an entry that needs 34 s to cross.
 
 ## Cost
 
-Where only one voter can win, the entry crosses twice, so writes stop about twice as long as on 0.4.0.
+Where only one voter can win, the entry crosses twice, so writes stop at least twice as long as the entry needs.
 A leader whose links crawl from the start of its term keeps the lead until the entries that it was elected with have crossed, even if the others could elect one of themselves.

@@ -6,7 +6,10 @@ import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Setup;
 
 /** Elections that need the vote of the one voter whose disk is slow. */
 class SlowDiskElectionTest {
@@ -49,6 +52,34 @@ class SlowDiskElectionTest {
     node(story.leader()).process().pause(10 * SECONDS, false);
 
     assertThat(story.write()).isLessThan(500 * MILLIS);
+  }
+
+  @Test
+  void writesResumeAfterAPowerCutThoughTheSlowVoterNeedsACheckpoint() {
+    assertThat(outageWithSlowVoterBehind()).isLessThan(60 * SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slow-disk-prolongs-a-roll-call.md",
+      withExceptions = AssertionError.class)
+  void theyResumeWithinThirtySeconds() {
+    assertThat(outageWithSlowVoterBehind()).isLessThan(30 * SECONDS);
+  }
+
+  /** The simulated time from a power cut to the first write. */
+  private static long outageWithSlowVoterBehind() {
+    Story story = new Story(1, Setup.plain(3, 1).withCatchUp(200, 4_000, 1_000_000));
+    Machine slow = story.followers().getFirst();
+    slow.kill();
+    CatchUpTest.keepWriting(story);
+    CatchUpTest.awaitCompaction(story);
+    slow.disk().slowSyncsBy(SECONDS);
+    cutPower(story);
+    long cutAt = story.world.now();
+    story.world.runFor(25 * SECONDS);
+    story.write();
+    return story.world.now() - cutAt;
   }
 
   private static void cutPower(Story story) {
