@@ -41,8 +41,8 @@ final class RevokeCommand extends CredentialsCommand.Action {
     try (QuarryClient client = connect(cluster, authority)) {
       Revoker revoker = new Revoker(authority, client);
       revoker.revoke(name, isNode, rotate);
+      noteDone("Revoked " + name + ".");
       if (rotate) {
-        noteDone("Revoked " + name + ".");
         revoker.rotate(Duration.ZERO);
         noteDone("Revoked " + name + ", and rotated.");
       }
@@ -50,6 +50,7 @@ final class RevokeCommand extends CredentialsCommand.Action {
       output.err().println("The cluster has not confirmed the revocation. Run this again.");
       throw e;
     }
+    authority.requireUsableSecret();
     String text = "Revoked " + name + (rotate ? afterRotation(authority) : "");
     output.print(() -> text, () -> Output.object().put("revoked", name));
   }

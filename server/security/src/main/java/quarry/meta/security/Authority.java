@@ -260,8 +260,21 @@ public final class Authority {
           .filter(keys -> !keys.namesItsCluster())
           .map(AccessKeys::newestFingerprint);
     } catch (IOException | IllegalArgumentException unusable) {
-      // It must not hold up a revocation, and the next 'add' reports it.
+      // It must not hold up a revocation, so requireUsableSecret reports it afterwards.
       return Optional.empty();
+    }
+  }
+
+  /** Fails if a revocation could not sign for the root secret, which nodes then may not take. */
+  public void requireUsableSecret() throws IOException {
+    try {
+      AccessKeys.read(own, clusterId);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new IOException(
+          ("the root secret in %s cannot be used (%s). If you replaced it by hand, the old secret's"
+                  + " tokens and S3 keys may still work. Correct the file, and run this again")
+              .formatted(own.path(), e.getMessage()),
+          e);
     }
   }
 

@@ -25,7 +25,8 @@ final class RootSecret {
 
   RootSecret(String hex) {
     if (!hex.matches("[0-9A-F]{64}")) {
-      throw new IllegalArgumentException(AccessKeys.FILE + " is damaged");
+      throw new IllegalArgumentException(
+          AccessKeys.FILE + " is damaged: a secret is 64 upper-case hexadecimal digits");
     }
     this.label = hex.substring(0, hex.length() - 2 * RANDOM_BYTES);
     this.root = new SecretKeySpec(HexFormat.of().parseHex(hex), HMAC);

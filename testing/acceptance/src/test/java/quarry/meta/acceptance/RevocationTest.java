@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,6 +24,7 @@ class RevocationTest {
       "{\"bucket\": \"photos\", \"key\": \"k\", \"size\": 1, \"etag\": \"e\"}";
   private static final String SECRET = "access-keys.secret";
   private static final String REVOKED = "revoked.txt";
+  private static final int PARTLY_DONE = 8;
 
   @TempDir Path temp;
 
@@ -131,6 +133,35 @@ class RevocationTest {
     assertRefusedFromTheStart("listener", second);
     assertThat(put("listener", first)).isEqualTo(401);
     assertThat(cluster.logs()).doesNotContain(replacement);
+  }
+
+  @Test
+  void aRevocationSaysIfItCouldNotSignForASecretThatWasMadeByHand() throws Exception {
+    start(Build.NEW);
+    cluster.credentials("add", "other", "--role", "write");
+    String ofOldSecret = cluster.token("admin");
+    String replacement = "AB".repeat(32);
+    for (String node : SecureCluster.NODES) {
+      Files.writeString(cluster.folderOf(node).resolve(SECRET), replacement);
+    }
+    Path secret = cluster.folder("authority").resolve(SECRET);
+
+    Files.writeString(secret, "ab".repeat(32));
+    Cli.Run lowerCase = cluster.as("admin", "credentials", "revoke", cluster.folder(""), "writer");
+    awaitStatus("voter-1", cluster.token("writer"), 401);
+    Files.writeString(secret, replacement);
+    Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-r--r--"));
+    Cli.Run readable = cluster.as("admin", "credentials", "revoke", cluster.folder(""), "other");
+    awaitStatus("voter-1", cluster.token("other"), 401);
+
+    awaitStatus("voter-1", ofOldSecret, 200);
+    assertThat(List.of(lowerCase.code(), readable.code())).containsOnly(PARTLY_DONE);
+    assertThat(lowerCase.err()).contains("Revoked writer", "upper-case", "may still work");
+    assertThat(readable.err()).contains("Revoked other", "chmod", "may still work");
+
+    Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-------"));
+    admin("credentials", "revoke", cluster.folder(""), "other");
+    awaitStatus("voter-1", ofOldSecret, 401);
   }
 
   @Test
