@@ -37,4 +37,6 @@ While an archive has a gap, every node gets one small request a minute for it.
 ## What remains
 
 A node that returns with only the later part of a gap is of no use, since no base leads there. Replaying backward from the next base [cannot work in general](archive-cannot-give-its-moments.md#what-remains).
-The archiver does not fetch those entries, though they could serve bills. `GapFillerTest.aNodeThatHasOnlyTheEndOfAGapShortensIt` is expected to fail.
+Take two clusters that differ only in an inline body, which is put in the part that no node has and overwritten in the gap's last entry. What the archiver can read differs only in hashes, so it cannot give the moments between for both.
+
+The archiver does not fetch those entries, though they could serve bills. That was not tried. `GapFillerTest.aNodeThatHasOnlyTheEndOfAGapShortensIt` is expected to fail.

@@ -38,4 +38,7 @@ A voter rewrites a small file when its listeners change. A node that needs a che
 Nodes of 0.2.0 name no others, so the client then asks only the voters and the listeners that are offered. A reader waits at most 15 s for a node, since a dead one cannot be told from a retired one. The archiver and the meter ask again later.
 `ParentSearch` asks only some of the listeners, and does not wait for a node to restart. A JSON caller hears from one node, and must try the others itself.
 
+No wait is long enough. Until a node returns, a reader sees exactly what it would see if the node were gone for good. If it ever gives up, the node may return a moment later. If it never does, the other nodes trim entries that it could have had.
+So the archive must report the gap, and fill it if the node returns.
+
 `LogSearchTest.soIsOneThatIsAwayForHalfOfTheCallsTimeout` shows a reader that stops waiting, and is expected to fail.

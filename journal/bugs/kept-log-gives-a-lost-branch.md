@@ -32,6 +32,7 @@ It works out the entry's own era, from its term and the membership before it, an
 Each segment's first record now names the membership in force, so a segment can be proved alone, after its neighbours and the store are gone.
 
 Segments of 0.4.0, and those spooled before a checkpoint arrives, name none. They are proved through their neighbours in the hash chain, or by the era of a cursor that they follow.
+An era alone proves only its own term. But if the node's present membership was logged before the stretch, and gives that era, it proves the later terms too. `DetachedProofTest.andSoAreThoseAfterAnElection` shows that.
 
 These were rejected:
 
@@ -57,7 +58,7 @@ After a rollback, 0.4.0 neither serves nor deletes the files that this release h
 
 ## What remains
 
-- A stretch that names no membership and holds none is served only from a cursor with an era, and only up to the next election. That is one that 0.4.0 kept, or the spool of a copy that never finished. Readers get `CursorCompacted`, even with `include_detached`. Nothing in such files tells them from a lost branch of the same term. `DetachedProofTest.andSoAreThoseAfterAnElection` is expected to fail.
+- A stretch that names no membership and holds none is served only from [a cursor whose era is known](upgrade-hides-a-kept-log.md). If the membership has changed since, as at a voter's reboot, it is served only up to the next election. Such a stretch is one that 0.4.0 kept, or the spool of a copy that never finished. Readers get `CursorCompacted`, even with `include_detached`. Nothing in such files tells them from a lost branch of the same term. After an election, they may also be the writes of a leader that committed nothing. The cluster's term there is stored only in a hash with start ids that are gone, so the two cannot be compared. `DetachedProofTest.evenIfAVoterHasRebootedSince` is expected to fail.
 - For such a stretch the cursor's era is believed, [unless the fork shows](one-cursor-unlocks-a-lost-branch.md). A node of 0.4.0 that has already given a reader a lost branch has put the wrong era in its cursor.
 - Below format level 3, entries that are over 64 eras old cannot be proved.
 - Voters that were cloned with their memory share an era on both branches.

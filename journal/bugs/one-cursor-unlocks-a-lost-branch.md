@@ -19,11 +19,13 @@ The first cursor had the lost branch's hash and the present log's era. `Stretch`
 An era proves nothing if the cluster's log is known to begin it at another index than the stretch does.
 The first attempt only compared the eras at the first index. The test showed that an election in the lost branch passed it.
 
+Where the fork is trimmed, the node's present membership may have been logged before the stretch. `Stretch.under` then works out the era from that and the stretch's own term, and believes no cursor that differs.
+
 Forgetting what cursors tell was rejected. A Java session sends its newest era, so only its first request has the cursor's.
 
 ## Tests
 
-`DetachedProofTest.aCursorWithALostHashAndThePresentEraProvesNothingAcrossTheFork`.
+`DetachedProofTest.aCursorWithALostHashAndThePresentEraProvesNothingAcrossTheFork` and `norOnceTheForkIsTrimmed`.
 
 ## Cost
 
@@ -31,5 +33,7 @@ Two more look-ups in memory for each era of a kept stretch.
 
 ## What remains
 
-Such a cursor is still believed if the kept files begin after the fork, where no sound cursor fits them. `DetachedProofTest.norOnceTheForkIsTrimmed` is expected to fail.
-It is also believed if the lost branch has an election at the very index where the cursor's era begins.
+Such a cursor is still believed if the kept files begin after the fork, and either both branches have the same term or the membership has changed again. No sound cursor fits such files.
+The files and the cursor then have the same indexes and era as sound ones would, no term that the node can refute, and hashes that it has nothing to compare with. So refusing them would refuse sound readers too, and lose their changes. `DetachedProofTest.norIfBothBranchesAlsoHaveTheSameTerm` is expected to fail.
+
+The cursor is also believed if the lost branch has an election at the very index where the cursor's era begins.

@@ -72,6 +72,26 @@ public record Stretch(
     return new Stretch(base, membership, eraStarts, concat(told, List.of(cursor)), last);
   }
 
+  /**
+   * Makes use of a committed membership that was still in force after its base. If that was logged
+   * by then, the eras that were told must be its own, and it then serves for later terms too.
+   */
+  public Stretch under(Membership committed) {
+    if (membership != null || told.isEmpty() || committed.getIndex() > base.getIndex()) {
+      return this;
+    }
+    Stretch named = new Stretch(base, committed, eraStarts, List.of(), last);
+    return told.stream().allMatch(named::hasEraOf)
+        ? named
+        : new Stretch(base, null, eraStarts, List.of(), last);
+  }
+
+  private boolean hasEraOf(LogPosition cursor) {
+    return eras().stream()
+        .filter(era -> era.firstIndex <= cursor.index() && cursor.index() <= era.lastIndex)
+        .anyMatch(era -> era.fingerprint == cursor.era());
+  }
+
   /** Whether it can tell the membership at its end. */
   public boolean knowsLastEra() {
     return membership != null || eraStarts.stream().anyMatch(Stretch::isMembership);

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.history.Lineage;
 import quarry.meta.consensus.history.Stretch;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.files.Presence;
 import quarry.meta.protocol.LogPosition;
@@ -114,6 +115,10 @@ public final class ColdLog implements AutoCloseable {
   /** The index just before its first entry that leads up to the log, or else the log's own. */
   synchronized long baseIndex(long logBaseIndex) {
     return joined.isEmpty() ? logBaseIndex : joined.first().baseIndex();
+  }
+
+  void noteMembership(long index, Membership membership) {
+    proof.noteMembership(index, membership);
   }
 
   synchronized boolean holdsDetached(long index) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.history.Stretch;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.protocol.LogPosition;
 
 /**
@@ -23,11 +24,19 @@ final class DetachedProof {
     boolean follows(ColdSegment segment, LogPosition cursor) throws IOException;
   }
 
+  private record Applied(long index, Membership membership) {}
+
   private final Files files;
   private final Map<ColdSegment, Stretch> outlines = new HashMap<>();
+  private volatile @Nullable Applied applied;
 
   DetachedProof(Files files) {
     this.files = files;
+  }
+
+  /** Takes the membership of the node's state at an index. From any thread. */
+  void noteMembership(long index, Membership membership) {
+    applied = new Applied(index, membership);
   }
 
   /**
@@ -70,14 +79,22 @@ final class DetachedProof {
       isKnown = earlier.knowsLastEra();
       stretch = earlier.with(stretch);
     }
-    while (stretch.provenThrough(eraAt) < end && !stretch.endsOutside(eraAt)) {
+    while (underApplied(stretch).provenThrough(eraAt) < end
+        && !underApplied(stretch).endsOutside(eraAt)) {
       Stretch later = after(stretch, held);
       if (later == null) {
         break;
       }
       stretch = stretch.with(later);
     }
-    return Math.min(end, stretch.provenThrough(eraAt));
+    return Math.min(end, underApplied(stretch).provenThrough(eraAt));
+  }
+
+  private Stretch underApplied(Stretch stretch) {
+    Applied known = applied;
+    return known != null && stretch.base().getIndex() <= known.index
+        ? stretch.under(known.membership)
+        : stretch;
   }
 
   private @Nullable Stretch before(Stretch stretch, Set<ColdSegment> held) throws IOException {

@@ -223,6 +223,7 @@ public final class FileLog implements Log, AutoCloseable {
   @Override
   public synchronized void noteMembership(long entryIndex, Membership membership) {
     index.noteMembership(entryIndex, membership.toByteString());
+    cold.noteMembership(entryIndex, membership);
     if (!index.newestNamesMembership() && index.last().getIndex() > 0) {
       writer.begin(begin(index, index.last(), false));
     }

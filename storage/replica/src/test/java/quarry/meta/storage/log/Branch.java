@@ -35,6 +35,10 @@ final class Branch {
     return add(1, Entry.Kind.BARRIER, ByteString.EMPTY);
   }
 
+  Branch electInALaterTerm() {
+    return add(2, Entry.Kind.BARRIER, ByteString.EMPTY);
+  }
+
   Branch nameAStart() {
     Member member = Member.newBuilder().setStartId(bytes(8)).build();
     Membership named =

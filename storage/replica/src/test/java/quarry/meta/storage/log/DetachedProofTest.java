@@ -166,6 +166,16 @@ class DetachedProofTest {
     assertThat(Logs.proven(log, other.cursorAt(20), 1, other.eras())).isEmpty();
     assertThat(Logs.proven(log, cluster.cursorAt(20), 1, other.eras())).isEmpty();
     assertThat(Logs.proven(log, cluster.cursorAt(20), 1, cluster.eras())).hasSize(1);
+    assertThat(served()).isEqualTo(cluster.between(10, 103));
+  }
+
+  @Test
+  void whichServesForItsOwnTermThoughTheMembershipHasChanged() {
+    startNameless();
+    cluster.nameAStart();
+    copyACheckpoint();
+
+    assertThat(Logs.proven(log, cluster.cursorAt(20), 1, cluster.eras())).hasSize(1);
     assertThat(served()).isEqualTo(cluster.between(10, 62));
   }
 
@@ -186,9 +196,6 @@ class DetachedProofTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/one-cursor-unlocks-a-lost-branch.md",
-      withExceptions = AssertionError.class)
   void norOnceTheForkIsTrimmed() {
     startNameless();
     long lostHash = cluster.at(20).getHash();
@@ -201,10 +208,34 @@ class DetachedProofTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/kept-log-gives-a-lost-branch.md",
+      value = "journal/bugs/one-cursor-unlocks-a-lost-branch.md",
       withExceptions = AssertionError.class)
+  void norIfBothBranchesAlsoHaveTheSameTerm() {
+    cluster.write(3).elect().nameAStart();
+    startNameless();
+    long lostHash = cluster.at(20).getHash();
+    cluster = cluster.forkAfter(5).elect().nameAStart().write(200);
+    copyACheckpoint();
+    LogPosition mixed = new LogPosition(0, 20, cluster.eras().applyAsLong(20), lostHash);
+
+    assertThat(Logs.proven(log, mixed, 1, cluster.eras())).isEmpty();
+  }
+
+  @Test
   void andSoAreThoseAfterAnElection() {
     startNameless();
+    copyACheckpoint();
+
+    assertThat(Logs.proven(log, cluster.cursorAt(62), 1, cluster.eras())).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kept-log-gives-a-lost-branch.md",
+      withExceptions = AssertionError.class)
+  void evenIfAVoterHasRebootedSince() {
+    startNameless();
+    cluster.nameAStart();
     copyACheckpoint();
 
     assertThat(Logs.proven(log, cluster.cursorAt(62), 1, cluster.eras())).hasSize(1);
@@ -244,6 +275,17 @@ class DetachedProofTest {
     copyACheckpoint();
 
     assertThat(afterStored(cluster.at(20))).isEqualTo(cluster.between(20, 21));
+  }
+
+  @Test
+  void theSameMembershipDoesNotProveTheTermOfALeaderThatCommittedNothing() {
+    startNameless();
+    cluster = cluster.forkAfter(62).electInALaterTerm().write(200);
+    copyACheckpoint();
+
+    assertThat(afterStored(cluster.at(20))).hasSize(1);
+    assertThat(afterStored(cluster.at(62))).isEmpty();
+    assertThat(served()).isEqualTo(cluster.between(10, 62));
   }
 
   /** The next entry for a reader that has stored no era. */
