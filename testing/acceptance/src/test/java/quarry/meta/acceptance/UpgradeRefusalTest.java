@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +81,24 @@ class UpgradeRefusalTest {
           .until(() -> tryUpgrade(leader).getError() == ErrorCode.OK);
 
       assertThat(Duration.ofNanos(System.nanoTime() - seen)).isGreaterThan(Duration.ofSeconds(20));
+    }
+  }
+
+  @Test
+  void anOldListenerThatHasLeftTheTreeIsNamedBesideTheOthers(@TempDir Path dir) throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, 1, 2)) {
+      cluster.stop("voter-1");
+      cluster.start("voter-1", Build.NEW);
+      cluster.awaitReady("voter-1");
+      String leader = cluster.file.node("voter-1").address();
+      String both = "upgrade these nodes first: listener-1, listener-2";
+      Callable<String> answer = () -> tryUpgrade(leader).getMessage();
+      await().atMost(MixedCluster.PATIENCE).until(answer, both::equals);
+
+      cluster.stop("listener-2");
+
+      assertThat(await().atMost(MixedCluster.PATIENCE).until(answer, not(both::equals)))
+          .contains("listener-1", "listener-2");
     }
   }
 

@@ -62,7 +62,7 @@ public final class ClusterLevel {
       // First, so that any listener which a refusal names is also remembered.
       String doubt = discovery.doubtAbout(level);
       List<NodeInfo> nodes = replica.directory();
-      AdminResult objection = objectionTo(level, nodes);
+      AdminResult objection = objectionTo(level, nodes, doubt);
       if (objection != null) {
         return objection;
       }
@@ -85,16 +85,21 @@ public final class ClusterLevel {
     return new AdminResult(AdminResult.Outcome.ACCEPTED, "raising the format level to " + level);
   }
 
-  /** A listener that has just changed its parent has no level until its next report. */
-  static @Nullable AdminResult objectionTo(int level, List<NodeInfo> nodes) {
+  /**
+   * A refusal is final only if it can name every old node. A listener that has just changed its
+   * parent has no level until its next report, and {@code doubt} tells of any that are not listed.
+   */
+  static @Nullable AdminResult objectionTo(int level, List<NodeInfo> nodes, String doubt) {
     String old = idsWithLevel(nodes, newest -> newest != FormatLevel.UNKNOWN && newest < level);
-    if (!old.isEmpty()) {
-      return new AdminResult(AdminResult.Outcome.REFUSED, "upgrade these nodes first: " + old);
-    }
     String silent = idsWithLevel(nodes, newest -> newest == FormatLevel.UNKNOWN);
-    return silent.isEmpty()
-        ? null
-        : new AdminResult(AdminResult.Outcome.BUSY, "waiting for a report from " + silent);
+    String awaited = silent.isEmpty() ? doubt : "waiting for a report from " + silent;
+    if (old.isEmpty()) {
+      return silent.isEmpty() ? null : new AdminResult(AdminResult.Outcome.BUSY, awaited);
+    }
+    String refusal = "upgrade these nodes first: " + old;
+    return awaited.isEmpty()
+        ? new AdminResult(AdminResult.Outcome.REFUSED, refusal)
+        : new AdminResult(AdminResult.Outcome.BUSY, refusal + "; " + awaited);
   }
 
   private static String idsWithLevel(List<NodeInfo> nodes, IntPredicate newest) {
