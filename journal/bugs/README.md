@@ -7,6 +7,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A resumed import undoes what clients changed between its runs](resumed-import-undoes-later-changes.md) |
 | fixed | [`import` replaced an object that a rename brought with an older time](import-replaces-a-renamed-object.md) |
 | fixed | [A listener that replaces a damaged store deletes its sound log](listener-drops-its-log-with-its-store.md) |
 | fixed | [A rebuilt SQLite file changes a user's tables](rebuilt-file-changes-a-users-tables.md) |
@@ -15,7 +16,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A resumed import skips the rows of a bucket that it makes again](resumed-import-skips-a-removed-bucket.md) |
 | fixed | [One zeroed sector costs the change stream other, sound segments](zeroed-sector-costs-sound-segments.md) |
 | narrowed | [Failed reads lose closed periods](failed-reads-lose-closed-periods.md) |
-| open | [An upgrade hides a kept log from the archiver](upgrade-hides-a-kept-log.md) |
+| narrowed | [An upgrade hides a kept log from the archiver](upgrade-hides-a-kept-log.md) |
 | fixed | [A migration drops a user's view](migration-drops-a-users-view.md) |
 | fixed | [A refusal was forgotten when the last leader of 0.4.0 went](refusal-is-forgotten-when-the-old-leader-goes.md) |
 | fixed | [A rescue takes a bad sector for a torn write, and does not warn](bad-sector-beside-zeros-passes-for-a-tear.md) |
@@ -254,6 +255,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [`revoke` succeeds without signing for a hand-made secret](revoke-skips-a-hand-made-secret.md) |
 | fixed | [A second restore forgot confirmed revocations](second-restore-forgets-revocations.md) |
 | fixed | [Every local user could read a node's log and store](data-files-follow-the-umask.md) |
 | open | [A forged count of revocations keeps a reader on revoked seeds](count-of-revocations-is-unsigned.md) |
@@ -290,9 +292,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [Wrong folders stop a new cluster before its first commit](wrong-folders-stop-a-new-cluster.md) |
 | open | [A mirror that was refused for two histories never recovers](refused-mirror-never-recovers.md) |
 | open | [One slow disk keeps the cluster down long after a power cut](slow-disk-prolongs-a-roll-call.md) |
-| open | [The only possible leader keeps stepping down over slow links](only-possible-leader-keeps-stepping-down.md) |
+| fixed | [The only possible leader keeps stepping down over slow links](only-possible-leader-keeps-stepping-down.md) |
 | fixed | [A burst of connections takes Quarry out of the proxy's service](proxy-marks-quarry-down-in-a-burst.md) |
 | fixed | [A client with TLS never wrote if all its seeds had gone](client-never-writes-after-its-seeds-go.md) |
 | fixed | [A copy began 30 s late when every source was slow](copy-begins-late-when-every-source-is-slow.md) |
@@ -423,6 +426,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [`upgrade` named only some of the old nodes](upgrade-names-only-some-old-nodes.md) |
 | open | [A tenant's export reads its parts again after each lost pin](tenants-export-starts-its-parts-again.md) |
 | open | [`compare` fails while a node has no room for a pin](compare-needs-room-for-a-pin.md) |
 | fixed | [A second correction after a reboot voids the month that the first had spared](second-correction-voids-past-bills.md) |
