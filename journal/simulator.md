@@ -167,3 +167,5 @@ At `3540a8ed`, seeds 6,000,000 to 6,051,999 ran in the same way. No safety check
 - 6028146 and 6040338: [most voters on wrong folders before the first commit](bugs/wrong-folders-stop-a-new-cluster.md).
 
 All three replay at `ecf74306`. Both bugs are open, and have scripted tests.
+
+At `b135e926`, seeds 0 to 3,999 and 7,002,000 to 7,003,999 passed, and so did 7,000,000 to 7,001,999 with `--voters`.
