@@ -89,16 +89,20 @@ as `WrongClocksTest.aGapThatHeldAResetIsNeverFilledAsExact` showed, so it now be
 
 An independent model-run review found the replacement as strict. The old test guarded against trusting a damaged record, and the new one fails if the checksum is not compared. The rig also checks each filled period against the writes.
 
+`GapRecovery` also asks for detached logs. Working back from the meter had seemed unable to reach one. But it stops where the present logs begin, and leaves an ordinary gap there, whose stretch is proved as above.
+`DetachedLogTest.soItIsIfOnlyADetachedLogHasItsEntries` had been expected to fail, and the two tests after it offer another log and a branch. Such a log now costs the two readings, and one of the 16 places for gaps.
+
 ## What cannot be billed
 
 - Entries that neither a log nor one archive holds, or that a wrong clock dated.
-- Without an archive, a gap that has no record, if only a detached log has its entries, wrong clocks have followed it, or the cluster is below format level 3. Likewise periods that a mirror of 0.3.0 misread.
+- Without an archive, a gap that has no record, if only a detached log that ends before the other logs begin has its entries, wrong clocks have followed it, or the cluster is below format level 3. Likewise periods that a mirror of 0.3.0 misread.
 - A period that spans an `adopt`, since no one log served it.
 - A stretch that reaches neither end of its gap. Entries hold changes, so without totals at one of its ends it gives no amounts, and no hash ties it to this history.
 - The time from a stretch's first entry to its second. The first one supplies the hash with which the rest is read.
 - A stretch before an adopted log's first measured entry, if no hash is known there and the other logs have moved on. That kind of gap stores no later hash.
 
-`DetachedLogTest.soItIsIfOnlyADetachedLogHasItsEntries` is expected to fail. `GapRecovery` asks only the present logs, and works back from the meter, which a detached stretch seldom reaches.
+`WrongClocksTest.soIsOneWhoseRecordIsLost` has a gap without a record that a reset followed, and is expected to fail. A trial let `RecoverablePeriods` offer periods before a reset, and `Rewind` pass it.
+That test then passed, but `aGapThatHeldAResetIsNeverFilledAsExact` got two misdated periods as exact. A sound fix must prove that the reset came after the gap, and end the replay before it. The trial was dropped.
 
 ## A lead
 

@@ -149,15 +149,33 @@ class DetachedLogTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/billing-gap-is-never-filled.md",
-      withExceptions = AssertionError.class)
   void soItIsIfOnlyADetachedLogHasItsEntries() throws Exception {
     completePeriods();
     Engine.execute(rig.url, "DELETE FROM ledgerview_gaps");
     cluster.detached = new Detached(cluster, 25, 120);
 
     assertThat(completePeriods()).isEqualTo(17);
+  }
+
+  @Test
+  void anotherLogNeitherFillsItNorKeepsTheTrueOneOut() throws Exception {
+    completePeriods();
+    Engine.execute(rig.url, "DELETE FROM ledgerview_gaps");
+    FakeCluster other = new FakeCluster(cluster.clusterId(), rig.random);
+    write(other, ENTRIES, 1000);
+
+    cluster.detached = new Detached(other, 25, 120);
+    assertThat(completePeriods()).isEqualTo(9);
+    cluster.detached = new Detached(cluster, 25, 120);
+    assertThat(completePeriods()).isEqualTo(17);
+  }
+
+  @Test
+  void norDoesABranchThatForksWithinIt() throws Exception {
+    completePeriods();
+    Engine.execute(rig.url, "DELETE FROM ledgerview_gaps");
+
+    assertNothingIsSummedOfABranchUpTo(120);
   }
 
   @Test

@@ -530,6 +530,18 @@ class WrongClocksTest extends OnEachEngine {
 
   @Test
   void aGapIsStillFilledAfterALaterReset() throws Exception {
+    assertAGapIsFilledAfterALaterReset(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/billing-gap-is-never-filled.md",
+      withExceptions = AssertionError.class)
+  void soIsOneWhoseRecordIsLost() throws Exception {
+    assertAGapIsFilledAfterALaterReset(false);
+  }
+
+  private void assertAGapIsFilledAfterALaterReset(boolean isRecorded) throws Exception {
     mirror();
     tick(255, 340);
     missUpTo(345);
@@ -538,6 +550,9 @@ class WrongClocksTest extends OnEachEngine {
     step(720, 540);
     confirm(545);
     mirror();
+    if (!isRecorded) {
+      Engine.execute(rig.url, "DELETE FROM ledgerview_gaps");
+    }
     cluster.regain(0);
     rig.pollUnchecked(300, start());
 

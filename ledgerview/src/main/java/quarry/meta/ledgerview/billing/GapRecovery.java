@@ -23,7 +23,8 @@ final class GapRecovery {
   private long triedPeriod;
 
   GapRecovery(SourceReader source, GapStore store) {
-    this.source = source;
+    // Its answers only prompt a try. The filler proves a detached log before it sums any of it.
+    this.source = source.includingDetached();
     this.store = store;
   }
 
