@@ -35,4 +35,7 @@ SQLite reads each lost period three times.
 
 ## What remains
 
-A block of periods that stays unreadable stalls whatever reads it, as in 0.4.0. The mirror cannot know that the disk will not recover. Restore a backup. The case `unreadable-periods-stop-billing` is expected to fail.
+A block of periods that stays unreadable stalls whatever reads it, as in 0.4.0. The mirror cannot know that the disk will not recover. Restore a backup.
+
+`CorruptPagesTest.andUnreadableRowsOfClosedPeriods` is expected to fail. It makes up the server's error, and the case `unreadable-periods-stop-billing` uses real ones.
+The test passes if `PageRepair` replaces the table, but that is this bug. A fix must close new periods elsewhere, and merge the old ones back with any later marks. It was not built.

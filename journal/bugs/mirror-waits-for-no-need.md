@@ -38,3 +38,4 @@ No safe fix exists within one file. The kernel takes a lock from no living proce
 The standby could only kill that process, which may be a user's, or move to a new file, which leaves open readers on the old one.
 
 Behind a pooler on a Unix socket, the same holds for a pause during that second read of the meter, or while corrupt periods are copied.
+`PostgresTest.notEvenIfTheMeterIsWrittenWhileItIsRead` is expected to fail. It shows that the second read holds the lock, and pauses no process.

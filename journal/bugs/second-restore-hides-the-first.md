@@ -26,6 +26,15 @@ Keeping only the first restore's time was rejected, since every later restore wo
 Two more rows of `PeriodRepairTest.norAnythingAfterTheNewClusterMayHaveBegun`, and `ClockStepRecordTest.aRestoredLogTellsForGoodWhenItBegan`.
 An independent model-run review, by reading, accepted the change to the latter as stricter. It makes both old assertions on the setting that replaced the field, and adds a second restore.
 
+Each part of the fix was taken out, and a test failed each time.
+
+| Change | What fails |
+|---|---|
+| `adopt` takes only the last restore | The third row |
+| It also counts restores from before the database's cluster | The fourth row |
+| Pins and backups leave the setting out | `ClockStepRecordTest`, after the first restore |
+| A restore overwrites the setting | The same, after the second |
+
 ## Cost
 
 14 bytes in backups and pins for each restore. Releases 0.3.0 and 0.4.0 restore and archive the setting unread.

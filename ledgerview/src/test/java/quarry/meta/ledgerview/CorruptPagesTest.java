@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.host.ChecksumAudit;
@@ -450,6 +452,47 @@ class CorruptPagesTest {
     assertThat(query(url, "SELECT applied_index FROM view_progress"))
         .containsExactly("" + cluster.head(), "" + cluster.head());
     assertThat(query(url, "SELECT sum(bytes) FROM bucket_usage")).containsExactly("31");
+  }
+
+  @Test
+  void theMeterOutlivesItsUnreadablePages() throws Exception {
+    assertThat(meterIndexWithUnreadable("ledgerview_meter_pages")).isEqualTo(cluster.head());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/failed-reads-lose-closed-periods.md",
+      withExceptions = AssertionError.class)
+  void andUnreadableRowsOfClosedPeriods() throws Exception {
+    assertThat(meterIndexWithUnreadable("ledgerview_period_rows")).isEqualTo(cluster.head());
+  }
+
+  /** Whatever uses the table's rows gets the server's error for EIO, until it has new files. */
+  private long meterIndexWithUnreadable(String table) throws Exception {
+    buildOnPostgres();
+    closePeriodsUpTo(1);
+    String fileOf = "SELECT pg_relation_filepath('%s')".formatted(table);
+    String file = query(url, fileOf).getFirst();
+    cluster.clockMs += 10_000;
+    cluster.write();
+    try (MirrorProcess mirror = start()) {
+      mirror.hook =
+          (_, target) -> {
+            if (target instanceof Statement statement
+                && statement.toString().matches("(?s).*(FROM|INTO) " + table + "\\b.*")
+                && query(statement.getConnection(), fileOf).contains(file)) {
+              throw new PSQLException(
+                  new ServerErrorMessage("SERROR\0C58030\0Mblock 0 of " + file + "\0Rmdread\0"));
+            }
+          };
+      mirror.queryHook = mirror.hook;
+      run(mirror, 200);
+      // A block counts as lost once it has failed for 5 s by the real clock.
+      Thread.sleep(5100);
+      run(mirror, 400);
+    }
+    String index = "SELECT applied_index FROM view_progress WHERE view_name = 'usage_periods'";
+    return Long.parseLong(query(url, index).getFirst());
   }
 
   @Test

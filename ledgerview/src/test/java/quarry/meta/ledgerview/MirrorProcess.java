@@ -45,6 +45,7 @@ final class MirrorProcess implements MeterEvents, AutoCloseable {
   final List<ViewMirror> mirrors = new ArrayList<>();
   final List<RuntimeException> failures = new ArrayList<>();
   Hook hook = (_, _) -> {};
+  Hook queryHook = (_, _) -> {};
   final List<String> refusals = new ArrayList<>();
   Duration clockError = Duration.ZERO;
   int fenced;
@@ -134,6 +135,8 @@ final class MirrorProcess implements MeterEvents, AutoCloseable {
             (_, method, arguments) -> {
               if (steps.contains(method.getName())) {
                 hook.at(method.getName(), real);
+              } else if (method.getName().equals("executeQuery")) {
+                queryHook.at(method.getName(), real);
               }
               Object result;
               try {

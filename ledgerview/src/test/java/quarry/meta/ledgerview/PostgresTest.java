@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.follow.History;
 import quarry.meta.ledgerview.billing.Gap;
 import quarry.meta.ledgerview.billing.MeterState;
@@ -326,6 +327,30 @@ class PostgresTest {
 
       assertThat(free).as("the meter's row, if it is free").hasSize(1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/mirror-waits-for-no-need.md",
+      withExceptions = AssertionError.class)
+  void notEvenIfTheMeterIsWrittenWhileItIsRead() {
+    String tryLock = "SELECT one FROM ledgerview_meter FOR UPDATE SKIP LOCKED";
+    List<Boolean> wasLocked = new ArrayList<>();
+    try (MirrorProcess adopter = new MirrorProcess(direct, cluster, List.of())) {
+      adopter.database.periods().progress("cluster");
+      adopter.queryHook =
+          (_, statement) -> {
+            if (statement.toString().contains("accounts FROM ledgerview_meter_pages")) {
+              wasLocked.add(run(direct, tryLock).isEmpty());
+              if (wasLocked.equals(List.of(false))) {
+                run(direct, "UPDATE ledgerview_meter SET writes = writes + 1");
+              }
+            }
+          };
+      adopter.database.adopt("restored", 7, Long.MAX_VALUE);
+    }
+
+    assertThat(wasLocked).as("the meter's row, at each read of its pages").containsOnly(false);
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchiveOfPage;
 import quarry.meta.follow.SourceReader;
@@ -156,6 +157,46 @@ class TrueBillsTest {
       pass(1000, standby);
 
       assertThat(check()).filteredOn(start -> start < rebootMs).hasSize(3);
+    }
+  }
+
+  @Test
+  void soDoesAMirrorThatHearsOfTheResetALittleLate() throws Exception {
+    assertThat(exactBeforeARebootIfTheResetIsHeardAfter(1000)).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/correction-after-a-reboot-voids-past-bills.md",
+      withExceptions = AssertionError.class)
+  void andOneThatHearsOfItSecondsLate() throws Exception {
+    assertThat(exactBeforeARebootIfTheResetIsHeardAfter(4000)).hasSize(3);
+  }
+
+  private List<Long> exactBeforeARebootIfTheResetIsHeardAfter(long delayMs) throws Exception {
+    random = new Random(1);
+    try (Rig _ = open();
+        MirrorProcess mirror = startMirror()) {
+      run(70);
+      catchUp(mirror);
+      for (int second = 0; second < 5; second++) {
+        pass(1000, mirror);
+        log();
+      }
+      long rebootMs = trueMs;
+      pass(60_000, mirror);
+      errorMs = 8000;
+      cluster.clocks = cluster.clocks.unwatched(logMs, clockMs());
+      log();
+      measuredOutage(0, -8000, -8000);
+      pass(10_000, mirror);
+      resetTime(false);
+      for (long untilMs = trueMs + delayMs; trueMs < untilMs; trueMs += Rig.STEP_MS) {
+        rig.step();
+      }
+      log();
+      pass(1000, mirror);
+      return check().stream().filter(start -> start < rebootMs).toList();
     }
   }
 
