@@ -1,8 +1,9 @@
 # A mirror that was refused for two histories never recovers
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the lasting refusal of two histories
+- **Cases:** testing/cases/operator/refused-mirror-never-recovers, testing/cases/operator/restarted-follower-takes-the-old-history
 
 ## How it showed
 
@@ -11,19 +12,37 @@
 3. Kill the first voter.
 
 After 20 s, the mirror still ran, had no totals, and logged that each view "will try again". That happened in two runs of two. If the first voter is killed before step 2, the totals appear.
-An archiver with the same seeds exits with the error, so its supervisor would restart it.
+A new archiver with the same seeds exited with the error. One that had an archive ran on, but its pins were refused.
 
 `restore` demands a new cluster id, so it does not lead here. Creating the voters again under their old id does.
 
 ## Cause
 
-A client now [keeps that refusal for good](refused-client-writes-to-the-old-history.md), and must be created again. The mirror takes it for a passing failure, and retries on the same client.
-By reading, the Hadoop connector's `SharedClient` stays refused too, until every file system that uses it is closed.
+A client [keeps that refusal for good](refused-client-writes-to-the-old-history.md), for every call that names no history. The mirror, and the archiver's pins, took it for a passing failure.
 
-## What remains
+## Fix
 
-Restart the mirror. No fix has been tried, for lack of time. The mirror should exit at this refusal, as the archiver does. It needs a way to tell it from other `INVALID_ARGUMENT` errors.
+The refusal has the cause `CONFLICTING_SEEDS`, which `QuarryException.hasConflictingSeeds` tells.
 
-Making a new client within the mirror was rejected on paper, since it would take the old history while the new leader restarts.
+- A mirror or archiver that has no history yet exits with 9, and the systemd units do not restart it. Only an operator knows which history is meant.
+- An archiver names its archive's history in every call. A mirror's views did so already, and after a refusal its other reads do too.
+- The Hadoop connector is unchanged. By reading, each call fails at once with the refusal, so nothing waits.
 
-The case is `testing/cases/operator/refused-mirror-never-recovers`.
+| Option | Result |
+|---|---|
+| Make a new client, in the mirror or for a new Hadoop file system | Rejected on paper. It would take the old history while the new leader restarts |
+| Exit like any other failure | Rejected on paper. The unit would make such a client every 5 s, as the archiver's did |
+| Exit with 9 whatever is stored | Rejected on paper. An archiver that stays down gets a gap, and a restart cannot mislead one that has a history |
+
+**A wrong guess.** A reply to a call that names its history seemed to end the refusals. A node tells its history only to a call that names none, as a restarted archiver's log showed.
+
+## Tests
+
+`ConflictingSeedsTest`, `SeedConflictWatchTest`, `RestartedArchiverTest`, `UnknownHistoryTest` and `SeedComparisonTest.aProgramCanTellEitherRefusalFromOthers`. The cases check the commands' exit codes. The units were not run under systemd.
+
+## Cost
+
+An operator must start a new mirror or archiver again, and a Hadoop job too. A supervisor that restarts after every exit, as Kubernetes does, can start it while one leader is down.
+[Like any new client](old-cluster-among-the-seeds.md#what-remains), it then sees only the other.
+
+A mirror or archiver that has a history still exits with 1 if its reads reach the other one.

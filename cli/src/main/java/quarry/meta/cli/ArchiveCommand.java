@@ -16,6 +16,7 @@ import quarry.meta.archive.ArchiveOptions;
 import quarry.meta.archive.Archiver;
 import quarry.meta.archive.Verification;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.DurationConverter;
 import quarry.meta.remote.Location;
 
@@ -86,7 +87,13 @@ final class ArchiveCommand implements Callable<Integer> {
         QuarryClient client = cluster.builder(TIMEOUT).ioThreads(1).build();
         Archiver archiver = open(client, options);
         Closeable _ = metrics.serve(new ArchiveMetrics(archiver, location)::serve)) {
-      archiver.run(stop::isReceived);
+      try {
+        archiver.run(stop::isReceived);
+      } catch (QuarryException e) {
+        throw e.hasConflictingSeeds() && archiver.archive().isEmpty()
+            ? new UnknownHistoryException(e)
+            : e;
+      }
     }
   }
 

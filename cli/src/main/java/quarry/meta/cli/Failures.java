@@ -52,6 +52,10 @@ final class Failures {
         name = nameOf(refused.code());
         code = ExitCode.of(refused.code());
       }
+      case UnknownHistoryException _ -> {
+        name = "InvalidArgument";
+        code = ExitCode.UNKNOWN_HISTORY;
+      }
       case IllegalArgumentException _ -> {
         name = "InvalidArgument";
         code = ExitCode.BAD_INPUT;

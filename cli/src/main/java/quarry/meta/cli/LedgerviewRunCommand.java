@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.files.Presence;
 import quarry.meta.follow.SourceReader;
@@ -94,6 +95,10 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
       } catch (InterruptedException e) {
         database.takeUpLogs();
         LOG.info("Stopped");
+      } catch (QuarryException e) {
+        throw e.hasConflictingSeeds() && database.historyId() == 0
+            ? new UnknownHistoryException(e)
+            : e;
       }
     }
     return ExitCode.OK;

@@ -7,7 +7,10 @@ import java.util.Map;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Session;
 
-/** One client for all file systems with the same settings. Hadoop makes one per bucket and user. */
+/**
+ * One client for all file systems with the same settings. Hadoop makes one per bucket and user. A
+ * client that refuses conflicting seeds is kept, since a new one might see only the wrong side.
+ */
 final class SharedClient {
   private static final Map<Settings, SharedClient> OPEN = new HashMap<>();
 

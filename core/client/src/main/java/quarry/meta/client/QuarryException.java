@@ -71,6 +71,15 @@ public sealed class QuarryException extends RuntimeException
     return reason == Cause.UNKNOWN_AUTHORITY;
   }
 
+  /**
+   * Whether a call got INVALID_ARGUMENT because the seeds belong to two clusters or histories. The
+   * client goes on refusing. Do not replace it unasked: a new one takes either if the other is
+   * down.
+   */
+  public boolean hasConflictingSeeds() {
+    return reason == Cause.CONFLICTING_SEEDS;
+  }
+
   /** Whether a snapshot got UNAVAILABLE because its node allows this credential no more. */
   public boolean isOutOfSnapshots() {
     return code == ErrorCode.UNAVAILABLE

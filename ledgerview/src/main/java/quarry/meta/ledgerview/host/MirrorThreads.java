@@ -14,6 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryException;
 import quarry.meta.follow.Source;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.billing.MeterMirror;
@@ -55,8 +56,10 @@ public final class MirrorThreads {
       throws InterruptedException, ExecutionException {
     try (ExecutorService threads =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
-      Source shared = new SharedScans(new SharedChanges(source), MirrorThreads::nowMs);
+      SeedConflictWatch watch = new SeedConflictWatch(source);
+      Source shared = new SharedScans(new SharedChanges(watch), MirrorThreads::nowMs);
       List<CompletableFuture<?>> running = new ArrayList<>();
+      running.add(watch.settleBy(database::historyId, threads));
       for (View view : views) {
         Semaphore replies = new Semaphore(0);
         ViewMirror mirror =
@@ -91,6 +94,8 @@ public final class MirrorThreads {
         CompletableFuture.anyOf(running.toArray(CompletableFuture<?>[]::new)).get();
       } catch (ExecutionException e) {
         if (e.getCause() instanceof WrongDatabaseException refusal) {
+          throw refusal;
+        } else if (e.getCause() instanceof QuarryException refusal) {
           throw refusal;
         }
         throw e;

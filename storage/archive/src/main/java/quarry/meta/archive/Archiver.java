@@ -20,6 +20,7 @@ import quarry.meta.archive.LogSource.Pinned;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.Indexed;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.files.DurableFiles;
@@ -110,7 +111,7 @@ public final class Archiver implements Closeable {
   }
 
   /** Takes a folder that is missing, empty or an archive. It does not yet reach the cluster. */
-  public static Archiver open(Path folder, Session cluster, ArchiveOptions options)
+  public static Archiver open(Path folder, QuarryClient cluster, ArchiveOptions options)
       throws IOException {
     return open(new FolderSink(folder, new DurableFiles()), cluster, options);
   }
@@ -121,16 +122,24 @@ public final class Archiver implements Closeable {
    * @param scratch a folder with room to make a base. Nothing in it needs to last
    */
   public static Archiver open(
-      Location.Remote prefix, Path scratch, Session cluster, ArchiveOptions options)
+      Location.Remote prefix, Path scratch, QuarryClient cluster, ArchiveOptions options)
       throws IOException {
     return open(BucketSink.open(prefix, scratch), cluster, options);
   }
 
-  private static Archiver open(ArchiveSink sink, Session cluster, ArchiveOptions options) {
+  private static Archiver open(ArchiveSink sink, QuarryClient cluster, ArchiveOptions options) {
+    // If the seeds belong to two histories, the client refuses for good whatever names neither.
+    Session session =
+        sink.found()
+            .filter(found -> found.getHistoryId() != 0)
+            .map(
+                found ->
+                    cluster.resume(new Cursor(found.getClusterId(), found.getHistoryId(), 0, 0)))
+            .orElse(cluster);
     return new Archiver(
         sink,
-        new ClusterSource(cluster),
-        new SessionSource(cluster),
+        new ClusterSource(session),
+        new SessionSource(session),
         options,
         InstantSource.system(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),

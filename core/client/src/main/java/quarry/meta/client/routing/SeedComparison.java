@@ -8,7 +8,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
 
 /**
  * Keeps a client that knows its cluster only by its seeds from using another that has taken one of
@@ -107,7 +109,8 @@ final class SeedComparison {
   }
 
   private static boolean refuse(Call call, String why) {
-    call.finish(Replies.error(ErrorCode.INVALID_ARGUMENT, why), "");
+    Reply refusal = Replies.error(ErrorCode.INVALID_ARGUMENT, why);
+    call.finish(refusal.toBuilder().setCause(Cause.CONFLICTING_SEEDS).build(), "");
     return false;
   }
 

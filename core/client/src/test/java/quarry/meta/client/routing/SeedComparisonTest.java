@@ -6,10 +6,12 @@ import static quarry.meta.protocol.wire.ErrorCode.OK;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -79,6 +81,16 @@ class SeedComparisonTest {
         assertThat(restored.call(i % 2 == 0 ? WRITE : READ).code()).isEqualTo(INVALID_ARGUMENT);
         restored.run(50);
       }
+    }
+  }
+
+  @Test
+  void aProgramCanTellEitherRefusalFromOthers() {
+    cluster.node("v3").clusterId = "two";
+
+    for (ScriptedCluster each : List.of(cluster, besideOldCluster(true, "old", "v1"))) {
+      assertThat(QuarryException.of(Objects.requireNonNull(each.call(READ).reply)))
+          .matches(QuarryException::hasConflictingSeeds);
     }
   }
 
