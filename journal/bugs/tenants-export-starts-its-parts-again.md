@@ -1,7 +1,7 @@
 # A tenant's export reads its parts again after each lost pin
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to `import`, `compare` and `export`
 - **Cases:** testing/cases/runbook/tenants-export-starts-its-parts-again
 
@@ -21,4 +21,17 @@ With two restarts it succeeded. The `export` of 0.4.0 outlasted all 14, and wrot
 ## Fixes tried
 
 Keeping the parts across pins, by upload id and time, was not enough. The export still failed after 11 restarts, because pins that had made progress counted towards the ten.
-With the count also reset by each pin that had read new parts, it outlasted all 14 restarts, in one run. That change is not in the product yet.
+With the count also reset by each pin that had read new parts, it outlasted all 14 restarts, in one run.
+
+## Fix
+
+`PinnedParts` keeps parts by upload id, since a completed upload's parts never change. It forgets them if the scan loses its place in the log, because another branch may use an id again.
+`LiveCopies` counts only the pins that are lost in a row with no new part read.
+
+## Tests
+
+`PinnedPartsTest` and `LostPinsTest`.
+
+## Cost
+
+A tenant's export holds 12 more bytes for each multipart object, and reads its local scan once more for each pin.

@@ -29,9 +29,19 @@ public final class LiveCopies {
   /** Reads more at a copy's index. It is called again, at a later index, if the pin is lost. */
   public interface WhilePinned {
     void read(BackupSource copy, PinnedSource pin) throws IOException;
+
+    /** Grows with each thing that it has read, and will not read again. */
+    default long progress() {
+      return 0;
+    }
+
+    /** The next copy may be of another branch of the log. */
+    default void forget() {}
   }
 
   private static final int MAX_SCANS = 3;
+
+  /** Counts only those that are lost in a row, with nothing gained. */
   private static final int MAX_PINS = 10;
 
   /** A half-written backup keeps its index, so the next scheduled run must not finish it. */
@@ -107,6 +117,7 @@ public final class LiveCopies {
   private BackupSource complete(ClusterCopy copy, WhilePinned more) throws IOException {
     for (int scans = 1, pins = 1; ; ) {
       boolean isPinned = false;
+      long progress = more.progress();
       try {
         copy.scan(this::report);
         try (Snapshot snapshot = session.withObjectModel().snapshot()) {
@@ -117,8 +128,10 @@ public final class LiveCopies {
           return sealed;
         }
       } catch (QuarryException e) {
+        pins = more.progress() > progress ? 0 : pins;
         if (ClusterCopy.hasLostLog(e)) {
           copy.discard();
+          more.forget();
           if (scans++ == MAX_SCANS) {
             throw e;
           }

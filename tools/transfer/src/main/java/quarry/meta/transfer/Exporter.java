@@ -206,7 +206,7 @@ public final class Exporter {
   private List<Part> partsOf(ObjectRecord object) throws IOException {
     return pinned == null || object.getPartCount() == 0
         ? spool.partsOf(object.getUploadId())
-        : pinned.next();
+        : pinned.of(object.getUploadId());
   }
 
   private void addWhole(BucketObjects run) throws IOException {

@@ -5,19 +5,24 @@ import static java.util.Objects.requireNonNull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.apache.commons.io.function.IOBiConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.backup.LiveCopies;
 import quarry.meta.backup.PinnedSource;
+import quarry.meta.client.Uploads;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 
 /**
  * The parts of a copy that has no rows of them, since its credential is limited. They are read
- * through the copy's pin, and handed out in the order of its objects. For one thread.
+ * through the copy's pin. A completed upload's parts never change, so they outlast a lost pin. For
+ * one thread.
  */
 final class PinnedParts implements LiveCopies.WhilePinned, Closeable {
   /** Objects without parts may go on for longer than a lease. */
@@ -25,9 +30,12 @@ final class PinnedParts implements LiveCopies.WhilePinned, Closeable {
 
   private final Path folder;
   private @Nullable PartSpool spool;
-  private long added;
-  private long taken;
+  private int added;
   private long keptNanos;
+
+  // The ids ascend. Each has its number in the spool, or 0 if it has not been read.
+  private long[] uploadIds = {};
+  private int[] numbers = {};
 
   PinnedParts(Path folder) {
     this.folder = folder;
@@ -38,32 +46,76 @@ final class PinnedParts implements LiveCopies.WhilePinned, Closeable {
     if (copy.isWhole()) {
       return;
     }
-    close();
-    spool = new PartSpool(folder);
-    added = 0;
     keptNanos = System.nanoTime() - KEEP_NANOS;
+    LongStream.Builder ids = LongStream.builder();
+    forEachWithParts(copy, pin, (_, object) -> ids.add(object.getUploadId()));
+    expect(ids.build().toArray());
+    if (uploadIds.length == 0) {
+      return;
+    }
+    Uploads uploads = pin.snapshot().uploads();
+    forEachWithParts(
+        copy,
+        pin,
+        (bucket, object) ->
+            fetchIfMissing(
+                object.getUploadId(),
+                () -> uploads.parts(bucket, object.getKey().toStringUtf8()).getPartsList()));
+  }
+
+  @Override
+  public long progress() {
+    return added;
+  }
+
+  @Override
+  public void forget() {
+    expect(new long[0]);
+  }
+
+  /** Takes over the ids of all the copy's uploads, and keeps what has been read of them. */
+  void expect(long[] ids) {
+    Arrays.sort(ids);
+    numbers = Arrays.stream(ids).mapToInt(this::numberOf).toArray();
+    uploadIds = ids;
+  }
+
+  void fetchIfMissing(long uploadId, Supplier<List<Part>> fetch) throws IOException {
+    if (numberOf(uploadId) == 0) {
+      List<Part> parts = fetch.get();
+      spool = spool == null ? new PartSpool(folder) : spool;
+      spool.add(++added, parts);
+      numbers[Arrays.binarySearch(uploadIds, uploadId)] = added;
+    }
+  }
+
+  List<Part> of(long uploadId) throws IOException {
+    return requireNonNull(spool).partsOf(numberOf(uploadId));
+  }
+
+  private int numberOf(long uploadId) {
+    int at = Arrays.binarySearch(uploadIds, uploadId);
+    return at < 0 ? 0 : numbers[at];
+  }
+
+  private void forEachWithParts(
+      BackupSource copy, PinnedSource pin, IOBiConsumer<String, ObjectRecord> action)
+      throws IOException {
     for (int range = 0; range < copy.ranges(); range++) {
-      copy.scan(range, run -> add(run, pin));
+      copy.scan(
+          range,
+          run -> {
+            if (System.nanoTime() - keptNanos >= KEEP_NANOS) {
+              pin.keep();
+              keptNanos = System.nanoTime();
+            }
+            for (ObjectRecord object : run.getObjectsList()) {
+              if (object.getPartCount() > 0) {
+                action.accept(run.getBucket(), object);
+              }
+            }
+          });
     }
-  }
-
-  private void add(BucketObjects run, PinnedSource pin) throws IOException {
-    if (System.nanoTime() - keptNanos >= KEEP_NANOS) {
-      pin.keep();
-      keptNanos = System.nanoTime();
-    }
-    for (ObjectRecord object : run.getObjectsList()) {
-      if (object.getPartCount() > 0) {
-        String key = object.getKey().toStringUtf8();
-        requireNonNull(spool)
-            .add(added++, pin.snapshot().uploads().parts(run.getBucket(), key).getPartsList());
-      }
-    }
-  }
-
-  /** Returns those of the next object that has any. */
-  List<Part> next() throws IOException {
-    return requireNonNull(spool).partsOf(taken++);
   }
 
   @Override
