@@ -45,6 +45,13 @@ The same testing saw these once each:
 
 A gzip file with harmless padding must be unpacked first. Under `--encoding`, each of several files is read twice, up to its first byte that is not UTF-8.
 
+## Totals in any words
+
+No list of labels is complete, so `LinesOfTotals` also adds up sizes. A CSV row with only a key and a size is a bad row if its size is the sum of the rows above it, or of those since the last total.
+That takes two rows that have bytes if each has more fields, and otherwise ten. The cost is that a real object of just that size needs an etag.
+The tests are `ReadingTest.aBareRowThatSumsFullerOnesIsALineOfTotals` and `aBareRowThatSumsManyIsALineOfTotals`.
+
 ## What remains
 
-A line of totals in yet other words, with no etag, cannot be told from an object.
+A total in unknown words is still stored if it has a time or another field, if it is not such a sum, or if it follows fewer than ten rows of which one is as bare.
+No rule can settle the last kind: the sizes 1, 2 and 3 under three names are as good a list of three objects. `aLineOfTotalsInAnyWordsIsNotStored` is expected to fail.

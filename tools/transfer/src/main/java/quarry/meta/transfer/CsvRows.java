@@ -18,22 +18,6 @@ import quarry.meta.protocol.Texts;
 
 /** The rows of a CSV file behind its header. */
 final class CsvRows implements RowReader {
-  /** What spreadsheets and people call that line, perhaps with a count: "Total (3 objects):". */
-  private static final Pattern TOTALS =
-      Pattern.compile(
-          "(grand |sub-?)?(totals?|totale|totaal|sum|summe|suma|somme"
-              + "|gesamt(summe|ergebnis)?|ergebnis|итого|всего|合計|合计|總計|总计|総計|합계)"
-              + "( size| bytes| geral| g[eé]n[eé]ral)?:?( \\(.*\\):?)?",
-          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
-
-  /** A pivot table's labels. Objects have such names too, but a subtotal has no time. */
-  private static final Pattern SUBTOTALS =
-      Pattern.compile(
-          "(.+ (totals?|ergebnis)|sum of .+):?( \\(.*\\):?)?", Pattern.CASE_INSENSITIVE);
-
-  private static final Set<ImportColumn> TIMES =
-      Set.of(ImportColumn.MODIFIED, ImportColumn.MODIFIED_UTC, ImportColumn.MODIFIED_MS);
-
   /** How databases, spreadsheets and scripts write a missing value. */
   private static final Pattern NULLS =
       Pattern.compile("(?i:null|\\(null\\)|nan|#?n/a)|None|\\\\N|NA|<NA>|undefined");
@@ -54,6 +38,7 @@ final class CsvRows implements RowReader {
   private final Iterator<CSVRecord> records;
   private final TextFile file;
   private final KeySpelling spelling;
+  private final LinesOfTotals totals = new LinesOfTotals();
 
   /** The columns up to the last one that has a name; a separator may end the header. */
   private final int namedColumns;
@@ -143,22 +128,12 @@ final class CsvRows implements RowReader {
         }
       }
     }
-    if (dialect == ImportRow.Dialect.PLAIN && isLineOfTotals(row)) {
+    if (dialect == ImportRow.Dialect.PLAIN && totals.isNext(row)) {
       throw new BadRow(
           "the row looks like a spreadsheet's line of totals. Delete it, or if it is an object,"
               + " give it an etag");
     }
     return row;
-  }
-
-  /** Its size would be billed as an object's. */
-  private static boolean isLineOfTotals(ImportRow row) {
-    ImportColumn label =
-        row.exact(ImportColumn.KEY) != null ? ImportColumn.KEY : ImportColumn.BUCKET;
-    return row.text(ImportColumn.ETAG).isEmpty()
-        && (TOTALS.matcher(row.text(label)).matches()
-            || (TIMES.stream().allMatch(time -> row.text(time).isEmpty())
-                && SUBTOTALS.matcher(row.text(label)).matches()));
   }
 
   private static boolean isBlankFrom(String[] fields, int first) {

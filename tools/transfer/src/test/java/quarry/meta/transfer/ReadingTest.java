@@ -413,6 +413,36 @@ class ReadingTest {
   }
 
   @Test
+  void aBareRowThatSumsFullerOnesIsALineOfTotals() throws IOException {
+    String text =
+        """
+        bucket,key,size,etag,modifiedMs
+        logs,a,1,e,
+        logs,b,2,,5
+        logs,Razem a-b,3,,
+        logs,c,3,e,
+        logs,d,6,,5
+        logs,Razem c-d,9,,
+        logs,Razem,12,,
+        logs,e,13,,
+        """;
+    assertThat(read("k.csv", text.getBytes(UTF_8)))
+        .hasSize(5)
+        .noneMatch(row -> row.contains("Razem"));
+    assertThat(notices).hasSize(3).allMatch(notice -> notice.contains("line of totals"));
+  }
+
+  @Test
+  void aBareRowThatSumsManyIsALineOfTotals() throws IOException {
+    StringBuilder text = new StringBuilder("bucket,key,size\n");
+    for (int size = 1; size <= 10; size++) {
+      text.append("logs,k%d,%d\n".formatted(size, size));
+    }
+    assertThat(read("k.csv", (text + "logs,Razem,55\n").getBytes(UTF_8))).hasSize(10);
+    assertThat(notices).singleElement().asString().contains(":12:", "line of totals");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/import-guesses-facts-about-files.md",
       withExceptions = AssertionError.class)
