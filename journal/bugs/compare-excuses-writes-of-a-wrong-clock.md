@@ -1,9 +1,9 @@
 # `compare` takes the writes of a wrong clock for later ones
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the operator's tools
-- **Cases:** testing/cases/runbook/compare-excuses-writes-of-a-wrong-clock
+- **Cases:** testing/cases/runbook/compare-excuses-writes-of-a-wrong-clock, testing/cases/runbook/tenants-compare-at-an-old-node
 
 ## How it showed
 
@@ -28,18 +28,19 @@ The first version of that rule failed its test: just after a step back, the log'
 
 ## Tests
 
-`CompareLogTest`, as an admin and as a tenant.
+`CompareLogTest`, as an admin and as a tenant, and `CompareAtAnOldNodeTest`.
 
 ## Cost
 
-Two short pins for a comparison, and for a tenant two status calls to the leader. More keys are undecided around a step of the clocks.
+Two short pins for a comparison. More keys are undecided around a step of the clocks.
 A tenant is not shown where in the log a reset lies. Its changed keys stay undecided until the true time has passed the wrong one, and the message asks for a credential for all buckets.
 
-## What remains
+## At a node of 0.4.0
 
-A node of 0.4.0 tells a tenant of no doubt or reset. The tenant then notices wrong clocks only while the log's time is ahead, or if its own entries show the fall.
+A node of 0.4.0 tells a tenant of no doubt or reset. The tenant then noticed wrong clocks only while the log's time was ahead, or if its own entries showed the fall.
 
 Independent model-run testing showed it in two runs of two. Run a voter of 0.4.0 with TLS, and set its clock an hour ahead. Put one key of a tenant's bucket and delete another, and make 300 puts elsewhere. Set the clock, and run `reset-time`.
-The tenant's `compare` of a later inventory, which lists only the deleted key, counts both as changed and exits with 0. At a voter of 0.5.0, both are undecided.
+The tenant's `compare` of a later inventory, which lists only the deleted key, counted both as changed and exited with 0. At a voter of 0.5.0, both are undecided.
 
-By reading, a tenant's `LogClock` also misses a reset between its pin and its status call. That race was not run. A pin from just before the reset had a doubt that covered the inventory, which alone left the key undecided.
+A node now gives a tenant's pin the log's time. A pin without it is therefore an older node's, and `compare` calls every mismatch undecided. The cost is that such a tenant clears no mark until the nodes are upgraded.
+The time and the resets now come in one reply. That also ends a race, found by reading, in which a reset fell between the tenant's pin and its status call.

@@ -1,7 +1,7 @@
 # `compare` fails while a node has no room for a pin
 
 - **Kind:** other
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to `import`, `compare` and `export`
 - **Cases:** testing/cases/runbook/compare-needs-room-for-a-pin
 
@@ -20,7 +20,17 @@ By reading, a credential's first pin usually displaces another's. So with TLS th
 
 Since [the fix for wrong clocks](compare-excuses-writes-of-a-wrong-clock.md), `LogClock.read` opens a pin only to learn the cluster's doubts and resets. It does so at the start, and again for each set of mismatches.
 
-## Suggested fix
+## Fix
 
-None has been tried. Have a node give those settings without keeping a view, and open a pin only at an older node.
-Going on without them is no fix: the command could again call a key changed, or different, because of a wrong clock.
+A caller that wants only a pin's reply asks for a lease of 1 ms, as mirrors and archivers already did. A node without room now gives it the reply, with a pin that is already lost. `compare` asks in that way.
+So a mirror's or an archiver's call for settings or splits no longer waits for room either.
+
+Going on without the settings was rejected: the command could again call a key changed, or different, because of a wrong clock.
+
+## Tests
+
+`PinAndScanTest.theShortestLeaseNeedsNoRoom` and `CompareLogTest.aNodeWithoutRoomForAPinIsEnough`.
+
+## Cost
+
+A node of 0.4.0 gives those settings only with a real pin. Until it is upgraded, `compare` needs room for one there, or exits with 5.

@@ -37,7 +37,9 @@ Quarry serves those requests.
 The second withdraws the promise that listeners serve listings, and still does not end the bug, so it was left out. Excepting records with `:headers=whole` would still send every imported bucket's listings to Quarry.
 Leaving the element out was not tried: it would change every right answer, and programs index it.
 
-`compare` finds these records if the inventory has classes. Still to try: have it count a row without a class as undecided, as it does one without a time. It would then exit with 4 for every such inventory.
+`compare` finds these records if the inventory has classes. A third attempt had it count a `STANDARD` record as undecided if its row has no class, and was left out too.
+Inventories with classes still passed. But the steps in the manual of 0.4.0 need no classes, and could then never finish: a sound bucket of 100,500 keys had all of them undecided, and 2 of the 14 tests of `CompareTest` failed.
+Nor does it end the bug, since a put without a class may follow the comparison.
 
 **`start-after`.** The proxy gets the same request whichever side gave the page before, and a first page does not say how the job will go on. So while either side may give a first page, no rule for the later ones
 keeps them on its side. Only a store that lists in byte order, as S3 does, or sending every listing to one side, avoids it.

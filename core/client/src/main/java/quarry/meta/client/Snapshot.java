@@ -130,7 +130,7 @@ public final class Snapshot implements AutoCloseable {
     return scope.origin();
   }
 
-  /** The log's time at the snapshot; 0 if {@link #isLimited}. */
+  /** The log's time at the snapshot; 0 if {@link #isLimited} and the node is older than 0.5.0. */
   public long timeMs() {
     return pin.getTimeMs();
   }

@@ -99,6 +99,21 @@ class PinAndScanTest {
   }
 
   @Test
+  void theShortestLeaseNeedsNoRoom() {
+    long first = pin(0).getPinId();
+    IntStream.range(1, Pins.MAX_PINS).forEach(_ -> pin(0));
+
+    Request.Builder open = Request.newBuilder().setOpenPin(OpenPin.newBuilder().setLeaseMs(1));
+    Pin brief = body(node.read(open.build()), Pin.parser());
+
+    assertThat(brief.hasDigest()).isTrue();
+    assertThat(use(brief.getPinId())).isEqualTo(ErrorCode.PIN_LOST);
+    assertThat(use(first)).isEqualTo(ErrorCode.OK);
+    open.getOpenPinBuilder().setLeaseMs(2);
+    assertThat(node.read(open.build()).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void splitRangesCoverEveryObjectOnceInOrder() {
     List<String> expected = new ArrayList<>(List.of("bucket a", "bucket b", "bucket c"));
     node.write(Requests.createBucket().setBucket("bucket-2"));

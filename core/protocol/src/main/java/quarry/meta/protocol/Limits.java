@@ -154,6 +154,9 @@ public final class Limits {
 
   public static final Duration DEFAULT_PIN_LEASE = Duration.ofMinutes(1);
 
+  /** For a caller that wants only a pin's reply. A node gives that even if it has no room. */
+  public static final Duration MIN_PIN_LEASE = Duration.ofMillis(1);
+
   private Limits() {}
 
   /** The lease that a node grants. Less than a millisecond asks for the default. */

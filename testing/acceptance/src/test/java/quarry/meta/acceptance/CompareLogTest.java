@@ -21,6 +21,7 @@ import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
+import quarry.meta.namespace.read.Pins;
 import quarry.meta.protocol.ClockDoubt;
 
 /** A comparison takes from the log only what that proves to its credential. Needs libfaketime. */
@@ -98,6 +99,22 @@ class CompareLogTest {
 
     assertThat(compare("tenant", early)).contains("1 undecided", "no longer goes back");
     assertThat(compare("tenant", beginInventory())).contains("1 different", "no longer marked");
+  }
+
+  @Test
+  void aNodeWithoutRoomForAPinIsEnough() throws IOException {
+    client.delete("data", "listed");
+    Instant asOf = beginInventory();
+    try (QuarryClient reader =
+        QuarryClient.builder(List.of(cluster.at(IP)))
+            .credentials(cluster.folder("tenant"))
+            .timeout(MixedCluster.PATIENCE)
+            .build()) {
+      // That is all that one tenant may hold.
+      IntStream.range(0, Pins.MAX_PINS / 4).forEach(_ -> reader.snapshot(1, Pins.MAX_LEASE));
+
+      assertThat(compare("tenant", asOf)).contains("1 different", "no longer marked");
+    }
   }
 
   private void diverge() {

@@ -39,6 +39,9 @@ public final class Comparer {
   /** The buckets that have yet to be started. */
   private final NavigableMap<String, BucketComparison> waiting = new TreeMap<>();
 
+  /** If so, nothing shows where in the log the inventory began. */
+  private boolean isClockUntold;
+
   // The listing of the last bucket in the results, and its next record.
   private Iterator<ListPage> pages = Collections.emptyIterator();
   private Iterator<ObjectInfo> page = Collections.emptyIterator();
@@ -79,6 +82,7 @@ public final class Comparer {
       }
       Map<String, Long> times = InventoryTimes.of(sources, rows, options.bucket());
       LogClock clock = LogClock.read(client);
+      isClockUntold = clock.isUntold();
       times.forEach(
           (bucket, asOfMs) ->
               waiting.put(bucket, new BucketComparison(bucket, asOfMs, clock.earliestAt(asOfMs))));
@@ -169,7 +173,9 @@ public final class Comparer {
       counts.withoutContentType++;
     }
     Mismatch mismatch = Mismatch.of(listed, recorded, counts.sinceMs);
-    if (mismatch != null) {
+    if (mismatch != null && isClockUntold) {
+      mismatches.countUndecided(counts, key, mismatch.cause() + ", and " + LogClock.UNTOLD);
+    } else if (mismatch != null) {
       mismatches.add(counts, key, mismatch);
     } else if (listed != null && !listed.state().dated()) {
       mismatches.countUndecided(counts, key, "has no time in the inventory; add LastModifiedDate");

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.TimeStep;
 
@@ -18,11 +19,15 @@ import quarry.meta.protocol.TimeStep;
  */
 record LogClock(
     List<ClockDoubt> doubts, List<TimeReset> resets, long logMs, long aheadMs, boolean isLimited) {
+  static final String UNTOLD =
+      "a node older than 0.5.0 does not tell this credential whether the clocks were right; upgrade"
+          + " every node, or use a credential for all buckets";
+
   private static final long MARGIN_MS = Age.CLOCK_MARGIN.toMillis();
 
   static LogClock read(QuarryClient client) {
-    try (Snapshot pin = client.withObjectModel().snapshot()) {
-      long logMs = pin.isLimited() ? client.admin().leaderStatus().getLogTimeMs() : pin.timeMs();
+    try (Snapshot pin = client.withObjectModel().snapshot(1, Limits.MIN_PIN_LEASE)) {
+      long logMs = pin.timeMs();
       return new LogClock(
           ClockDoubt.in(pin.settings()),
           TimeReset.in(pin.settings()),
@@ -30,6 +35,11 @@ record LogClock(
           logMs - System.currentTimeMillis(),
           pin.isLimited());
     }
+  }
+
+  /** Whether the node has kept the log's time, doubts and resets from this credential. */
+  boolean isUntold() {
+    return isLimited && logMs == 0;
   }
 
   /** The earliest time that the log can have given to a write after this moment. */
@@ -43,7 +53,9 @@ record LogClock(
    * @param isLogWhole whether the log goes back to the moment, and so shows where its time fell
    */
   @Nullable String whyUnproved(long timeMs, boolean isLogWhole) {
-    if (aheadMs > MARGIN_MS) {
+    if (isUntold()) {
+      return UNTOLD;
+    } else if (aheadMs > MARGIN_MS) {
       return "the log's time is %d s ahead of this machine's; set the clocks, run 'quarry-meta reset-time', and use a newer inventory"
           .formatted(aheadMs / 1000);
     } else if (doubtsOf(timeMs).findAny().isPresent()) {

@@ -7,6 +7,7 @@ import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.UnwatchedTime;
@@ -28,12 +29,15 @@ record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Re
     boolean limited = request.getCallerBucketsCount() > 0;
     long leaseMs = Integer.toUnsignedLong(asked.getLeaseMs());
     long id = pins.open(view, leaseMs, request.getCallerKeyId(), limited);
-    if (id == 0) {
+    if (id == 0 && leaseMs == Limits.MIN_PIN_LEASE.toMillis()) {
+      id = Pins.NEVER_HELD;
+    } else if (id == 0) {
       return Replies.NO_ROOM_FOR_PIN;
     } else if (asked.getObjectModel()) {
       pins.allowObjectModel(id);
     }
-    Pin.Builder pin = Pin.newBuilder().setPinId(id).setLimited(limited);
+    Totals totals = view.position().totals();
+    Pin.Builder pin = Pin.newBuilder().setPinId(id).setLimited(limited).setTimeMs(totals.timeMs());
     if (!bucket.isEmpty()) {
       PrefixRange prefix = PrefixRange.of(bucket, asked.getPrefix());
       pin.setFrom(PrefixRange.positionOf(prefix.from())).setTo(PrefixRange.positionOf(prefix.to()));
@@ -43,9 +47,8 @@ record OpenPinRead(Request request, Pins pins, OrderedStore store) implements Re
     }
     // These figures, like the whole namespace's splits, are about other buckets too.
     if (!limited) {
-      Totals totals = view.position().totals();
       pin.setEstimatedObjects(totals.objects()).setDigest(totals.digest());
-      pin.putAllSettings(view.settings().ofData()).setTimeMs(totals.timeMs());
+      pin.putAllSettings(view.settings().ofData());
       pin.setOldReset(
           Objects.requireNonNullElse(view.settings().get(TimeReset.OLD_SETTING), ByteString.EMPTY));
       ByteString unwatched = view.settings().get(UnwatchedTime.SETTING);

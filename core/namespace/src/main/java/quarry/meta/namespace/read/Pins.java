@@ -35,6 +35,9 @@ public final class Pins {
   /** However often it is used. Long enough to export two billion keys, or audit them slowly. */
   public static final Duration MAX_AGE = Duration.ofHours(12);
 
+  /** The id of a pin that is lost from the start. An id of 0 would read without any pin. */
+  static final long NEVER_HELD = Long.MIN_VALUE;
+
   /** A backup or an export reads far more often than this. */
   private static final Duration IDLE = Duration.ofSeconds(10);
 
@@ -110,7 +113,7 @@ public final class Pins {
       return 0;
     }
     long grantedMs = Limits.pinLease(Duration.ofMillis(leaseMs)).toMillis();
-    while (id == 0 || pins.containsKey(id)) {
+    while (id == 0 || id == NEVER_HELD || pins.containsKey(id)) {
       id++;
     }
     pins.put(
