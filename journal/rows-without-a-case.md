@@ -26,7 +26,7 @@ These are the rest, and those whose entry does not say how they ended. None has 
 
 | Fault | What is known |
 |---|---|
-| [A voter's native memory crept](voter-memory.md#the-creep) to its cap in 0.1.0 | Both remedies are still in the launcher. After 16 GB of compaction, memory was at worst 1.07 times what the indexes explain. Neither remedy was measured alone, and no run has reached the target's 30 GB |
+| [A voter's native memory crept](bugs/native-memory-creeps.md) to its cap in 0.1.0 | Both remedies are still in the launcher. After 16 GB of compaction, memory was at worst 1.07 times what the indexes explain. Neither remedy was measured alone, and no run has reached the target's 30 GB |
 | A bulk load of 187,000 keys/s [left the archiver 40 s behind](archive.md#compression) | One run at `2f4eb440` loaded 8 million keys at about 140,000 a second, with a voter, a listener, the archiver and the generator on four cores. The lag peaked at 5.0 s, which is the target, and was under 1 s at the end. Nothing slows a load for the archiver, so a faster or longer one may outrun it. The meter [now waits](bugs/billing-gap-is-never-filled.md) while an archive advances: `GapsTest.anArchiveThatIsBehindIsWaitedForWhileItAdvances` |
 | [Java calls never ended](overload.md#calls-that-never-ended), under memory pressure or in an idle client | The causes were inferred from the code, and `StuckClientTest` covers them. The idle hang was never reproduced |
 | [Four seeds never recovered](simulator.md) after a change of voters | Each cause has a fix and a test. Any other change moves every seed, so a pass of those seeds today proves nothing |

@@ -35,4 +35,4 @@ A receiver whose own link crawls starts again once for nothing, perhaps at a fol
 ## What remains
 
 If replication fills the link, or delays stay above 50 ms, at the second source too, a copy still gets about 0.5 MiB/s. That is meant: a floor would slow every commit on a link that really is full.
-`BackgroundSendRateTest` has the idle link as expected to fail.
+`BackgroundSendRateTest.longDelaysOnAnIdleLinkLetAListenerFillInTime` is expected to fail.

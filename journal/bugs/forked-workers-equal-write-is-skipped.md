@@ -62,5 +62,5 @@ Workers that are spawned, not forked, do not share ids.
 
 ## Tests
 
-`SharedSdkIdsTest.anEffectThatWasUndoneAndMadeAgainIsNotInPlace`, and one that is expected to fail for each point that remains. Two older tests there required A's answer in the fourth row: one now requires 504, and one has the fifth row's history.
+`SharedSdkIdsTest.anEffectThatWasUndoneAndMadeAgainIsNotInPlace`. `aTwinsAcknowledgedPutHasANewVersion` and `aNewLeaderKnowsThatAnEffectWasUndoneAndMadeAgain` are expected to fail. Two older tests there required A's answer in the fourth row: one now requires 504, and one has the fifth row's history.
 Both cases took a 504 for a failed set-up, and now accept it. The version's case shows what remains, and has its first history under `--interrupted`.

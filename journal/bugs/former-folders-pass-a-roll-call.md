@@ -1,7 +1,7 @@
 # Folders that voters had left, or that were refused once, passed a roll call
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the known bugs
 - **Cases:** known/wrong-folder-runbook-loses-writes, known/old-disks-accepted-on-second-try
 
@@ -42,3 +42,4 @@ make a backup from one with `backup --data-dir`, and restore it.
 Where the folder of `node.json` is read-only, a machine restart loses the watermark. Nothing on that machine then differs from a power cut.
 
 If all voters are put back on old copies to run 0.2.0 again, and are later upgraded together *across a reboot*, their old watermarks condemn them. They look like old copies, which they once were. Delete the watermarks when going back.
+`OldReleaseBugsTest.aVoterThatWentBackToTheSecondReleaseCanBeUpgradedAcrossAReboot` is expected to fail, and passes without the last reboot.

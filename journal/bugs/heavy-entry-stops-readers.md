@@ -46,4 +46,4 @@ A batch of more than 300 very large records can be refused, where it was atomic 
 
 A page is one reply, of at most a tenth of the node's heap. So a node with less than 512 MiB cannot give the heaviest entries that 0.2.0
 logged, and one of 64 MiB none of over 2 MiB. A JSON reader must itself turn to a larger node. A 64 MiB listener applies an entry of 17 MB
-from 0.2.0, but not its heaviest, of 29 MB: give it a larger heap once, or empty its folder.
+from 0.2.0, but not its heaviest, of 29 MB: give it a larger heap once, or empty its folder. No test shows that listener.

@@ -58,15 +58,16 @@ A batch of 1,000 deletes, each with the longest key, location, metadata and attr
 
 `--blobs-kept` still vouches for these:
 
-- A leader of 0.4.0 announces waiting blobs at once.
+- A leader of 0.4.0 announces waiting blobs at once. `OldReleaseBugsTest.anOldLeaderFreesNoBlobDuringAMigration` is expected to fail.
 - A client's write is not deferred outside a migration, so an overwrite can free a blob that a later row names. `DeferredFreesTest.aClientsOverwriteOutsideAMigrationFreesNoBlobThatARowNames` is expected to fail.
   The leader cannot know that such a row will come, which is what `migration begin` tells it.
 - An import of the cluster's own export finishes the migration that it began, which releases that bucket's blobs.
 
-Independent model-run testing of the fix found these costs, which have no tests yet:
+Independent model-run testing of the fix found these costs:
 
 - After a restore, or a killed import that is not run again, waiting blobs need `migration finish`. `migration status` does not show those of a restore.
-- During a migration, a batch of 1,000 deletes of the largest records is refused. 0.4.0 accepts it.
+  `MigrationTest.aRestoredClusterShowsThatBlobsWaitForAFinish` and `StoppedImportTest.blobsAreFreedAfterAnImportWasCutOffForGood` are expected to fail.
+- During a migration, a batch of 1,000 deletes of the largest records is refused. 0.4.0 accepts it. `WriteWeightTest.soAreTheyDuringAMigration` is expected to fail.
 - Waiting blobs were released at about 400 a second, on a busy machine.
 
 It did not try whether a finish under a leader of 0.4.0 strands the blobs that still wait.

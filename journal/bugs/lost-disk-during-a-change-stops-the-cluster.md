@@ -35,7 +35,7 @@ One more save for each term with an announcement, in fields that earlier release
 ## What remains
 
 The cluster still stops, and loses nothing, if two of four are lost during a change, or the one of two that led, or if that one crashes with entries that only the emptied voter has stored.
-`GrowthTest` has the first and the last as expected to fail. `backup --data-dir` on a survivor
+`GrowthTest` has the first and the last as expected to fail: `fourGoOnWhenTwoAreEmptiedWhileOneOfThoseIsBeingRemoved` and `theLeaderOfTwoGoesOnThoughOnlyTheEmptiedVoterHasThatEntry`. `backup --data-dir` on a survivor
 and a restore end it.
 
 Seed 179228 of `--voters` at `c4899580` ends with two of four lost. v3 is being added to v1, v2 and v4. v2 gets an old disk at 1.764 s. The promotion is logged at 1.864 s, v3 gets an old disk at 1.879 s, and the promotion

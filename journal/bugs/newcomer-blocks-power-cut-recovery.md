@@ -39,8 +39,8 @@ Letting a verified voter answer as if it were unverified would let a leader name
 
 ## What remains
 
-- A power cut within 10 s of the death of a newcomer that had caught up still needs it, or `--trust-disk`. `NewcomersTest` has this as expected to fail. No rule for the roll call can be safe here.
+- A power cut within 10 s of the death of a newcomer that had caught up still needs it, or `--trust-disk`. `NewcomersTest.oneThatDiedJustBeforeIsNotWaitedFor` is expected to fail. No rule for the roll call can be safe here.
   Take voters A, B and C, whose logs end with the naming of N. In another run, A, B and N go on without C, promote N and then M, and take writes. A and B then go back to their disks of the naming, which is two of five, and within the assumptions.
   If their configurations are read-only, A, B and C are the same in both runs, and electing one of them loses those writes. From two voters to three, one old disk is enough.
-- The cluster still waits for the copy of a voter that is verified, because it only fell behind and kept its power while most others rebooted. `CopyingVoterTest` has this as expected to fail.
+- The cluster still waits for the copy of a voter that is verified, because it only fell behind and kept its power while most others rebooted. `CopyingVoterTest.oneThatIsStillVerifiedAnswersWhenTheOthersReboot` is expected to fail.
   It could draw a new start id, but an ordinary failover might then lack a majority. The cluster also waits if the copying voter has the longest log, or if no log reaches back to its spool.

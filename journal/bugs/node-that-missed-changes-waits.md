@@ -35,3 +35,4 @@ A listener [also remembers four other listeners](killed-listener-forgets-voters.
 
 No choice of parent can mend that, since no address that it has leads to the cluster. Voters would have to store every listener and call it, which was not built.
 That would still miss a listener whose first contact died with the old voters. A seed that is a DNS name avoids it.
+`MissedChangesTest.aListenerFindsTheNewVoterThoughTheRemovedOneHasStopped` is expected to fail.

@@ -31,4 +31,4 @@ With TLS, a client whose first call is a write now waits for its seeds' greeting
 ## What remains
 
 With TLS or a cluster id, a client that reads first compares only the two seeds that it dials. Dialling all would multiply the handshakes of a crowd of new readers, which already use up the nodes' connections.
-`SeedComparisonTest` has this as expected to fail. Nothing shows a cluster whose seeds or leader do not answer in time, and nodes of 0.4.0 name no history in their greetings.
+`SeedComparisonTest.aReaderWithTlsComparesMoreThanTwoSeeds` is expected to fail. Nothing shows a cluster whose seeds or leader do not answer in time, and nodes of 0.4.0 name no history in their greetings.

@@ -45,7 +45,7 @@ Release 0.4.0 refuses the new versions too, so importers and the readers of an a
 - Puts are not checked while the leader runs 0.4.0.
 - [A move in two calls](batch-moves-lose-parts.md#what-remains) is not recognised, nor is an old import's row that has no time.
 
-`OldReleaseBugsTest.anOldImportKeepsTheAttributesInALaterReleasesExportOrFails` shows the loss from an export of 0.4.0, and is expected to fail.
+`OldReleaseBugsTest.anOldImportKeepsTheAttributesInALaterReleasesExportOrFails` shows the loss from an export of 0.4.0, and is expected to fail. So is `anOldImportOfARowWithNoTimeRevivesNoKey`, which passes if the row has a time.
 
 ## Tests
 

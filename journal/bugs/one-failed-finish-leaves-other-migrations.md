@@ -19,7 +19,7 @@ It goes on with the other buckets, and then fails. It gives up after three unans
 
 ## Tests
 
-`OwnMigrationsTest`.
+`OwnMigrationsTest`, which fails if the first failure ends the loop.
 
 ## Cost
 

@@ -34,5 +34,6 @@ A voter takes one more lock for each batch of reads. That was not measured.
 ## What remains
 
 The parsing of requests, TLS and a listener's disk still take connections in turn. A connection is held only once a read of its own waits, so each gets one more buffer decrypted and parsed.
-`ClientConnectionTest.noConnectionOfACredentialIsReadWhileManyOfItsReadsAwaitItsTurn` is expected to fail. No fix was tried, and no test shows the disk's part. A handshake comes before its credential is known.
+`ClientConnectionTest.noConnectionOfACredentialIsReadWhileManyOfItsReadsAwaitItsTurn` is expected to fail. So is `LoopReaderTest.soTheyDoIfOneHasTenConnections`, in which those connections get ten times another credential's reads of a scripted disk.
+No fix was tried. A handshake comes before its credential is known.
 A list is priced by the keys that it asks for.

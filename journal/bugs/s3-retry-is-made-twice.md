@@ -63,6 +63,6 @@ Level 2 cannot log answers. Refusing every retry there would fail calls at each 
 
 ## Tests
 
-`SharedSdkIdsTest` has each rule and a seeded model, and `S3ConditionsTest` has the port's steps. `aRetryBelowTheThirdLevelSparesALaterPut` is expected to fail.
+`SharedSdkIdsTest` has each rule and a seeded model, and `S3ConditionsTest` has the port's steps. `aRetryBelowTheThirdLevelSparesALaterPut` and `soIsACopyWhoseSourceChangesBetweenThoseAttempts` are expected to fail.
 An independent model-run check found the changed `S3ConditionsTest` as strict as before. The simulator's `ForkedWorkers` was weaker: five workers in six signed in the same second, so few later calls were applied.
 Most groups now have dates of their own, and first attempts are also resent.

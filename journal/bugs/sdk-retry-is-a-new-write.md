@@ -49,4 +49,4 @@ For 15 minutes of its log's time, an attempt that an SDK numbers as a retry, and
   A filter of fixed size fills up, and then refuses new calls. Refusing every unknown `attempt=2` would fail each call that met a restart. Keys that hold their own time would work, but callers do not send them.
 - An attempt with no id has the same bytes as a new call.
 
-`LostAnswersTest` has a test that is expected to fail for a chosen key after a restore, and one for expiry.
+`LostAnswersTest.aRetryWithAChosenKeyAfterARestoreSparesALaterPut` and `aRetryWhoseAnswerHasExpiredSparesALaterPut` are expected to fail.

@@ -40,5 +40,5 @@ Three cases of `ListenerOutageTest` failed before the change to the client.
 
 ## What remains
 
-Reads beyond the followers' capacity wait in the client, and fail once its queue is full or their time is up. `ListenerOutageTest` has this as expected to fail. No routing can save them.
+Reads beyond the followers' capacity wait in the client, and fail once its queue is full or their time is up. `ListenerOutageTest.noReadFailsInALongOutageAtTwiceWhatFollowersCanAnswer` is expected to fail. No routing can save them.
 At 400,000 reads/s, the leader could add only about 70,000 to the followers' 270,000, and listeners' failures must not hold up its writes.

@@ -1,7 +1,7 @@
 # `upgrade` misses an old listener that is between parents
 
 - **Kind:** other
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** one failure of `UpgradeTest`, and a model-written reading of the known faults of 0.4.0
 - **Cases:** none
 
@@ -20,7 +20,7 @@ and any voter waits 3 s after it first hears of a leader. That replaces the seco
 
 ## Tests
 
-`MissingListenersTest`, and `UpgradeRefusalTest.anOldListenerThatHasLeftTheTreeHoldsItUpForAWhile`.
+`MissingListenersTest`, and `UpgradeRefusalTest.anOldListenerThatHasLeftTheTreeHoldsItUpForAWhile`. Both fail if the leader waits for no missing listener.
 
 ## Cost
 
@@ -29,3 +29,4 @@ After you stop an old listener for good, `upgrade` names it for 30 s, and may ha
 ## What remains
 
 Nobody registers a listener, so one that is unheard for longer, or that the leader has never heard, cannot be told from a retired one. It serves nothing until it is upgraded.
+`MissingListenersTest.anUpgradeWaitsForAnOldListenerThatHasBeenAwayForAMinute` is expected to fail.

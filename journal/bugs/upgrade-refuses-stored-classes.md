@@ -31,4 +31,4 @@ None with fewer than 1,000 classes.
 
 Past 4,000 stored classes, a put of one of the rest is refused until an admin adds it. The refusal says so. A class that is mistyped during the survey becomes known, since it cannot yet be told from a stored one.
 
-`StorageClassesTest.aStoredClassNeedsNoAdminHoweverManyThereAre` is expected to fail.
+`StorageClassesTest.aStoredClassNeedsNoAdminHoweverManyThereAre` and `aClassThatIsMistypedDuringTheSurveyDoesNotBecomeKnown` are expected to fail.

@@ -56,3 +56,4 @@ Returning to the real folders after a mistaken `--create` has served needs the n
 - `bootstrap` from an unused or read-only admin folder has [its own entry](bootstrap-founds-a-lost-cluster.md).
 
 `CommitEvidenceTest.oldImagesDoNotServeWhileTheListenerIsCutOff` shows the unheard witness, and is expected to fail.
+So is `OldReleaseBugsTest.anOldVoterOnAnImageDoesNotServeBesideAListenerWithLaterWrites`, which passes if the image is started on 0.5.0.

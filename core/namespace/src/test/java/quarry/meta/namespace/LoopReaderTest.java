@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.read.LoopReader;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.read.Reads;
@@ -24,7 +26,12 @@ import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.BudgetLimits;
+import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.call.Call;
+import quarry.meta.protocol.call.FairShare;
+import quarry.meta.protocol.call.LocalCall;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
@@ -176,6 +183,48 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
     assertThat(failures).isEmpty();
   }
 
+  @Test
+  void credentialsWithOneConnectionEachShareTheDisk() {
+    assertThat(hogsReadsForEachOfAnothers(1)).isLessThan(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/processor-shared-by-connection.md",
+      withExceptions = AssertionError.class)
+  void soTheyDoIfOneHasTenConnections() {
+    assertThat(hogsReadsForEachOfAnothers(10)).isLessThan(2);
+  }
+
+  /** Each read awaits its connection's share, as on a listener whose disk is behind. */
+  private double hogsReadsForEachOfAnothers(int connections) {
+    int readsEach = 1000;
+    Budget budget = new Budget(BudgetLimits.of(1 << 30, 1024));
+    List<String> callers = new ArrayList<>(Collections.nCopies(connections, "hog"));
+    callers.add("modest");
+    List<String> answered = new ArrayList<>();
+    for (String credential : callers) {
+      ConnectionBudget held = budget.open("address", new IdleConnection());
+      held.admitClient(credential);
+      FairShare share = new FairShare(() -> true);
+      Consumer<Reply> done =
+          reply -> answered.add(reply.getError() == ErrorCode.OK ? credential : "refused");
+      for (int i = 0; i < readsEach; i++) {
+        new LocalCall(Requests.stat("d0/0"), held, share, done)
+            .awaitShare(call -> reader.add(call.deferred(), null));
+      }
+    }
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+    node.namespace.close();
+    if (answered.contains("refused")) {
+      throw new IllegalStateException("a read was refused");
+    }
+    List<String> whileBothRead = answered.subList(0, answered.lastIndexOf("modest"));
+    return Collections.frequency(whileBothRead, "hog") / (double) readsEach;
+  }
+
   private void read(Request request, Consumer<Reply> done) {
     Call call = Call.of(request, done);
     call.requireCurrent(0, () -> refusal);
@@ -213,6 +262,24 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
 
   @Override
   public void submit() {}
+
+  private final class IdleConnection implements ConnectionBudget.Host {
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void afterTick(Runnable task) {}
+
+    @Override
+    public long unsentBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
 
   private final class Lacking implements Fetch {
     private final StoreView view;

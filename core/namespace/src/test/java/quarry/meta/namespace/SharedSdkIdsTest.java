@@ -303,6 +303,25 @@ class SharedSdkIdsTest {
     assertThat(held()).isEqualTo("later");
   }
 
+  /** The key by which a node of 0.4.0 knows a copy depends on its source's etag. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/s3-retry-is-made-twice.md",
+      withExceptions = AssertionError.class)
+  void soIsACopyWhoseSourceChangesBetweenThoseAttempts() {
+    Request.Builder byOld = attempt(copy(), SdkAttempt.UNNUMBERED_ATTEMPT).toBuilder();
+    byOld.getIdempotencyBuilder().setKey(utf8(node.stat("source").getEtag())).setTentative(true);
+    node.write(byOld.build());
+    node.write(put("source", "changed"));
+    node.write(put("k", "later"));
+
+    Request.Builder byNew = attempt(copy(), LATER_ATTEMPT).toBuilder();
+    byNew.getIdempotencyBuilder().setFormerKey(utf8(node.stat("source").getEtag()));
+    node.write(byNew.build());
+
+    assertThat(held()).isEqualTo("later");
+  }
+
   /** Calls share seconds, and their attempts come in any order, any number of times. */
   @Test
   void noCallTakesEffectTwiceOrSucceedsWithoutAnEffect() {

@@ -105,6 +105,18 @@ class StorageClassesTest {
     assertThat(put("y", "TAPE")).isEqualTo(ErrorCode.OK);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/upgrade-refuses-stored-classes.md",
+      withExceptions = AssertionError.class)
+  void aClassThatIsMistypedDuringTheSurveyDoesNotBecomeKnown() {
+    upgradeWith(loader -> store(loader, "a", "FIRST"));
+    put("b", "GLACEIR");
+    finishSurvey();
+
+    assertThat(known()).doesNotContain("GLACEIR");
+  }
+
   private void upgradeWithTapeBehindOtherClasses(int thousands) {
     upgradeWith(
         loader -> {

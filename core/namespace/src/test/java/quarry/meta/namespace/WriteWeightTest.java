@@ -5,18 +5,21 @@ import static quarry.meta.namespace.Requests.request;
 import static quarry.meta.namespace.Requests.utf8;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -24,6 +27,7 @@ import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
@@ -69,6 +73,48 @@ class WriteWeightTest {
     assertThat(Requests.body(reply, WriteResult.parser()).getPrevious(999).getRecord())
         .isEqualTo(stored.toBuilder().clearBody().setBodyOmitted(true).build());
     assertThat(node.namespace.totals().objects()).isZero();
+  }
+
+  @Test
+  void soAreThoseThatHaveAttributesAndCountedBlobs() {
+    assertOk(deleteTheHeaviest(false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-frees-a-renamed-objects-blob.md",
+      withExceptions = AssertionError.class)
+  void soAreTheyDuringAMigration() {
+    assertOk(deleteTheHeaviest(true));
+  }
+
+  private static Reply deleteTheHeaviest(boolean migrating) {
+    TestNode node = TestNode.with();
+    node.write(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setCountBlobs(true)));
+    for (int from = 0; from < 1000; from += 100) {
+      assertOk(node.write(batch(from, from + 100, WriteWeightTest::heaviest)));
+    }
+    if (migrating) {
+      node.write(Requests.write().setBeginMigration(BeginMigration.getDefaultInstance()));
+    }
+    return node.write(batch(0, 1000, i -> delete("a", i)));
+  }
+
+  private static BatchOp.Builder heaviest(int number) {
+    BatchOp.Builder put = put("a", number);
+    put.getPutBuilder()
+        .getRecordBuilder()
+        .clearBody()
+        .clearUserMetadata()
+        .setLocation(
+            ByteString.copyFrom(ByteBuffer.allocate(Limits.LOCATION_BYTES).putInt(number).array()))
+        .setAttributes(ByteString.copyFrom(new byte[Limits.ATTRIBUTES_BYTES]));
+    put.getPutBuilder()
+        .getRecordBuilder()
+        .addUserMetadataBuilder()
+        .setName("n")
+        .setValue("v".repeat(Limits.USER_METADATA_BYTES - 1));
+    return put;
   }
 
   @Test

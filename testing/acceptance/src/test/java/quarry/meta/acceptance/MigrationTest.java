@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListQuery;
@@ -326,6 +328,51 @@ class MigrationTest {
               QuarryException.class,
               e -> assertThat(e.code()).isEqualTo(ErrorCode.CURSOR_COMPACTED));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-frees-a-renamed-objects-blob.md",
+      withExceptions = AssertionError.class)
+  void aRestoredClusterShowsThatBlobsWaitForAFinish() throws Exception {
+    ByteString blob = ByteString.copyFromUtf8(bucket);
+    Path backup = dir.resolve("backup");
+    ClusterSpec first = new ClusterSpec(dir.resolve("first")).voters(1).listeners(0);
+    try (LocalCluster cluster = LocalCluster.start(first.small().withoutLedgerview());
+        QuarryClient source = connectPatiently(cluster)) {
+      source.createBucket(bucket, BucketUpdate.of().countBlobs(true));
+      source.migrations().begin(bucket);
+      source.put(bucket, PutOp.of("a", 1, "e").location(blob));
+      source.delete(bucket, "a");
+      new Cli(dir.resolve("first")).ok("backup", backup);
+    }
+    Path home = dir.resolve("restored");
+    int port = LoopbackPorts.findFree(18);
+    Cli.PLAIN.ok("restore", backup, "--dir", home, "--voters", 1, "--base-port", port);
+    ClusterSpec spec = new ClusterSpec(home).listeners(0).small().withoutLedgerview();
+    try (LocalCluster cluster = LocalCluster.start(spec);
+        QuarryClient restored = connectPatiently(cluster)) {
+      String status = new Cli(home).ok("migration", "status", bucket).out();
+
+      restored.readIndex();
+      ChangeStream stream = restored.withObjectModel().changesAfter(restored.cursor());
+      restored.migrations().finish(bucket);
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .until(
+              () ->
+                  stream.next(Duration.ZERO).stream()
+                      .flatMap(entry -> entry.getChangesList().stream())
+                      .anyMatch(change -> change.getFreesList().contains(blob)));
+
+      assertThat(status).containsAnyOf("migrating", "migration finish");
+    }
+  }
+
+  private static QuarryClient connectPatiently(LocalCluster cluster) {
+    return QuarryClient.builder(cluster.describe().addresses())
+        .timeout(MixedCluster.PATIENCE)
+        .build();
   }
 
   @Test

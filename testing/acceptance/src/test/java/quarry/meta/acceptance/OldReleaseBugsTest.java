@@ -1,19 +1,28 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.acceptance.MixedCluster.Build;
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ChangeStream;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.launcher.ClusterFile;
+import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -94,26 +103,167 @@ class OldReleaseBugsTest {
       withExceptions = AssertionError.class)
   void anOldLeaderOnAnOldDiskRepeatsNoVersion() throws Exception {
     try (MixedCluster cluster = new MixedCluster(dir, Build.OLD, 1, 0)) {
-      cluster.awaitReady(VOTER);
-      String mark = StorageOptions.markName(cluster.status(VOTER).getClusterId(), VOTER);
-      Path live = dir.resolve("c").resolve(VOTER);
-      Path image = dir.resolve("image");
+      Path mark = markOf(cluster);
       cluster.stop(VOTER);
-      OldDisksTest.copy(live, image);
-      long lost = startAndPut(cluster, "lost");
+      OldDisksTest.copy(live(), image());
+      long lost = startAndPut(cluster, Build.OLD, "lost");
 
       cluster.stop(VOTER);
-      Files.deleteIfExists(StorageOptions.defaultMarkFolder().resolve(mark));
-      Disk.deleteTree(live);
-      Files.move(image, live);
+      rebootOnImage(mark);
 
-      assertThat(startAndPut(cluster, "later")).isNotEqualTo(lost);
+      assertThat(startAndPut(cluster, Build.OLD, "later")).isNotEqualTo(lost);
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-programs-drop-what-they-cannot-see.md",
+      withExceptions = AssertionError.class)
+  void anOldImportOfARowWithNoTimeRevivesNoKey() throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, Build.FOURTH, 1, 0);
+        QuarryClient client = connect(cluster)) {
+      cluster.build(Build.OLD);
+      upgrade(cluster, VOTER);
+      client.createBucket(BUCKET);
+      client.put(BUCKET, PutOp.of("a", 1, "e"));
+      client.delete(BUCKET, "a");
+      Path file = Files.writeString(dir.resolve("a.csv"), "bucket,key,size,etag\nlogs,a,1,e\n");
+
+      List<String> command =
+          Build.OLD.command(
+              "import",
+              file.toString(),
+              "--seeds",
+              cluster.seeds(),
+              "--state-dir=" + dir,
+              "--timeout=120");
+      cluster.spawn("import", command).waitFor();
+
+      assertThat(client.stat(BUCKET, "a").exists()).as(cluster.log("import")).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/voters-ignore-evidence-of-later-writes.md",
+      withExceptions = AssertionError.class)
+  void anOldVoterOnAnImageDoesNotServeBesideAListenerWithLaterWrites() throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, Build.FOURTH, 1, 1)) {
+      ClusterFile.Node listener = cluster.file.listeners().getFirst();
+      upgrade(cluster, listener.id());
+      Path mark = markOf(cluster);
+      cluster.stop(VOTER);
+      OldDisksTest.copy(live(), image());
+      startAndPut(cluster, Build.FOURTH, "lost");
+      try (QuarryClient client = connect(cluster)) {
+        await()
+            .atMost(MixedCluster.PATIENCE)
+            .ignoreExceptionsInstanceOf(QuarryException.class)
+            .until(() -> client.at(listener.address()).stat(BUCKET, "a").exists());
+      }
+
+      cluster.stop(VOTER);
+      rebootOnImage(mark);
+      cluster.start(VOTER, Build.FOURTH);
+
+      assertThat(awaitReadyOr(cluster, "--discard-writes").getReady()).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/former-folders-pass-a-roll-call.md",
+      withExceptions = AssertionError.class)
+  void aVoterThatWentBackToTheSecondReleaseCanBeUpgradedAcrossAReboot() throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, Build.SECOND, 1, 0)) {
+      cluster.stop(VOTER);
+      OldDisksTest.copy(live(), image());
+      startAndPut(cluster, Build.NEW, "given-up");
+      Path mark = markOf(cluster);
+      String watermark = cluster.status(VOTER).getClusterId() + "." + VOTER + ".watermark";
+      await().atMost(MixedCluster.PATIENCE).until(() -> Files.exists(live().resolve(watermark)));
+      cluster.stop(VOTER);
+      Files.copy(live().resolve(watermark), image().resolve(watermark));
+      rebootOnImage(mark);
+      cluster.start(VOTER, Build.SECOND);
+      if (cluster.old("mb", "mb", "later", "--seeds", cluster.seeds(), "--timeout=120").waitFor()
+          != 0) {
+        throw new IOException(cluster.log("mb"));
+      }
+
+      cluster.stop(VOTER);
+      Files.deleteIfExists(mark);
+      cluster.start(VOTER, Build.NEW);
+
+      NodeStatus status = awaitReadyOr(cluster, "lost data");
+      assertThat(status.getReady()).as(status.getProblem()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-frees-a-renamed-objects-blob.md",
+      withExceptions = AssertionError.class)
+  void anOldLeaderFreesNoBlobDuringAMigration() throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, Build.FOURTH, 1, 0);
+        QuarryClient client = connect(cluster)) {
+      client.createBucket(BUCKET);
+      client.updateBucket(BUCKET, BucketUpdate.of().countBlobs(true));
+      client.put(BUCKET, PutOp.of("a", 1, "e").location(ByteString.copyFromUtf8("blob")));
+      client.migrations().begin(BUCKET);
+      ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
+
+      client.forImport().delete(BUCKET, "a");
+
+      for (long end = client.readIndex(); stream.cursor().index() < end; ) {
+        assertThat(stream.next(Duration.ZERO))
+            .flatMap(ChangeEntry::getChangesList)
+            .flatMap(Change::getFreesList)
+            .isEmpty();
+      }
+    }
+  }
+
+  private Path live() {
+    return dir.resolve("c").resolve(VOTER);
+  }
+
+  private Path image() {
+    return dir.resolve("image");
+  }
+
+  /** Returns the voter's start mark, which a reboot deletes. */
+  private static Path markOf(MixedCluster cluster) {
+    cluster.awaitReady(VOTER);
+    String name = StorageOptions.markName(cluster.status(VOTER).getClusterId(), VOTER);
+    return StorageOptions.defaultMarkFolder().resolve(name);
+  }
+
+  private void rebootOnImage(Path mark) throws IOException {
+    Files.deleteIfExists(mark);
+    Disk.deleteTree(live());
+    Files.move(image(), live());
+  }
+
+  private static void upgrade(MixedCluster cluster, String id) throws IOException {
+    cluster.stop(id);
+    cluster.start(id, Build.NEW);
+    cluster.awaitReady(id);
+  }
+
+  private static NodeStatus awaitReadyOr(MixedCluster cluster, String problem) {
+    return await()
+        .atMost(MixedCluster.PATIENCE)
+        .ignoreExceptionsInstanceOf(QuarryException.class)
+        .until(
+            () -> cluster.status(VOTER),
+            status -> status.getReady() || status.getProblem().contains(problem));
+  }
+
   /** Returns the version of the put. */
-  private static long startAndPut(MixedCluster cluster, String etag) throws IOException {
-    cluster.start(VOTER, Build.OLD);
+  private static long startAndPut(MixedCluster cluster, Build build, String etag)
+      throws IOException {
+    cluster.start(VOTER, build);
     cluster.awaitReady(VOTER);
     try (QuarryClient client = connect(cluster)) {
       client.createBucket(BUCKET);

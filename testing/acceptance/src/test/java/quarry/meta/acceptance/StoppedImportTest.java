@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.PutOp;
@@ -83,6 +84,16 @@ class StoppedImportTest {
     cli.ok("import", export, "--state-dir", dir);
 
     assertThat(state()).isEqualTo(State.MIGRATING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-frees-a-renamed-objects-blob.md",
+      withExceptions = AssertionError.class)
+  void blobsAreFreedAfterAnImportWasCutOffForGood() throws IOException {
+    importAndLoseTheCluster(exportOfDeleted());
+
+    assertThatADeleteFreesItsBlob();
   }
 
   private static QuarryClient connect() {

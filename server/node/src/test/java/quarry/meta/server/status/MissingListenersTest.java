@@ -5,8 +5,10 @@ import static quarry.meta.server.status.MissingListeners.REMEMBERED_NANOS;
 import static quarry.meta.server.status.MissingListeners.RETURN_NANOS;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.protocol.wire.NodeAddress;
 
@@ -55,6 +57,17 @@ class MissingListenersTest {
     assertThat(listeners.mayReturnBelow(3)).containsExactly("moved", "old", "recalled");
     listeners.look(List.of(), RETURN_NANOS);
     assertThat(listeners.mayReturnBelow(3)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/upgrade-misses-a-listener-between-parents.md",
+      withExceptions = AssertionError.class)
+  void anUpgradeWaitsForAnOldListenerThatHasBeenAwayForAMinute() {
+    listeners.look(List.of(atLevel("old", 2)), 0);
+    listeners.look(List.of(), TimeUnit.MINUTES.toNanos(1));
+
+    assertThat(listeners.mayReturnBelow(3)).containsExactly("old");
   }
 
   @Test
