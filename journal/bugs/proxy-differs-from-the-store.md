@@ -25,7 +25,7 @@ Quarry serves those requests.
 
 ## What remains
 
-`ProxiedListingsTest` has a test of each that is expected to fail.
+`ProxiedListingsTest.aClassThatNobodyRecordedIsListedAsTheStoreHasIt` and `pagingByStartAfterGivesEachKeyOnceThoughTheStoreHasAnotherOrder` are expected to fail.
 
 **Classes.** A put or an import with no class stores the same bytes as one with `STANDARD`, in every release. Storing them differently needs a format level, and would not mend old records.
 
