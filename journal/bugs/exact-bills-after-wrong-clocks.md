@@ -78,7 +78,7 @@ another went back to 0.3.0 with it, and 0.3.0 found a backup that held it whole.
 
 ## What remains
 
-Jumps under a leader of 0.3.0 have [their own entry](clocks-that-nobody-watched.md).
+Jumps under a leader of 0.3.0 have [their own entry](clocks-that-nobody-watched.md). For bills, `WrongClocksTest.norDoesOneInAClusterThatTheNextReleaseTookToLevelThree` is expected to fail.
 
 These two are [assumptions](../../docs/concepts/guarantees.md#assumptions), since no clock in the cluster witnesses them:
 
