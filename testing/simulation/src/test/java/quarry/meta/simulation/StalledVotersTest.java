@@ -169,6 +169,30 @@ class StalledVotersTest {
     assertThat(story.term()).isLessThanOrEqualTo(term + 3);
   }
 
+  /** The large write takes about 100 seconds to leave the leader. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/crawling-leader-is-elected-again.md",
+      withExceptions = AssertionError.class)
+  void aCrawlingLeaderThatWasElectedAgainGivesWayOnceTheOthersCanElectOne() {
+    Story story = new Story(1, 3, 0);
+    story.world.runFor(3 * SECONDS);
+    Machine old = story.leader();
+    long term = story.term();
+    Machine one = story.followers().getFirst();
+    Machine other = story.followers().getLast();
+    story.followers().forEach(to -> streams(story).setSpeed(old.host(), to.host(), 1000));
+    story.cutBothWays(one, other);
+    writeLarge(story);
+    story.await(() -> story.term() > term);
+
+    story.cluster.network().setCut(one.host(), other.host(), false);
+    story.cluster.network().setCut(other.host(), one.host(), false);
+    story.world.runFor(30 * SECONDS);
+
+    assertThat(List.of(one, other, old)).anyMatch(story::acceptsWrite);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
   void aLargeEntryReachesAListenerOverASlowLink(int voters) {
