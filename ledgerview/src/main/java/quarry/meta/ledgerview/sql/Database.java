@@ -137,7 +137,7 @@ public final class Database implements AutoCloseable {
    *
    * @param beganMs that log took no write before this time, which is 0 if it is unknown. It is
    *     given a time by which the former log had begun
-   * @param servedSinceMs since when that log alone serves callers; the present, if that is earlier
+   * @param servedSinceMs since when that log alone serves callers; the latest of all for now
    */
   public void adopt(
       String clusterId, long historyId, LongUnaryOperator beganMs, long servedSinceMs) {

@@ -269,6 +269,12 @@ final class SqlPeriodStore implements PeriodStore {
           if (commit.unwatched() != null) {
             new DoubtTable(sql).openFromFirstJumpIn(commit.unwatched());
           }
+          if (commit.lastEntryMs() < servedSinceMs
+              && progress.index() >= progress.freshness().sourceIndex()) {
+            AdoptionTable adoptions = new AdoptionTable(sql);
+            adoptions.followReset(commit.lastEntryMs());
+            servedSinceMs = adoptions.servedSinceMs();
+          }
           return true;
         });
   }

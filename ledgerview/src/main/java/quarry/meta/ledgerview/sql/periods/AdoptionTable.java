@@ -66,9 +66,13 @@ public final class AdoptionTable {
     sql.update("INSERT INTO ledgerview_adoptions VALUES (0, '', 0, 1, 0, 0, 0)");
   }
 
-  /** Notes that the meter has just left a log. */
+  /**
+   * Notes that the meter has just left a log. If the database's clock is behind the next log's
+   * time, either may be wrong, so the span in which callers may have moved covers both.
+   */
   public void add(Log former, long beganMs, long servedSinceMs) throws SQLException {
     OpenPeriod open = MeterRow.lock(sql).state().open();
+    long nowMs = sql.nowMs();
     sql.update(
         """
         INSERT INTO ledgerview_adoptions
@@ -78,8 +82,28 @@ public final class AdoptionTable {
         former.historyId(),
         new PeriodTables(sql).closedCount() + 1,
         open == null ? 0 : open.timeMs() - open.startMs() - open.missingMs(),
-        Math.min(servedSinceMs, sql.nowMs()),
-        beganMs);
+        servedSinceMs == Long.MAX_VALUE ? nowMs : servedSinceMs,
+        Math.min(beganMs, nowMs));
+  }
+
+  /**
+   * Moves the last adoption back to the present, if a reset has left it in the future by both the
+   * log's time and the database's clock.
+   *
+   * @param logMs the time of the log's newest entry
+   */
+  public void followReset(long logMs) throws SQLException {
+    String resetSince =
+        """
+        SELECT adoption FROM ledgerview_adoptions a
+        WHERE adoption = (SELECT max(adoption) FROM ledgerview_adoptions) AND at_ms > ?
+          AND EXISTS (SELECT 1 FROM ledgerview_time_resets r
+                      WHERE r.period >= a.period AND r.from_ms >= a.at_ms AND r.to_ms > 0)
+        """;
+    long nowMs = Math.max(logMs, sql.nowMs());
+    for (long adoption : sql.query(resetSince, row -> row.getLong(1), nowMs)) {
+      sql.update("UPDATE ledgerview_adoptions SET at_ms = ? WHERE adoption = ?", nowMs, adoption);
+    }
   }
 
   /** Whether a period closed after the last adoption. Formats before 4 noted none. */

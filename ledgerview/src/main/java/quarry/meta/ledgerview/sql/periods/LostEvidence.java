@@ -32,7 +32,7 @@ public final class LostEvidence {
               (adoption, cluster_id, history_id, period, measured_ms, at_ms)
               VALUES (0, '', 0, 1, 0, %d)
               """
-                  .formatted(sql.nowMs());
+                  .formatted(latestTimeMs(sql));
           // These only narrow doubts.
           case ClockCheckTable.NAME -> "SELECT 0, 0, 0 WHERE false";
           case "ledgerview_former_logs" ->
@@ -47,5 +47,11 @@ public final class LostEvidence {
       // Nothing tells any more whether one lay in them.
       sql.update("DELETE FROM ledgerview_gaps");
     }
+  }
+
+  /** The database's clock may be behind the log's time. */
+  private static long latestTimeMs(Sql sql) throws SQLException {
+    String query = "SELECT coalesce(max(time_ms), 0) FROM ledgerview_meter";
+    return Math.max(sql.nowMs(), sql.query(query, row -> row.getLong(1)).getFirst());
   }
 }
