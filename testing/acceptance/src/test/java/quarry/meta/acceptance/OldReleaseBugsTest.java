@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -112,6 +113,7 @@ class OldReleaseBugsTest {
       rebootOnImage(mark);
 
       assertThat(startAndPut(cluster, Build.OLD, "later")).isNotEqualTo(lost);
+      abort("A retry may have opened a second session, which takes a version");
     }
   }
 

@@ -28,7 +28,7 @@ class UndoInAnUpgradeTest {
       QuarryClient client = cluster.client;
       String listener = cluster.file.listeners().getFirst().id();
       upgrade(cluster, "voter-1");
-      cluster.awaitReady(listener);
+      awaitOfferOfTheListener(cluster);
       Path archive = dir.resolve("archive");
       cluster.spawn(
           "archiver", Build.NEW.command("archive", archive.toString(), "--seeds", cluster.seeds()));
@@ -87,6 +87,16 @@ class UndoInAnUpgradeTest {
         "--index=" + index,
         "--until=" + until);
     return file;
+  }
+
+  /** The listener calls itself ready throughout a quick restart of the voter. */
+  private static void awaitOfferOfTheListener(MixedCluster cluster) {
+    String voter = cluster.file.node("voter-1").address();
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> cluster.client.admin().statusAsync(voter, true).join(),
+            status -> status.getListenersCount() == 1 && status.getListeners(0).getReady());
   }
 
   private static Instant logTime(QuarryClient client) {
