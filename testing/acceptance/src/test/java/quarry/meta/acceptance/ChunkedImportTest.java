@@ -22,6 +22,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
@@ -162,6 +163,52 @@ class ChunkedImportTest {
   }
 
   @Test
+  void aRowThatWaitedIsNotWrittenTwice() throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
+    for (String key : List.of("k0", "k1", "k2")) {
+      client.put(bucket, PutOp.of(key, 1, "old").location(ByteString.copyFromUtf8(key)));
+    }
+    Object[] command = stoppedAtABadRow("");
+    client.put(bucket, PutOp.of("k0", 2, "other"));
+    client.delete(bucket, "k1");
+    Map<String, Long> before = versions();
+
+    Cli.Run run = cli.run(command);
+
+    assertThat(versions()).isEqualTo(before);
+    assertThat(run.json().path("unsettled").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/resumed-import-repeats-held-back-rows.md",
+      withExceptions = AssertionError.class)
+  void aNewKeyThatWaitedForRoomIsNotWrittenTwice() throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().quotaObjects(KEYS));
+    client.put(bucket, PutOp.of("ky", 1, "old"));
+    Object[] command = stoppedAtABadRow("ky,,,,true\n");
+    client.delete(bucket, "k1");
+
+    cli.run(command);
+
+    assertThat(versions()).doesNotContainKey("k1");
+  }
+
+  @Test
+  void aResumedImportReplacesTheRecordsThatAQuotaLeft() throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().quotaObjects(1));
+    client.put(bucket, PutOp.of("k9", 1, "old"));
+    Path file =
+        Files.writeString(dir.resolve("keys.csv"), "key,size,etag\nkz,1,e\n" + chunkOf("k#,1,e\n"));
+    Object[] command = {"import", file, "--bucket", bucket, "--state-dir", dir, "--overwrite"};
+    assertThat(cli.run(command).err()).contains("past its quota");
+    client.updateBucket(bucket, BucketUpdate.of().quotaObjects(KEYS + 1));
+
+    assertThat(cli.ok(command).err()).contains("Resuming");
+    assertThat(objects()).hasSize(KEYS + 1).allMatch(object -> object.etag().equals("e"));
+  }
+
+  @Test
   void aResumedImportThatMayNotBringAKeyBackSaysSo() throws IOException {
     Object[] command = stoppedImport("--max-bad-rows=0");
     client.put(bucket, PutOp.of("kz", 1, "e").modified(Instant.ofEpochMilli(1500)));
@@ -231,6 +278,29 @@ class ChunkedImportTest {
             + jsonRow("ky", "").repeat(CHUNK_ROWS)
             + jsonRow("kz", "");
     return stopAtQuota(Files.writeString(dir.resolve("keys.jsonl"), rows), options);
+  }
+
+  /** Returns the command of an import that has stopped once it had written every good row. */
+  private Object[] stoppedAtABadRow(String moreRows) throws IOException {
+    String head = "key,size,etag,storageClass,isDeleteMarker\nkz,1,e,NO_SUCH,\n";
+    Path file = Files.writeString(dir.resolve("keys.csv"), head + moreRows + chunkOf("k#,1,e,,\n"));
+    List<Object> command =
+        List.of(
+            "import",
+            file,
+            "--bucket",
+            bucket,
+            "--state-dir",
+            dir,
+            "--json",
+            "--overwrite",
+            "--blobs-kept");
+    Cli.Run run = cli.run(Stream.concat(command.stream(), Stream.of("--max-bad-rows=0")).toArray());
+    if (objects().stream().filter(object -> object.etag().equals("e")).count() != KEYS
+        || !run.err().contains("Stopped at bad row")) {
+      throw new IllegalStateException(run.err());
+    }
+    return command.toArray();
   }
 
   private static String jsonRow(String key, String fields) {

@@ -23,6 +23,10 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.transfer.BucketComparison;
+import quarry.meta.transfer.Comparer;
+import quarry.meta.transfer.ImportOptions;
+import quarry.meta.transfer.Observer;
 
 /** A comparison takes from the log only what that proves to its credential. Needs libfaketime. */
 @Tag("slow")
@@ -86,6 +90,34 @@ class CompareLogTest {
     stepClock("+0h");
     assertUndecided(asOf);
     assertThat(compare("tenant", beginInventory())).contains("2 different");
+  }
+
+  @Test
+  void aDoubtThatEndsDuringTheComparisonStillCounts() throws IOException {
+    stepClock("+15");
+    diverge();
+    Instant asOf = logTime().plusSeconds(1);
+    await().atMost(MixedCluster.PATIENCE).until(() -> Instant.now().isAfter(asOf));
+    Observer confirmer =
+        new Observer() {
+          @Override
+          public void onNotice(String message) {}
+
+          @Override
+          public void onProgress(double fraction, long rows) {
+            client.admin().resetTime();
+          }
+        };
+    ImportOptions options = ImportOptions.DEFAULTS.withAge(asOf, false);
+
+    BucketComparison result =
+        new Comparer(client, List.of(inventory()), options, confirmer, _ -> {})
+            .compare(dir)
+            .getFirst();
+
+    assertThat(doubts()).noneMatch(ClockDoubt::isOpen);
+    assertThat(result.changed()).isZero();
+    assertThat(result.undecided()).isEqualTo(2);
   }
 
   @Test
@@ -154,14 +186,16 @@ class CompareLogTest {
     return client.put("logs", PutOp.of("clock", 1, "e")).modified();
   }
 
+  private Path inventory() throws IOException {
+    return Files.writeString(
+        dir.resolve("keys.csv"), "bucket,key,size,etag,modifiedMs\ndata,listed,1,e,1500\n");
+  }
+
   private String compare(String holder, Instant asOf) throws IOException {
-    Path file =
-        Files.writeString(
-            dir.resolve("keys.csv"), "bucket,key,size,etag,modifiedMs\ndata,listed,1,e,1500\n");
     Cli.Run run =
         Cli.PLAIN.run(
             "compare",
-            file,
+            inventory(),
             "--as-of=" + asOf,
             "--state-dir=" + dir,
             "--seeds=" + cluster.at(IP),

@@ -2,8 +2,7 @@ package quarry.meta.transfer;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -242,13 +241,14 @@ final class ChunkWriter {
     batches.follow(new EarlierRun(rows <= earlier.rows(), earlier.waiting(), madeBuckets));
   }
 
-  /** The keys of the chunks so far that have yet to be written, by bucket. */
-  Map<String, Set<String>> waiting() {
+  /** The keys of the chunks so far that have yet to be written, and their versions, by bucket. */
+  Map<String, Map<String, Long>> waiting() {
     return batches.heldBack.waiting().stream()
         .collect(
             groupingBy(
                 HeldBack.Change::bucket,
-                mapping(held -> held.key().key().toStringUtf8(), toSet())));
+                toMap(
+                    held -> held.key().key().toStringUtf8(), HeldBack.Change::version, Math::max)));
   }
 
   private void writeHeldBack() {

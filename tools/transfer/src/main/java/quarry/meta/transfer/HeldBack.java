@@ -49,16 +49,23 @@ final class HeldBack {
     NEEDS_ROOM
   }
 
-  /** A key, with the blobs that it has and is to have. */
+  /**
+   * A key, with its version, or 0 if that is not known, and the blobs that it has and is to have.
+   */
   record Change(
-      String bucket, KeyRows key, Turn turn, List<ByteString> before, List<ByteString> after) {
-    static Change of(String bucket, KeyRows key, KeyState stored, KeyState next) {
+      String bucket,
+      KeyRows key,
+      long version,
+      Turn turn,
+      List<ByteString> before,
+      List<ByteString> after) {
+    static Change of(String bucket, KeyRows key, long version, KeyState stored, KeyState next) {
       boolean shrinks = next.deleted() || next.record().getSize() < stored.record().getSize();
       Turn turn =
           stored.record().getPartCount() == 0
               ? (shrinks ? Turn.MAKES_ROOM : Turn.REPLACES)
               : (next.hasBlobs() ? Turn.REPLACES : Turn.DROPS_PARTS);
-      return new Change(bucket, key, turn, stored.blobs(), next.blobs());
+      return new Change(bucket, key, version, turn, stored.blobs(), next.blobs());
     }
 
     /** For a key of a batch that a quota has refused. It drops no counted blob. */
@@ -66,7 +73,7 @@ final class HeldBack {
       Turn turn = key.newest().state().deleted() ? Turn.MAKES_ROOM : Turn.NEEDS_ROOM;
       List<ByteString> named =
           key.rows().stream().flatMap(row -> row.state().blobs().stream()).toList();
-      return new Change(bucket, key, turn, List.of(), named);
+      return new Change(bucket, key, 0, turn, List.of(), named);
     }
   }
 

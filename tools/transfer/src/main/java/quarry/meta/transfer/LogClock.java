@@ -50,15 +50,16 @@ record LogClock(
   /**
    * Returns why a write with a later time may yet be from before this moment, or null.
    *
+   * @param sinceMs from when writes were taken as later, by a doubt that may have ended since
    * @param isLogWhole whether the log goes back to the moment, and so shows where its time fell
    */
-  @Nullable String whyUnproved(long timeMs, boolean isLogWhole) {
+  @Nullable String whyUnproved(long timeMs, long sinceMs, boolean isLogWhole) {
     if (isUntold()) {
       return UNTOLD;
     } else if (aheadMs > MARGIN_MS) {
       return "the log's time is %d s ahead of this machine's; set the clocks, run 'quarry-meta reset-time', and use a newer inventory"
           .formatted(aheadMs / 1000);
-    } else if (doubtsOf(timeMs).findAny().isPresent()) {
+    } else if (sinceMs < timeMs || doubtsOf(timeMs).findAny().isPresent()) {
       return "the cluster's clocks were in doubt when the inventory began; see 'quarry-meta"
           + " status', and use a newer inventory";
     } else if (isLogWhole && !isLimited) {

@@ -87,7 +87,8 @@ final class Mismatches implements ChangesSince.Reader {
     Function<BucketComparison, Flaws> findFlaws =
         counts -> {
           String ofLength = log.whyShort(span, counts.sinceMs, clock.isLimited());
-          return new Flaws(ofLength, clock.whyUnproved(counts.asOfMs, ofLength == null));
+          return new Flaws(
+              ofLength, clock.whyUnproved(counts.asOfMs, counts.sinceMs, ofLength == null));
         };
     pending.values().forEach(left -> count(left, flaws.computeIfAbsent(left.counts, findFlaws)));
     explained.clear();

@@ -111,7 +111,7 @@ final class Plan {
     }
     KeyState state = winner.state();
     boolean dropsBlobs = stored.hasBlobs() && !state.hasBlobsOf(stored);
-    boolean isFinished = earlier.finished(bucket, key.rows());
+    boolean isFinished = earlier.finished(bucket, key.rows(), key.version());
     if (overwrite ? isFinished && state.isStoredAs(stored) : state.equals(stored)) {
       leave(settlement).unchanged();
     } else if (isFinished) {
@@ -119,7 +119,7 @@ final class Plan {
     } else if (dropsBlobs && drops == Drops.REFUSED) {
       leave(settlement).unsettledAlike(winner.row().place(), FREES_BLOB);
     } else if (dropsBlobs && drops == Drops.HELD_BACK) {
-      heldBack.add(HeldBack.Change.of(bucket, key.rows(), stored, state));
+      heldBack.add(HeldBack.Change.of(bucket, key.rows(), key.version(), stored, state));
     } else if (state.deleted()) {
       add(key.rows(), settlement, delete(state).ifVersion(key.version())).stored(state);
     } else if (!wouldInheritParts(state, stored.record())) {

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
 import quarry.meta.backup.Branch;
 import quarry.meta.client.Cursor;
@@ -20,12 +19,16 @@ import quarry.meta.files.WholeFile;
  *
  * @param version of the file's format
  * @param rows how many rows of the {@link SortedInput} are done
- * @param waiting the keys among those that are still held back, by bucket
+ * @param waiting the keys among those that are still held back; see {@link EarlierRun}
  * @param firstIndex the log's index before the import's first run; 0 in {@link #START}
  * @param cursor the token of a place in the log that covers those rows; empty in {@link #START}
  */
 record ResumePoint(
-    int version, long rows, Map<String, Set<String>> waiting, long firstIndex, String cursor) {
+    int version,
+    long rows,
+    Map<String, Map<String, Long>> waiting,
+    long firstIndex,
+    String cursor) {
   /** Earlier versions have other fields, so they are not resumed. */
   private static final int VERSION = 7;
 
@@ -76,7 +79,7 @@ record ResumePoint(
     }
   }
 
-  ResumePoint advancedTo(long newRows, Map<String, Set<String>> nowWaiting, Session writer) {
+  ResumePoint advancedTo(long newRows, Map<String, Map<String, Long>> nowWaiting, Session writer) {
     return new ResumePoint(VERSION, newRows, nowWaiting, firstIndex, Branch.mark(writer).token());
   }
 
