@@ -169,3 +169,15 @@ At `3540a8ed`, seeds 6,000,000 to 6,051,999 ran in the same way. No safety check
 All three replay at `ecf74306`. Both bugs are open, and have scripted tests.
 
 At `b135e926`, seeds 0 to 3,999 and 7,002,000 to 7,003,999 passed, and so did 7,000,000 to 7,001,999 with `--voters`.
+
+## The last sweep of 0.5.0
+
+At `10d20713`, seeds 7,000,000 to 7,079,999 ran, every second block of 2,000 with `--voters`. No safety check failed, and six made no progress.
+
+| Seeds | Cause | How we know |
+|---|---|---|
+| 7000576, 7031699, 7064283 | [Most voters on wrong folders before the first commit](bugs/wrong-folders-stop-a-new-cluster.md) | The traces show it, and they pass without `RollCall.wasCreatedAgain` |
+| 7003604, 7048946 | [One slow disk after a power cut](bugs/slow-disk-prolongs-a-roll-call.md) | The slow voter leaves to copy a checkpoint, and the leader steps down. With a later deadline, they recover after 36 and 35 s |
+| 7007926 | A new bug: [a store with only the first entry passes for a backup](bugs/first-entry-passes-for-a-backup.md) | The voter's origin changes to index 1 after its log is damaged |
+
+None comes from the change to handovers in `5c6ded17`. With that change undone, each has the same trace.

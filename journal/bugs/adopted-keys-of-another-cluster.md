@@ -27,4 +27,4 @@ The file has version 2, which release 0.2.0 refuses. So nodes are upgraded befor
 
 ## What remains
 
-A file that 0.2.0 wrote names no cluster, and is still accepted so that adopted keys keep working. Running `credentials adopt` again replaces it.
+A file that 0.2.0 wrote names no cluster. A node still reads it, but its keys work only once they are adopted again.

@@ -32,4 +32,4 @@ A listener whose source serves only a voter for 20 s starts again elsewhere, and
 
 ## What remains
 
-The listener with the bad sector keeps its store, and stops for 2 s whenever that block is read. A source that crawls is not left.
+The listener with the bad sector keeps its store, and stops for 2 s whenever that block is read. A source that crawls is now left (`SlowSourcesTest.aReceiverLeavesASourceThatCrawls`).

@@ -1,7 +1,7 @@
 # A client stays with a listener that has failed
 
 - **Kind:** crash or hang
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the clients and the archive
 - **Cases:** client/reads-circle-refusing-listeners-and-skip-voters, client/globs-keep-going-to-a-listener-with-a-hung-disk, testing/cases/clients/snapshot-of-a-dead-listener-never-ends, client/summarize-fails-in-a-rolling-restart, archive/export-fails-while-one-listener-reboots
 
@@ -48,3 +48,5 @@ A slow read that takes over a quarter of its timeout may be done twice, within t
 
 - A listener whose reads of its disk hang still says that it is ready. A busy client whose listeners all hang at once takes that for an overload.
 - A resumed snapshot does not know its lease, so it waits for the longest.
+
+`FailedNodesTest.theyAnswerABusyClientToo` is expected to fail.

@@ -1,7 +1,7 @@
 # A node takes a folder that it cannot see for missing, and writes into one that it never opened
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the manual's procedures, and a review of file handling
 - **Cases:** user/late-mount-marks-sound-voters-lost, review/failed-stat-discards-sound-log
 
@@ -45,3 +45,5 @@ Two stats for each sync of the log, and a stat for each rename or deletion. A no
 
 A mount that falls within the opening of a store, or between a check and a call in a listener's store, can still reach the volume's store. A listener holds only a copy.
 A checkpoint that is being made can leave a stray folder on the volume. A volume that is mounted on a subfolder, such as `log`, of a running node is not noticed.
+
+`DataFolderTest.aVolumeThatIsMountedOnTheLogsFolderIsNoticed` is expected to fail.

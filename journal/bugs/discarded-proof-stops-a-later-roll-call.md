@@ -1,7 +1,7 @@
 # A discarded proof stops a later roll call
 
 - **Kind:** crash or hang
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the fixes to elections
 - **Cases:** none; it was never released
 
@@ -35,3 +35,5 @@ One optional field in the `voter` file.
 
 If the operator discarded nothing, because the listener was away when the voters went on, such a listener can still stop one later roll call.
 So can one whose proof was discarded before a voter was added or emptied, since voters do not pass the names on.
+
+`CommitEvidenceTest.norDoesItOnceTheVotersDisksHaveBeenReplaced` is expected to fail.

@@ -1,7 +1,7 @@
 # Disk that was kept for others stopped a node, or new keys
 
 - **Kind:** crash or hang
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of consensus, of the listener store and of overload
 - **Cases:** stress/pins-on-voters-stop-new-keys, lstore/pins-copies-fill-listener-disk, lstore/deleted-objects-fill-listener-disk, consensus/hung-listeners-fill-voters-disks-and-block-writes
 
@@ -43,3 +43,5 @@ Near its reserve, a node can lose a backup's pin to overwrites and deletes, and 
 Room comes back with the next merge, so a disk that fills quickly can still refuse keys for a few seconds. The log does not hold an old row's
 size, so pins and deletes are priced by the mean row. A few large rows among many small ones are underpriced, and a large row that a small one
 overwrites waits for an ordinary merge on a listener. Catching up and converting ask for no room, and only an operator deletes `damaged/`.
+
+No test shows this yet.

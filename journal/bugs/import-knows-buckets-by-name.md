@@ -1,7 +1,7 @@
 # `import` confuses two lives of a bucket
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of imports and the archive
 - **Cases:** transfer/repeated-import-revives-a-removed-bucket, archive/own-export-gives-a-new-bucket-the-old-owner
 
@@ -42,3 +42,5 @@ A bucket that is removed and made again needs a migration before an import, even
 ## What remains
 
 A removal under a leader of 0.4.0 is not noted if no key was ever deleted from the bucket.
+
+`OldReleaseBugsTest.anEmptyBucketThatAnOldLeaderRemovedIsNotImportedAgain` is expected to fail.

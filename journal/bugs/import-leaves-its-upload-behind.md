@@ -1,7 +1,7 @@
 # `import` left the upload of a very large row behind
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of [the fix for such rows](import-refuses-the-largest-multipart-objects.md), before its release
 
 ## How it showed
@@ -33,6 +33,8 @@ A refused row takes a second write for each part.
 ## What remains
 
 The upload of a killed import stays open until its file is imported again. `upload list` shows it. If no part has any bytes, their blobs are still reported after an abort.
+
+`LargePutTest.norDoesOneWhosePartsHaveNoBytes` is expected to fail.
 
 ## Tests
 

@@ -1,7 +1,7 @@
 # After many starts without a leader, `--trust-disk` has no effect
 
 - **Kind:** crash or hang
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** the simulator, at seed 38533 of `d44f472f`
 - **Cases:** none
 
@@ -39,6 +39,8 @@ Keeping every id would let a crash loop grow the voter's state and its messages 
 ## What remains
 
 Over 16 starts that each vote or hear a leader, both before and after the named one, with none of them verified and with no later naming that counts.
+
+No test shows this yet.
 
 ## Tests
 

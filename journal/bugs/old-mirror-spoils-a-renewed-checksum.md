@@ -1,7 +1,7 @@
 # A mirror of 0.4.0 spoiled a renewed checksum
 
 - **Kind:** other
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of bills
 - **Cases:** none besides its test
 
@@ -28,3 +28,5 @@ A view keeps its earlier checksum until the log's next entry.
 ## What remains
 
 In one of five upgrades after the fix, the views still had their earlier checksums some seconds after a write. The cause was not established. By reading, a mirror skips `TakeoverCheck` if the old one has committed the very index that it attempted, and then renews nothing until its next start. Until then those views have the checksum of 0.4.0, which stays valid but misses bits from 62 up.
+
+No test shows this yet.

@@ -1,7 +1,7 @@
 # A bucket that is made again loses its mark of shared blobs
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of known leads
 - **Cases:** leads/bucket-made-again-lets-an-old-sweep-free-copies
 
@@ -30,3 +30,5 @@ The filter takes at most 64 KiB. A false match marks an unrelated bucket, so tha
 ## What remains
 
 A bucket is not marked if a leader of 0.4.0 removed the earlier one, or created the later one.
+
+`OldReleaseBugsTest.aBucketThatAnOldLeaderRemovedKeepsItsMarkWhenItIsMadeAgain` is expected to fail.

@@ -1,7 +1,7 @@
 # Revoked nodes and admins were obeyed after a crash of every voter
 
 - **Kind:** security
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of credentials, and of the known bugs
 - **Cases:** security/restart-readmits-revoked-node, security/restart-obeys-revoked-admin, known/level-1-revocation-lost-with-leader
 
@@ -36,3 +36,5 @@ A revocation takes about 100 ms more, and a second or two while a voter hangs. R
 ## What remains
 
 A voter of an older release cannot say what it has stored, and counts if it answers. A node with an empty data folder and an old credential folder knows of no revocation until a valid peer has greeted it.
+
+No test shows this yet.

@@ -1,7 +1,7 @@
 # Revocations are learnt only once, or too late
 
 - **Kind:** security
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of credentials
 - **Cases:** security/running-client-ignores-a-new-revoked-txt, leads/new-listener-follows-a-revoked-voter, security/second-restore-revives-retired-keys
 
@@ -46,3 +46,5 @@ Each client and node reads two small files a few times a second, and opens at mo
 
 A process that can reach no valid node and has no current list [cannot know](clients-believe-revoked-node.md). For the same reason, a node that is given only a retired secret accepts its keys after a restore, until the leader logs its own.
 A listener that has copied a revoked voter's history refuses reads once it knows, and its status asks for an empty folder. It does not drop that data itself.
+
+No test shows this yet.

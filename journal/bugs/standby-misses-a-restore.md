@@ -1,7 +1,7 @@
 # A standby mirror moved on rows that a restore had replaced
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** a model-run reading of the code, and then a test
 - **Cases:** none
 
@@ -35,3 +35,5 @@ A takeover takes about 3 s longer, and reads the view once, as a restart does. F
 ## What remains
 
 A restore of data alone to exactly the index of a mirror's own last commit is found only by the periodic audit. It takes a mirror that committed nothing between the dump and the restore.
+
+`DamageTest.aRestoreToTheIndexOfAMirrorsLastCommitIsNoticedBeforeItsNext` is expected to fail.

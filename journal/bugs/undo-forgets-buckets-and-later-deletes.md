@@ -1,7 +1,7 @@
 # Undoing a mass delete forgets buckets' properties, later deletes and other holders
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of the archive
 - **Cases:** archive/undo-drops-owner-and-quota-of-an-empty-bucket, leads/undo-makes-a-bucket-without-its-properties, archive/undo-revives-a-key-deleted-after-the-export, archive/undo-puts-a-counted-blob-into-an-uncounted-bucket, leads/undo-restores-a-moved-key, leads/undo-across-a-gap-restores-a-moved-key
 
@@ -48,3 +48,5 @@ A delete of an absent key adds its key to the log, and a blind delete to each st
 ## What remains
 
 A leader of 0.4.0 logs no delete of an absent key, so that part holds only once the voters are upgraded. For listeners, see [the later fix](undo-beside-an-old-node-revives-keys.md).
+
+No test shows this yet.

@@ -1,7 +1,7 @@
 # Undoing a mass delete guessed which deletes were moves
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** [a model-labelled review](../review-of-the-release-candidate.md#three-late-fixes), on a real cluster
 
 ## How it showed
@@ -48,6 +48,8 @@ The export refuses while the base after a gap is unfinished, unless it is given 
 ## What remains
 
 The archive cannot show a holder that began and ended within a gap, which `--across-gaps` now vouches for, or one that is put after the archive's end. Nor can it show a shared blob's last copy going after the export, which the model met at seed 29. Only the runbook's pause in freeing covers that, as it does for counted blobs. It also forgets the location of a part that was replaced within its upload.
+
+`ObjectModelCopiesTest.aMoveIntoAPartThatWasThenReplacedIsNoticed` is expected to fail.
 
 ## Tests
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.billing.PeriodLength;
@@ -216,6 +217,23 @@ class DamageTest extends OnEachEngine {
   }
 
   /** The dump is newer than anything that the standby has checked, so no index goes back for it. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/standby-misses-a-restore.md",
+      withExceptions = AssertionError.class)
+  void aRestoreToTheIndexOfAMirrorsLastCommitIsNoticedBeforeItsNext() throws Exception {
+    MirrorProcess mirror = rig.start();
+    cluster.write(put("c", 5));
+    rig.settle(mirror);
+    // The restore has brought back the catalog, and has yet to bring the rows.
+    Engine.execute(Engine.inventoryOf(rig.url), "DELETE FROM ledgerview_rows_objects");
+    cluster.write(put("d", 5));
+
+    rig.pollUnchecked(200, mirror);
+
+    assertThat(rig.query("SELECT key FROM objects")).isNotEqualTo(List.of("d"));
+  }
+
   @Test
   void aStandbyThatTakesOverAfterARestoreChecksTheRowsFirst() throws Exception {
     MirrorProcess standby = rig.start();

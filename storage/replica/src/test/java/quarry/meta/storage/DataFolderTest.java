@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.namespace.store.Row;
@@ -124,6 +125,21 @@ class DataFolderTest {
     assertThat(checksums(data)).isEqualTo(before);
     new TestReplica(data, true).close();
     assertThat(data.resolve(DamagedParts.FOLDER)).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/could-not-tell-taken-for-absent.md",
+      withExceptions = AssertionError.class)
+  void aVolumeThatIsMountedOnTheLogsFolderIsNoticed() throws IOException {
+    Path volume = Files.move(data, temp.resolve("volume"));
+    try (TestReplica voter = new TestReplica(data, true)) {
+      Logs.fill(voter.storage.log(), 200);
+      Files.move(data.resolve("log"), temp.resolve("mount-point"));
+      Files.move(volume.resolve("log"), data.resolve("log"));
+
+      assertThatThrownBy(() -> voter.storage.measureSpace(0)).isInstanceOf(IOException.class);
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -111,7 +112,19 @@ class LargePutTest {
   /** A collector ignores what is freed during an import, but not what is freed after it. */
   @Test
   void aRefusedPutLeavesNoBlobToBeFreedLater() throws Exception {
-    assertThatThrownBy(() -> client.uploads().putInSteps(BUCKET, putOf(300).ifExists()))
+    assertFreesBeforeItsUploadEnds(putOf(300));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-leaves-its-upload-behind.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneWhosePartsHaveNoBytes() throws Exception {
+    assertFreesBeforeItsUploadEnds(putOf(300, 0));
+  }
+
+  private void assertFreesBeforeItsUploadEnds(PutOp put) throws Exception {
+    assertThatThrownBy(() -> client.uploads().putInSteps(BUCKET, put.ifExists()))
         .isInstanceOf(QuarryException.class);
 
     assertThat(uploads()).isEmpty();
@@ -140,6 +153,10 @@ class LargePutTest {
   }
 
   private static PutOp putOf(int parts) {
+    return putOf(parts, 1);
+  }
+
+  private static PutOp putOf(int parts, long bytesEach) {
     ObjectRecord.Builder record =
         ObjectRecord.newBuilder().setKey(ByteString.copyFromUtf8("talk")).setEtag("e");
     IntStream.rangeClosed(1, parts)
@@ -148,8 +165,8 @@ class LargePutTest {
                 record
                     .addPartListBuilder()
                     .setNumber(number)
-                    .setSize(1)
+                    .setSize(bytesEach)
                     .setLocation(ByteString.copyFromUtf8("%0800d".formatted(number))));
-    return PutOp.of(record.setSize(parts).build());
+    return PutOp.of(record.setSize(parts * bytesEach).build());
   }
 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.Archive;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
@@ -407,6 +408,42 @@ class ObjectModelCopiesTest {
           cli.ok("import", file);
           keepsAway.on(client, cli);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/undone-delete-guesses-moves.md",
+      withExceptions = AssertionError.class)
+  void aMoveIntoAPartThatWasThenReplacedIsNoticed() throws Exception {
+    assertThat(exportAfterAMoveIntoAPart(1)).doesNotContain("\"key\":\"old\"");
+  }
+
+  @Test
+  void aMoveIntoAPartOfAnOpenUploadIsNoticed() throws Exception {
+    assertThat(exportAfterAMoveIntoAPart(2)).contains("has the same location");
+  }
+
+  private String exportAfterAMoveIntoAPart(int numberOfNextPart) throws Exception {
+    Path archive = dir.resolve("archive");
+    Part part = PARTS.getFirst();
+    run(
+        "source",
+        (client, _) -> {
+          Stream.of("plain", "uploads").forEach(client::createBucket);
+          client.put("plain", withBlob("old", "blob"));
+          whileArchiving(
+              archive,
+              client,
+              () -> {
+                Upload upload = client.uploads().begin("uploads", PutOp.of("new", 0, ""));
+                client.uploads().putPart(upload, part.toBuilder().setLocation(BLOB).build());
+                client.delete("plain", "old");
+                client
+                    .uploads()
+                    .putPart(upload, part.toBuilder().setNumber(numberOfNextPart).build());
+              });
+        });
+    return exportDeleted(archive, "plain");
   }
 
   private static PutOp withBlob(String key, String location) {

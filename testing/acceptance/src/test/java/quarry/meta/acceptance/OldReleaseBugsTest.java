@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
+import quarry.meta.client.CopyOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -223,6 +224,50 @@ class OldReleaseBugsTest {
             .flatMap(Change::getFreesList)
             .isEmpty();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/removed-bucket-loses-its-mark.md",
+      withExceptions = AssertionError.class)
+  void aBucketThatAnOldLeaderRemovedKeepsItsMarkWhenItIsMadeAgain() throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, Build.FOURTH, 1, 0);
+        QuarryClient client = connect(cluster)) {
+      client.createBucket(BUCKET);
+      client.createBucket("copies");
+      client.put(BUCKET, PutOp.of("a", 1, "e").location(ByteString.copyFromUtf8("blob")));
+      client.copy("copies", CopyOp.of("a", "b").from(BUCKET));
+      client.delete(BUCKET, "a");
+      client.deleteBucket(BUCKET);
+      upgrade(cluster, VOTER);
+
+      client.createBucket(BUCKET);
+
+      assertThat(client.describeBucket(BUCKET).value().usesObjectModel()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-knows-buckets-by-name.md",
+      withExceptions = AssertionError.class)
+  void anEmptyBucketThatAnOldLeaderRemovedIsNotImportedAgain() throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, Build.FOURTH, 1, 0);
+        QuarryClient client = connect(cluster)) {
+      client.createBucket(BUCKET, BucketUpdate.of().owner("acme"));
+      client.deleteBucket(BUCKET);
+      upgrade(cluster, VOTER);
+      Path file =
+          Files.writeString(
+              dir.resolve("all.jsonl"),
+              "{\"bucket\":\"logs\",\"createdMs\":1000,\"owner\":\"acme\"}\n");
+
+      Cli.Run run =
+          Cli.PLAIN.run(
+              "import", file, "--seeds", cluster.seeds(), "--state-dir", dir, "--timeout=120");
+
+      assertThat(client.listBuckets("")).as("%s", run).isEmpty();
     }
   }
 

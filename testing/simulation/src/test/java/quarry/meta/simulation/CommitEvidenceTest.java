@@ -154,24 +154,34 @@ class CommitEvidenceTest {
 
   @Test
   void aProofThatWasDiscardedStopsNoLaterRollCall() {
-    Story story = new Story(1, 3, 1);
+    Story story = discardAListenersProof();
     List<Machine> voters = story.cluster.voters();
-    Machine listener = story.cluster.machine("l1");
-    listener.kill();
-    listener.disk().restore(listenerOfALostBranch(true));
-    voters.forEach(Machine::cutPower);
-    listener.start();
-    voters.forEach(Machine::start);
-    assertRefused(story, "Listener l1");
-    // So it never meets the new leader, and cannot know that it was left behind.
-    listener.kill();
-    restartDiscarding(voters, namesToDiscard(voters.getFirst()));
-    story.write();
-    story.world.runFor(SECONDS);
 
     voters.forEach(Machine::cutPower);
     voters.forEach(voter -> voter.discardWrites(Set.of()));
-    listener.start();
+    story.cluster.machine("l1").start();
+
+    assertThat(cutPowerAndWrite(story)).isLessThan(7 * SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/discarded-proof-stops-a-later-roll-call.md",
+      withExceptions = AssertionError.class)
+  void norDoesItOnceTheVotersDisksHaveBeenReplaced() {
+    Story story = discardAListenersProof();
+    for (Machine voter : story.cluster.voters()) {
+      voter.kill();
+      voter.discardWrites(Set.of());
+      voter.disk().wipe();
+      voter.start();
+      story.await(() -> Story.node(voter).isVerified());
+      story.write();
+      story.world.runFor(SECONDS);
+    }
+
+    story.cluster.voters().forEach(Machine::cutPower);
+    story.cluster.machine("l1").start();
 
     assertThat(cutPowerAndWrite(story)).isLessThan(7 * SECONDS);
   }
@@ -313,6 +323,24 @@ class CommitEvidenceTest {
     imaged.disk().restore(image);
     imaged.disk().loseWatermarkFile();
     return List.of(imaged, voters.get(3), voters.get(4));
+  }
+
+  private static Story discardAListenersProof() {
+    Story story = new Story(1, 3, 1);
+    List<Machine> voters = story.cluster.voters();
+    Machine listener = story.cluster.machine("l1");
+    listener.kill();
+    listener.disk().restore(listenerOfALostBranch(true));
+    voters.forEach(Machine::cutPower);
+    listener.start();
+    voters.forEach(Machine::start);
+    assertRefused(story, "Listener l1");
+    // So it never meets the new leader, and cannot know that it was left behind.
+    listener.kill();
+    restartDiscarding(voters, namesToDiscard(voters.getFirst()));
+    story.write();
+    story.world.runFor(SECONDS);
+    return story;
   }
 
   private static DiskImage listenerOfALostBranch(boolean inALaterTerm) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Replies;
@@ -78,6 +79,20 @@ class FailedNodesTest {
     for (Request read : List.of(SUMMARY, STAT, SUMMARY, STAT)) {
       assertThat(cluster.call(read).from).isIn("v2", "v3");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/client-stays-with-a-failed-listener.md",
+      withExceptions = AssertionError.class)
+  void theyAnswerABusyClientToo() {
+    ScriptedCluster cluster = new ScriptedCluster(2, DEFAULTS);
+    cluster.stream(STAT, 100, 1);
+    List.of("l1", "l2").forEach(name -> cluster.node(name).script = request -> null);
+    cluster.offer(STAT, 20_000, 1);
+
+    assertThat(cluster.stream(STAT, 1000, 1).stream().filter(result -> result.code() != OK).count())
+        .isZero();
   }
 
   @Test
