@@ -127,6 +127,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [billing-periods](billing-periods.md) | Where the running sums live, how periods close, and what gaps, resets and restores do to them | Yes |
 | [bills-by-owner](bills-by-owner.md) | A second set of accounts splits a bucket among its owners, who are found again after a gap | Yes |
 | [uploads-in-the-tools](uploads-in-the-tools.md) | Scans show open uploads beside their keys, and an export lists the parts of each object | Yes |
+| [copies-at-a-handover-to-0.4.0](copies-at-a-handover-to-0.4.0.md) | An S3 copy that is in doubt when a voter of 0.4.0 takes the lead gets 504 | Yes |
 | [copies-in-the-tools](copies-in-the-tools.md) | Imports and loads count blobs before they store a record, and CopyObject copies the version that it judged | Yes |
 | [clock-steps](clock-steps.md) | The leader's monotonic clock tells a step of the clocks from an outage | Yes |
 | [ledgerview-guards](ledgerview-guards.md) | Totals carry a checksum, and who may redefine a view | Yes |

@@ -17,7 +17,7 @@ Nothing tied the seeds to an endpoint. The connector only compared the endpoint 
 
 The invariant: the connector answers only for an endpoint that `fs.s3a.quarry.endpoint` names, or at which a node of the same cluster has answered.
 
-Without that setting, a file system's first call sends an unsigned HEAD with `x-quarry-which-cluster` to the job's endpoint. The proxy gives it to a listener, whose refusal has the cluster's id.
+Without that setting, a file system's first call [sends a HEAD](connector-cannot-ask-its-endpoint.md) with `x-quarry-which-cluster` to the job's endpoint. The proxy gives it to a listener, whose refusal has the cluster's id.
 Any other answer leaves the bucket to S3A, and the connector asks again with each check of the mark. If the endpoint cannot say and the cluster is down, the call fails as in any outage.
 A job with no endpoint uses plain S3A.
 

@@ -18,7 +18,7 @@ A 500, 502 or 504 counted as another store's answer at once.
 ## Fix
 
 Only an answer decides. A failed connection, or a status that means "try later", is retried for `fs.s3a.quarry.retry.time`. The call then fails, and names the setting.
-S3A still answers at once for a bucket that the cluster refuses. The question follows `fs.s3a.proxy.host` and `fs.s3a.proxy.port`, since a job that needs them could otherwise never start.
+S3A still answers at once for a bucket that the cluster refuses. The question [goes through the client of S3A](connector-cannot-ask-its-endpoint.md), since a job that needs an HTTP proxy could otherwise never start.
 
 ## Cost
 
