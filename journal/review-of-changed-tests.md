@@ -53,6 +53,7 @@ The hunks of `testing/cases/adapted.patch` were judged by reading, and one origi
 | `usage-shows-totals-beyond-the-log` | Looser. The voter is created again, so the history differs too, and any failure passes. It has been replaced by one that only deletes the watermark too, which shows at 0.2.0 and holds now |
 | `writes/rig.py` | Narrower by default: the voter runs 0.2.0, and only `one-batch-blocks-json-changes-for-good` upgrades it. The other four need a second run with `WRITER=new` |
 | `large-entry-never-crosses-slow-link` | Half the entry on half the link, with the same 5 s and the same ratio of bytes. As strict for the listener |
-| `bare-index-goes-on-in-restored-log` | Judged only by its author. A sole voter now saves its watermark before it acknowledges, and refused the old copy. Deleting the watermark lets it go back, as it did |
-| `proxy-listing-skips-keys-when-listeners-go-unready` | Judged only by its author. HeadBucket now always goes to Quarry, so a listing's first page shows which side answers. The fault, the waits and the check are the same |
+| `bare-index-goes-on-in-restored-log` | As strict: it shows at 0.2.0, and holds now. A sole voter now saves its watermark before it acknowledges, and refused the old copy. Deleting the watermark lets it go back, as it did |
+| `proxy-listing-skips-keys-when-listeners-go-unready` | As strict: it shows at 0.2.0 without the step `update-bucket`, which that lacks, and holds now. HeadBucket now always goes to Quarry, so a listing's first page shows which side answers. The fault, the waits and the check are the same |
+| `one-tenant-stalls-the-proxys-shared-connections` | As strict: it shows at 0.4.0, and holds now. Only the request that opens each connection differs |
 | `one-batch-kills-small-listeners` | As strict. It gains options that are off by default |

@@ -36,8 +36,7 @@ The case was wrong to allow no gap at all, and its control failed too: the voter
 
 ## Cost
 
-The node relies on every fork having such a restart. By reading, one can lack it if `--trust-disk` on an old copy elects a voter that was cut off and never rebooted, and that voter logs a write first.
-A reader that is already within that lost branch can then [get the rest of it](one-cursor-unlocks-a-lost-branch.md#what-remains), as under 0.4.0, if the kept files begin after the fork.
+The node relies on every fork having such a restart at once. That is [untrue if an old disk has uncommitted writes](archiver-goes-on-in-a-lost-branch.md).
 
 ## What remains
 

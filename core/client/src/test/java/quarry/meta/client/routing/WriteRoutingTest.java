@@ -9,12 +9,14 @@ import static quarry.meta.protocol.wire.ErrorCode.SESSION_EXPIRED;
 import static quarry.meta.protocol.wire.ErrorCode.UNAVAILABLE;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Limits;
@@ -378,6 +380,25 @@ class WriteRoutingTest {
 
     assertThat(first.writes).hasSizeBetween(10, 25);
     assertThat(cluster.finish(change).code()).isEqualTo(UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/timeout-hides-the-leaders-reason.md",
+      withExceptions = AssertionError.class)
+  void anAdminChangeThatRunsOutOfTimeAfterANewPassStillGivesTheLeadersReason() {
+    first.writes.clear();
+    first.script =
+        request ->
+            first.writes.size() == 2
+                ? Replies.unavailable("upgrade these nodes first")
+                : tooLate(LeaderTime.newBuilder().setClock(7).build());
+
+    Result change =
+        cluster.call(Request.newBuilder().setAdmin(Admin.newBuilder().setUpgrade(3)).build());
+
+    assertThat(Objects.requireNonNull(change.reply).getMessage())
+        .contains("upgrade these nodes first");
   }
 
   @Test

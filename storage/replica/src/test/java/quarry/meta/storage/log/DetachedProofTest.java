@@ -267,6 +267,21 @@ class DetachedProofTest {
 
   @Test
   @ExpectedToFail(
+      value = "journal/bugs/archiver-goes-on-in-a-lost-branch.md",
+      withExceptions = AssertionError.class)
+  void notEvenIfAnOldDiskBroughtBackWritesThatHadNotCommitted() {
+    Branch deposed = cluster.write(3).forkAfter(5).write(30);
+    cluster.elect();
+    startNameless();
+    Position lost = cluster.at(20);
+    cluster = deposed.elect().nameAStart().write(200);
+    copyACheckpoint();
+
+    assertThat(afterStored(lost)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "journal/bugs/upgrade-hides-a-kept-log.md",
       withExceptions = AssertionError.class)
   void anArchivesPositionProvesThemAfterAnEarlierPowerCut() {
