@@ -24,7 +24,7 @@ A client [keeps that refusal for good](refused-client-writes-to-the-old-history.
 
 The refusal has the cause `CONFLICTING_SEEDS`, which `QuarryException.hasConflictingSeeds` tells.
 
-- A mirror or archiver that has no history yet exits with 9, and the systemd units do not restart it. Only an operator knows which history is meant.
+- A mirror or archiver that has no history yet stops trying, and logs that it needs a restart. Only an operator knows which history is meant.
 - An archiver names its archive's history in every call. A mirror's views did so already, and after a refusal its other reads do too.
 - The Hadoop connector is unchanged. By reading, each call fails at once with the refusal, so nothing waits.
 
@@ -32,17 +32,17 @@ The refusal has the cause `CONFLICTING_SEEDS`, which `QuarryException.hasConflic
 |---|---|
 | Make a new client, in the mirror or for a new Hadoop file system | Rejected on paper. It would take the old history while the new leader restarts |
 | Exit like any other failure | Rejected on paper. The unit would make such a client every 5 s, as the archiver's did |
+| Exit with 9, which the systemd units do not restart | Built and undone. [Other supervisors restarted it into the old history](supervised-mirror-bills-the-old-history.md) |
 | Exit with 9 whatever is stored | Rejected on paper. An archiver that stays down gets a gap, and a restart cannot mislead one that has a history |
 
 **A wrong guess.** A reply to a call that names its history seemed to end the refusals. A node tells its history only to a call that names none, as a restarted archiver's log showed.
 
 ## Tests
 
-`ConflictingSeedsTest`, `SeedConflictWatchTest`, `RestartedArchiverTest`, `UnknownHistoryTest` and `SeedComparisonTest.aProgramCanTellEitherRefusalFromOthers`. The cases check the commands' exit codes. The units were not run under systemd.
+`ConflictingSeedsTest`, `SeedConflictWatchTest`, `RestartedArchiverTest`, `TwoHistoriesAmongSeedsTest` and `SeedComparisonTest.aProgramCanTellEitherRefusalFromOthers`.
 
 ## Cost
 
-An operator must start a new mirror or archiver again, and a Hadoop job too. A supervisor that restarts after every exit, as Kubernetes does, can start it while one leader is down.
-[Like any new client](old-cluster-among-the-seeds.md#what-remains), it then sees only the other.
+An operator must start a new mirror or archiver again, and a Hadoop job too.
 
-A mirror or archiver that has a history still exits with 1 if its reads reach the other one.
+A mirror or archiver that has a history still [exits if its first reads reach the other one](resumed-reader-is-sent-to-another-history.md#what-remains).

@@ -90,9 +90,10 @@ final class ArchiveCommand implements Callable<Integer> {
       try {
         archiver.run(stop::isReceived);
       } catch (QuarryException e) {
-        throw e.hasConflictingSeeds() && archiver.archive().isEmpty()
-            ? new UnknownHistoryException(e)
-            : e;
+        if (!e.hasConflictingSeeds() || archiver.archive().isPresent()) {
+          throw e;
+        }
+        SeedConflict.holdUntil(stop::isReceived, e);
       }
     }
   }

@@ -21,9 +21,6 @@ final class ExitCode {
   /** It failed, for whatever cause, after it had changed something. */
   static final int PARTLY_DONE = 8;
 
-  /** See {@link UnknownHistoryException}. The systemd units do not restart after it. */
-  static final int UNKNOWN_HISTORY = 9;
-
   private ExitCode() {}
 
   static int of(ErrorCode code) {

@@ -52,10 +52,6 @@ final class Failures {
         name = nameOf(refused.code());
         code = ExitCode.of(refused.code());
       }
-      case UnknownHistoryException _ -> {
-        name = "InvalidArgument";
-        code = ExitCode.UNKNOWN_HISTORY;
-      }
       case IllegalArgumentException _ -> {
         name = "InvalidArgument";
         code = ExitCode.BAD_INPUT;

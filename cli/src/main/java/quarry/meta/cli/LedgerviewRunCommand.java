@@ -96,12 +96,23 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
         database.takeUpLogs();
         LOG.info("Stopped");
       } catch (QuarryException e) {
-        throw e.hasConflictingSeeds() && database.historyId() == 0
-            ? new UnknownHistoryException(e)
-            : e;
+        if (!e.hasConflictingSeeds() || awaitHistory(database, e)) {
+          throw e;
+        }
       }
     }
     return ExitCode.OK;
+  }
+
+  /** A restart cannot mislead a mirror whose database has a history. False if it was stopped. */
+  private static boolean awaitHistory(Database database, QuarryException refusal) {
+    try {
+      SeedConflict.holdUntil(() -> database.historyId() != 0, refusal);
+      return true;
+    } catch (InterruptedException e) {
+      LOG.info("Stopped");
+      return false;
+    }
   }
 
   private ClientSource awaitCluster() throws IOException, InterruptedException {

@@ -250,6 +250,7 @@ public final class Dispatcher {
     switch (verdict) {
       case ANSWER -> {
         isNew = isNew && call.request.hasDiscover();
+        router.onAnswered(call, reply);
         if (call.isPrompt()) {
           remote.onServed(attempt, now);
         } else if (call.isRead() && call.node == null) {

@@ -8,6 +8,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
 /** Sends each call to the right node, and holds it while there is none. */
@@ -49,6 +50,9 @@ final class Router {
   /** The time of the input being handled. */
   private long now;
 
+  /** The history that the last read to be served had named, or 0. */
+  private long readHistory;
+
   Router(
       RoutingOptions options,
       ClusterIdentity identity,
@@ -66,13 +70,24 @@ final class Router {
     this.deadlines = new Deadlines(now);
     this.session = new WriteSession(this::start, this::failWaitingWrites);
     LongSupplier boundHistory =
-        () -> identity.historyId() != 0 ? identity.historyId() : session.historyId();
+        () -> identity.historyId() != 0 ? identity.historyId() : usedHistory();
     this.discovery = new Discovery(options.seeds(), boundHistory, random, this::start, remotes);
     this.seeds = new SeedComparison(options.seeds(), identity, remotes, discovery);
     this.balancer = new Balancer(options, remotes, discovery, hedging, random, now);
     OwnerLinks owners = new OwnerLinks(options.connectionsPerNode(), remotes, hedging, random);
     this.ranges = new RangeRouter(options, discovery, owners, random, this::start, now);
     this.searches = new LogSearches(options.readNodes(), remotes, discovery, random);
+  }
+
+  private long usedHistory() {
+    return session.historyId() != 0 ? session.historyId() : readHistory;
+  }
+
+  /** A client whose calls all name their history learns none, but must stay in that one too. */
+  void onAnswered(Call call, Reply reply) {
+    if (call.isRead() && call.node == null && reply.getError() == ErrorCode.OK) {
+      readHistory = call.request.getHistoryId();
+    }
   }
 
   void setTime(long now) {

@@ -115,6 +115,37 @@ class SeedComparisonTest {
     }
   }
 
+  @Test
+  void aReaderThatResumesKeepsToItsHistoryWhileItsVotersRestart() {
+    Request resumed = READ.toBuilder().setHistoryId(1).build();
+    ScriptedCluster restored = besideOldCluster(true, "old", "v1");
+    List<String> voters = List.of("v1", "v2", "v3");
+    restored.node("old").dead = true;
+    assertThat(restored.call(resumed).code()).isEqualTo(OK);
+    restored.node("old").dead = false;
+
+    voters.forEach(voter -> restored.node(voter).kill());
+    restored.stream(resumed, 5000, 1);
+    voters.forEach(voter -> restored.node(voter).dead = false);
+    restored.run(5000);
+
+    assertThat(restored.node("old").reads).isEmpty();
+    assertThat(restored.call(resumed).from).isIn(voters);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/resumed-reader-is-sent-to-another-history.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseOwnSeedGreetsLast() {
+    ScriptedCluster restored = besideOldCluster(true, "old", "v1");
+    restored.node("v1").greetsAfterMs = 20;
+
+    restored.call(READ.toBuilder().setHistoryId(1).build());
+
+    assertThat(restored.node("old").reads).isEmpty();
+  }
+
   private static ScriptedCluster besideOldCluster(boolean tls, String... seeds) {
     var restored =
         new ScriptedCluster(0, RoutingOptions.of(List.of(seeds)), new ClusterIdentity("", tls));

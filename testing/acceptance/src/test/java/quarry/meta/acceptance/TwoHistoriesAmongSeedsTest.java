@@ -1,0 +1,90 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.Commands;
+import quarry.meta.launcher.LoopbackPorts;
+
+/** A cluster is created again under its id, and the old voter runs on. */
+@Tag("slow")
+class TwoHistoriesAmongSeedsTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final String WAITING = "until you restart it";
+
+  private final List<Process> processes = new ArrayList<>();
+  private final String clusterId = UUID.randomUUID().toString();
+
+  @AfterEach
+  void stop() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  /** If it exited, a supervisor would restart it until one side was down. */
+  @ParameterizedTest
+  @CsvSource({
+    "ledgerview run --database, is built",
+    "archive, Archiving cluster",
+  })
+  void aNewFollowerWaitsForItsOperator(String command, String following, @TempDir Path dir)
+      throws IOException {
+    int port = LoopbackPorts.findFree(6);
+    String seeds = startVoter(dir, "old", port) + "," + startVoter(dir, "new", port + 3);
+    List<String> words = new ArrayList<>(List.of(command.split(" ")));
+    words.addAll(List.of(dir.resolve("copy").toString(), "--seeds", seeds));
+    Path log = dir.resolve("follower.log");
+
+    Process follower = start(log, words.toArray(String[]::new));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !follower.isAlive() || says(log, WAITING) || says(log, following));
+
+    assumeFalse(says(log, following), "One seed answered too late to be compared");
+    assertThat(log).content().contains("two histories", WAITING);
+    assertThat(follower.isAlive()).isTrue();
+  }
+
+  private static boolean says(Path log, String text) throws IOException {
+    return Files.readString(log).contains(text);
+  }
+
+  private String startVoter(Path dir, String id, int port) throws IOException {
+    String address = "127.0.0.1:" + port;
+    Path config = Files.createDirectory(dir.resolve(id)).resolve("node.json");
+    Files.writeString(
+        config,
+        """
+        {"version": 1, "id": "%1$s", "role": "VOTER", "clusterId": "%3$s", "dataDir": "data",
+         "listen": "%2$s", "advertise": "%2$s", "voters": [{"id": "%1$s", "address": "%2$s"}]}
+        """
+            .formatted(id, address, clusterId));
+    start(dir.resolve(id + ".log"), "node", "--config", config.toString(), "--create");
+    try (QuarryClient client = QuarryClient.connect(address)) {
+      await().atMost(PATIENCE).ignoreExceptions().until(() -> client.historyId() != 0);
+    }
+    return address;
+  }
+
+  private Process start(Path log, String... words) throws IOException {
+    processes.add(
+        Commands.process(Commands.small(words))
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start());
+    return processes.getLast();
+  }
+}
