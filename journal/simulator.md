@@ -181,3 +181,5 @@ At `10d20713`, seeds 7,000,000 to 7,079,999 ran, every second block of 2,000 wit
 | 7007926 | A new bug: [a store with only the first entry passes for a backup](bugs/first-entry-passes-for-a-backup.md) | The voter's origin changes to index 1 after its log is damaged |
 
 None comes from the change to handovers in `5c6ded17`. With that change undone, each has the same trace.
+
+Seeds 7,080,000 to 7,099,999, the rest of the sweep from 7,000,000, all passed.

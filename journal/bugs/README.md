@@ -7,6 +7,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| narrowed | [A resumed import writes held-back rows a second time](resumed-import-repeats-held-back-rows.md) |
 | fixed | [A resumed import undoes what clients changed between its runs](resumed-import-undoes-later-changes.md) |
 | fixed | [`import` replaced an object that a rename brought with an older time](import-replaces-a-renamed-object.md) |
 | fixed | [A listener that replaces a damaged store deletes its sound log](listener-drops-its-log-with-its-store.md) |
@@ -37,7 +38,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [An export of a lost branch is trusted where no log can check it](unchecked-export-of-a-lost-branch.md) |
 | fixed | [Undoing a mass delete beside a node of 0.4.0 brings back deleted keys](undo-beside-an-old-node-revives-keys.md) |
 | fixed | [An early `--as-of` hides a manifest's renames and undeletes](earlier-as-of-hides-a-manifests-undelete.md) |
-| fixed | [`import` left the upload of a very large row behind](import-leaves-its-upload-behind.md) |
+| narrowed | [`import` left the upload of a very large row behind](import-leaves-its-upload-behind.md) |
 | fixed | [Old images ignore a running voter that was added since](old-images-ignore-a-voter-added-since.md) |
 | fixed | [A listing without times loses to a delete from while it ran](undated-row-loses-to-an-earlier-delete.md) |
 | fixed | [An ended command's put overwrote a later write](abandoned-native-write-overwrites-a-later-one.md) |
@@ -52,7 +53,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An `Idempotency-Key` was ignored below format level 3](idempotency-key-is-ignored-before-the-upgrade.md) |
 | narrowed | [`import` frees the blob of a renamed object](import-frees-a-renamed-objects-blob.md) |
 | narrowed | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
-| fixed | [`import` confuses two lives of a bucket](import-knows-buckets-by-name.md) |
+| narrowed | [`import` confuses two lives of a bucket](import-knows-buckets-by-name.md) |
 | narrowed | [`import` misorders rows and files that have no times](import-misorders-files-without-times.md) |
 | fixed | [`import` takes an object's time for the order of writes](import-takes-times-for-order.md) |
 | fixed | [A killed `rm -r` went on deleting](killed-command-goes-on.md) |
@@ -62,7 +63,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The S3 port judged copies and lists of etags by a stat](s3-port-judges-writes-by-a-stat.md) |
 | narrowed | [Some S3 retries are made twice, or never settled](s3-retry-is-made-twice.md) |
 | narrowed | [A power cut or one failed sync destroys a voter's store](torn-manifest-destroys-a-store.md) |
-| fixed | [Undoing a mass delete forgets buckets' properties, later deletes and other holders](undo-forgets-buckets-and-later-deletes.md) |
+| narrowed | [Undoing a mass delete forgets buckets' properties, later deletes and other holders](undo-forgets-buckets-and-later-deletes.md) |
 | fixed | [An unfinished upload to S3 passes for a backup](unfinished-s3-upload-passes-for-a-backup.md) |
 | fixed | [Delta's `VACUUM` deletes the log of a table at a bucket's root](vacuum-at-a-buckets-root-deletes-the-log.md) |
 | narrowed | [Voters serve an old log despite evidence of later writes](voters-ignore-evidence-of-later-writes.md) |
@@ -70,14 +71,14 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Undoing a mass delete lost parts and the bucket's properties](undone-delete-loses-blobs.md) |
 | fixed | [Undoing a mass delete took a later bucket's rules for blobs](undone-delete-takes-later-blob-rules.md) |
 | fixed | [Undoing a mass delete brought back a key that a batch had moved](undone-delete-shares-a-moved-blob.md) |
-| fixed | [Undoing a mass delete guessed which deletes were moves](undone-delete-guesses-moves.md) |
+| narrowed | [Undoing a mass delete guessed which deletes were moves](undone-delete-guesses-moves.md) |
 | fixed | [`import` dropped parts that had no count](import-drops-uncounted-parts.md) |
 | fixed | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
 | fixed | [A backup finished a half-written backup of any age](resumed-backup-has-any-age.md) |
 | assumed | [A sole voter and a copy of its folder both served](copied-voter-runs-beside-original.md) |
 | assumed | [An abandoned HTTP put overwrites a later write](abandoned-put-overwrites-later-write.md) |
 | assumed | [An image of a sole voter served beside the cluster that grew from it](founders-image-serves-a-second-cluster.md) |
-| fixed | [A node takes a folder that it cannot see for missing, and writes into one that it never opened](could-not-tell-taken-for-absent.md) |
+| narrowed | [A node takes a folder that it cannot see for missing, and writes into one that it never opened](could-not-tell-taken-for-absent.md) |
 | fixed | [At format level 1, a removed voter and an emptied one served an old log](removed-voter-revives-old-log-at-level-1.md) |
 | assumed | [Clients took a revoked voter for the leader](clients-believe-revoked-node.md) |
 | assumed | [Damage at a log's end passed for a torn write](damaged-log-end-passes-for-a-tear.md) |
@@ -113,7 +114,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An old log with higher file numbers passed for current](old-log-passes-for-current.md) |
 | fixed | [Copies from before the first election passed a roll call](early-images-pass-a-roll-call.md) |
 | fixed | [Copies from the first moments of a restore lost every later write](early-images-of-a-restore.md) |
-| fixed | [Folders that voters had left, or that were refused once, passed a roll call](former-folders-pass-a-roll-call.md) |
+| narrowed | [Folders that voters had left, or that were refused once, passed a roll call](former-folders-pass-a-roll-call.md) |
 | fixed | [Of two rows of one object, `import` stores the older location](older-location-takes-free-key.md) |
 | fixed | [One `voter add` takes effect twice](voter-add-takes-effect-twice.md) |
 | narrowed | [Readers gave up history that a node still had](history-given-up-before-every-node-is-asked.md) |
@@ -132,13 +133,17 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [Versions repeat after all voters went back to old disks](versions-repeat-after-old-disks.md) |
 | fixed | [A copy takes the wrong source for a key with a space](copy-source-reads-a-plus-as-a-plus.md) |
 | fixed | [An S3 put that was refused takes effect during an upgrade](refused-put-takes-effect-in-an-upgrade.md) |
-| fixed | [A bucket that is made again loses its mark of shared blobs](removed-bucket-loses-its-mark.md) |
+| narrowed | [A bucket that is made again loses its mark of shared blobs](removed-bucket-loses-its-mark.md) |
 | narrowed | [A tenant can have another tenant's live location announced as free](tenant-announces-a-foreign-location.md) |
 
 ## Wrong answer
 
 | State | Bug |
 |---|---|
+| fixed | [A supervisor restarted a refused mirror until it billed the old history](supervised-mirror-bills-the-old-history.md) |
+| fixed | [A slow database clock backdates an adoption](slow-database-clock-backdates-adopt.md) |
+| open | [An archiver goes on in a lost branch](archiver-goes-on-in-a-lost-branch.md) |
+| fixed | [`compare` excuses earlier writes if a doubt ends while it runs](doubt-ends-during-a-compare.md) |
 | fixed | [A job that starts during an outage lists with S3A](outage-switches-a-new-job-to-s3a.md) |
 | fixed | [A mirror's check of the clocks makes an earlier wrong month exact](clock-check-lifts-an-earlier-error.md) |
 | fixed | [A tenant's `compare` takes a long enough log for too short](tenants-compare-takes-the-log-for-short.md) |
@@ -146,7 +151,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [A kept log streams a lost branch as the cluster's changes](kept-log-gives-a-lost-branch.md) |
 | narrowed | [A second restore lets the old archive complete the first one's periods](second-restore-hides-the-first.md) |
 | narrowed | [One reader's cursor made a node stream a lost branch to all](one-cursor-unlocks-a-lost-branch.md) |
-| narrowed | [`compare` takes the writes of a wrong clock for later ones](compare-excuses-writes-of-a-wrong-clock.md) |
+| fixed | [`compare` takes the writes of a wrong clock for later ones](compare-excuses-writes-of-a-wrong-clock.md) |
 | fixed | [A restart of months ago hides a drift, and a wrong bill stays exact](old-restart-hides-a-drift.md) |
 | narrowed | [Small steps and drift of most clocks leave wrong bills exact](small-steps-and-drift-leave-bills-exact.md) |
 | fixed | [A repeated S3 put named a later log index](s3-retry-names-a-later-index.md) |
@@ -242,7 +247,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [`verify --archive --month` passed a month whose periods had been deleted](verify-misses-deleted-periods.md) |
 | fixed | [`verify --archive` gave wrong true sums for the period of a reset](verify-sums-after-reset.md) |
 | fixed | [`voter lead` reported a handover that had failed](failed-handover-reported-as-done.md) |
-| fixed | [A standby mirror moved on rows that a restore had replaced](standby-misses-a-restore.md) |
+| narrowed | [A standby mirror moved on rows that a restore had replaced](standby-misses-a-restore.md) |
 | fixed | [Repair billed an old cluster's last periods as zero](repair-bills-the-old-clusters-time-as-zero.md) |
 | fixed | [The connector misses a path that turns into a directory](connector-misses-a-changing-path.md) |
 | fixed | [A displaced record without its body passes for whole](displaced-record-passes-for-whole.md) |
@@ -267,7 +272,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A node keeps the field names of refused JSON requests](json-names-outlive-their-requests.md) |
 | fixed | [One token takes every connection, and keeps them when it is revoked](one-token-takes-every-connection.md) |
 | fixed | [One unsigned S3 request crashes a node](repeated-signed-header-crashes-a-node.md) |
-| fixed | [Revocations are learnt only once, or too late](revocations-are-learnt-once.md) |
+| narrowed | [Revocations are learnt only once, or too late](revocations-are-learnt-once.md) |
 | fixed | [One tenant stalls or breaks the proxy's shared connections](tenant-breaks-the-proxys-shared-connections.md) |
 | narrowed | [One tenant can fill pools and queues that all share](tenants-share-pools-and-queues.md) |
 | narrowed | [A node took another cluster's root secret](secret-names-no-cluster.md) |
@@ -283,7 +288,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Old keys wrote after `rotate` had returned](change-judged-on-applied-settings.md) |
 | fixed | [One credential took every connection, or every pin](one-credential-takes-every-place.md) |
 | fixed | [One wrong clock stretched or ended a rotation's overlap](overlap-by-one-clock.md) |
-| fixed | [Revoked nodes and admins were obeyed after a crash of every voter](revocation-forgotten-after-crash.md) |
+| narrowed | [Revoked nodes and admins were obeyed after a crash of every voter](revocation-forgotten-after-crash.md) |
 | fixed | [The proxy let a key list what Quarry's policy hides from it](proxy-bypasses-quarrys-policies.md) |
 | fixed | [A peer that keeps changing its id grows a node's heap](verdicts-on-peers-are-never-forgotten.md) |
 | narrowed | [Every voter's pod can read every voter's key](voters-pods-share-their-keys.md) |
@@ -292,8 +297,13 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A store with only the first entry passes for a restored backup](first-entry-passes-for-a-backup.md) |
+| open | [A leader whose links crawl is elected again, and stops writes for minutes](crawling-leader-is-elected-again.md) |
+| narrowed | [A reader that resumes is sent to another history among its seeds](resumed-reader-is-sent-to-another-history.md) |
+| open | [The connector cannot ask an endpoint that S3A reaches](connector-cannot-ask-its-endpoint.md) |
+| narrowed | [A voter's native memory crept to its limit](native-memory-creeps.md) |
 | open | [Wrong folders stop a new cluster before its first commit](wrong-folders-stop-a-new-cluster.md) |
-| open | [A mirror that was refused for two histories never recovers](refused-mirror-never-recovers.md) |
+| fixed | [A mirror that was refused for two histories never recovers](refused-mirror-never-recovers.md) |
 | open | [One slow disk keeps the cluster down long after a power cut](slow-disk-prolongs-a-roll-call.md) |
 | fixed | [The only possible leader keeps stepping down over slow links](only-possible-leader-keeps-stepping-down.md) |
 | fixed | [A burst of connections takes Quarry out of the proxy's service](proxy-marks-quarry-down-in-a-burst.md) |
@@ -312,13 +322,13 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A remembered 504 stalls the writes of a node of 0.4.0](remembered-504-stalls-an-old-node.md) |
 | fixed | [A corrupt page of the records of clocks stops billing](corrupt-page-of-clock-records-stops-billing.md) |
 | fixed | [`replace-authority` hands out a revocation that was never confirmed](unconfirmed-revocation-stops-the-cluster.md) |
-| fixed | [A discarded proof stops a later roll call](discarded-proof-stops-a-later-roll-call.md) |
+| narrowed | [A discarded proof stops a later roll call](discarded-proof-stops-a-later-roll-call.md) |
 | fixed | [An interrupted `credentials renew` is refused when repeated](interrupted-renewal-is-refused.md) |
 | fixed | [A host that is added later shuts HTTPS clients out of a node](later-host-breaks-name-constraints.md) |
 | fixed | [A slow configuration disk fails a sole voter's writes](slow-watermark-fails-a-sole-voters-writes.md) |
 | open | [Budgets of memory miss what requests and data grow into](budgets-miss-what-requests-become.md) |
 | fixed | [A client kept the term of a lost branch](client-keeps-a-term-of-a-lost-branch.md) |
-| fixed | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
+| narrowed | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
 | fixed | [The connector stalls jobs that S3A could serve](connector-stalls-jobs.md) |
 | fixed | [A failed reload breaks the proxy's reads](failed-reload-breaks-the-proxys-reads.md) |
 | fixed | [Filling a listener exhausted the voters' heaps](filling-a-listener-exhausts-voters.md) |
@@ -341,7 +351,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A client's queued reads shut out its writes](queued-reads-shut-out-writes.md) |
 | fixed | [A quiet listener leaves a read unanswered](disk-read-is-never-submitted.md) |
 | fixed | [The smallest listener ran out of heap](smallest-listener-runs-out-of-heap.md) |
-| fixed | [After many starts without a leader, `--trust-disk` has no effect](many-restarts-defeat-trust-disk.md) |
+| narrowed | [After many starts without a leader, `--trust-disk` has no effect](many-restarts-defeat-trust-disk.md) |
 | fixed | [A small listener runs out of heap while it converts a store of 0.3.0](old-run-exhausts-small-heap.md) |
 | fixed | [On a nearly full disk, the old store's merge stops a listener before it can drop that store](old-stores-merge-delays-its-drop.md) |
 | fixed | [A listener with no room for a second copy fills its disk and stays down](listener-without-room-for-a-copy.md) |
@@ -387,7 +397,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Another user's look at a stopped SQLite database locks the mirror out](reader-locks-the-mirror-out.md) |
 | fixed | [Deleting a full bucket exhausted the leader's heap](delete-bucket-exhausts-heap.md) |
 | fixed | [Deleting a large bucket that was just emptied unseated every leader](deleting-emptied-bucket-unseats-leaders.md) |
-| fixed | [Disk that was kept for others stopped a node, or new keys](disk-kept-for-others.md) |
+| narrowed | [Disk that was kept for others stopped a node, or new keys](disk-kept-for-others.md) |
 | fixed | [Later readers keep a corrupt view withdrawn](later-readers-keep-corrupt-view-withdrawn.md) |
 | fixed | [Lists whose callers had gone held up a voter's later lists](abandoned-lists.md) |
 | fixed | [Long folder names made the mirror run out of heap](long-prefixes-crash-the-mirror.md) |
@@ -426,18 +436,20 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [Two tests of old releases could fail by chance](two-tests-of-old-releases-could-fail-by-chance.md) |
+| open | [A timeout hides the leader's reason](timeout-hides-the-leaders-reason.md) |
 | fixed | [`upgrade` named only some of the old nodes](upgrade-names-only-some-old-nodes.md) |
-| open | [A tenant's export reads its parts again after each lost pin](tenants-export-starts-its-parts-again.md) |
-| open | [`compare` fails while a node has no room for a pin](compare-needs-room-for-a-pin.md) |
+| fixed | [A tenant's export reads its parts again after each lost pin](tenants-export-starts-its-parts-again.md) |
+| fixed | [`compare` fails while a node has no room for a pin](compare-needs-room-for-a-pin.md) |
 | fixed | [A second correction after a reboot voids the month that the first had spared](second-correction-voids-past-bills.md) |
 | fixed | [A standby mirror that ran through a reboot saves no bills](standby-mirror-saves-no-bills.md) |
 | fixed | [A tenant's export fails beside writes to multipart objects](tenants-export-fails-beside-writes.md) |
 | fixed | [An undo that passes a quota blames deletes](undo-blames-deletes-for-a-quota.md) |
 | fixed | [One failed finish leaves an import's other migrations open](one-failed-finish-leaves-other-migrations.md) |
-| fixed | [`upgrade` misses an old listener that is between parents](upgrade-misses-a-listener-between-parents.md) |
+| narrowed | [`upgrade` misses an old listener that is between parents](upgrade-misses-a-listener-between-parents.md) |
 | narrowed | [A jump of years fills the database, and its alert hides real gaps](jump-of-years-fills-the-database.md) |
 | narrowed | [A lost catalog changes the prefix depth](lost-catalog-changes-the-prefix-depth.md) |
-| fixed | [A small correction after a reboot voids a month of exact bills](correction-after-a-reboot-voids-past-bills.md) |
+| narrowed | [A small correction after a reboot voids a month of exact bills](correction-after-a-reboot-voids-past-bills.md) |
 | fixed | [A bad sector in a small file that it does not need stops a rescue](bad-sector-in-a-needless-file-stops-the-rescue.md) |
 | fixed | [After a stopped import, a bucket never frees a blob again](stopped-import-ends-all-frees.md) |
 | fixed | [Leaders that each lasted under 30 s never aged the remembered answers](short-leaders-never-age-answers.md) |
@@ -454,7 +466,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A collector that followed a prefix missed a tenant's withheld blobs](prefix-collector-misses-withheld-blobs.md) |
 | narrowed | [Three S3 requests get another status than the manual gives](s3-port-differs-from-its-manual.md) |
 | fixed | [Undoing deletes that 0.4.0 archived needs the cluster's log](undo-from-an-old-archive-needs-the-log.md) |
-| fixed | [A mirror of 0.4.0 spoiled a renewed checksum](old-mirror-spoils-a-renewed-checksum.md) |
+| narrowed | [A mirror of 0.4.0 spoiled a renewed checksum](old-mirror-spoils-a-renewed-checksum.md) |
 | fixed | [A bad sector in an old segment stops a rescue](bad-sector-in-an-unneeded-segment-stops-the-rescue.md) |
 | fixed | [The Java client ignores its zone, and takes a distant node for silent](client-misjudges-distance.md) |
 | fixed | [Commands that ask the leader gave up during an election](command-gives-up-in-an-election.md) |

@@ -1,9 +1,11 @@
 # The connector cannot ask an endpoint that S3A reaches
 
 - **Kind:** crash or hang
-- **State:** fixed, before any release had it
+- **State:** open
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/clients/connector-cannot-ask-an-endpoint-that-s3a-reaches
+
+The fix and tests below are in c0d49948, which was reverted. It changes how the gateway and the proxy treat a signed request, and had neither a full run of CI nor an independent tester. The bug has its case, but no test that is expected to fail.
 
 ## How it showed
 

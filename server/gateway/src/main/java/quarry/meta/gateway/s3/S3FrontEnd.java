@@ -60,10 +60,6 @@ public final class S3FrontEnd implements FrontEnd {
     SignatureChecker.Signer signer = checker.check(head, target, signature);
     exchange.grant(signer.rights());
     S3Request request = new S3Request(head, target);
-    if (request.operation() == Operation.HEAD_BUCKET && head.headers().contains(WHICH_CLUSTER)) {
-      // Version 1 of the AWS SDK shows its caller only a refusal's headers.
-      throw Refusal.accessDenied("this request only asks for the cluster's id");
-    }
     return new Admission(
         request.operation().maxSentBytes(),
         request.operation()::tooLarge,
