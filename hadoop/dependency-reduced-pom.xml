@@ -3,7 +3,7 @@
   <parent>
     <artifactId>quarry-meta</artifactId>
     <groupId>com.tessellate.quarry</groupId>
-    <version>0.5.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <modelVersion>4.0.0</modelVersion>
   <artifactId>quarry-meta-hadoop</artifactId>
@@ -44,7 +44,7 @@
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-client-core</artifactId>
-      <version>0.5.0-SNAPSHOT</version>
+      <version>0.6.0-SNAPSHOT</version>
       <scope>provided</scope>
     </dependency>
     <dependency>

@@ -7,7 +7,7 @@ package quarry.meta.protocol;
  *
  * <p>Ask with the applied level before logging an entry or changing replicated state. Ask with the
  * node's required level before writing a local file or sending a peer message. The fields of
- * requests need no line here: {@link NewFields} gates them.
+ * requests need no line here: {@link FourthLevelFields} gates them.
  */
 public enum Feature {
   /** Stores keep every era of the log, and the token of a cursor names its era. */

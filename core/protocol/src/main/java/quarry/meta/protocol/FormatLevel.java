@@ -17,11 +17,14 @@ public final class FormatLevel {
   /** What release 0.4.0 adds; see {@link Feature}. */
   public static final int THIRD = 3;
 
+  /** What release 0.6.0 adds; see {@link Feature} and {@link FourthLevelFields}. */
+  public static final int FOURTH = 4;
+
   /** No cluster serves below this. The first leader of an older one raises it this far. */
   public static final int OLDEST_SERVED = SECOND;
 
   /** Where a new cluster starts, and where {@code upgrade} takes an older one. */
-  public static final int NEWEST = THIRD;
+  public static final int NEWEST = FOURTH;
 
   private FormatLevel() {}
 

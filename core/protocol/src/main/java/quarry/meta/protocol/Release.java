@@ -4,7 +4,7 @@ import quarry.meta.protocol.wire.Welcome;
 
 /** The release of this program, which it names to each peer in its Hello or Welcome. */
 public final class Release {
-  public static final String CURRENT = "0.5.0";
+  public static final String CURRENT = "0.6.0";
 
   /** Why a node that fails {@link #isSupported} is refused. */
   public static final String TOO_OLD =

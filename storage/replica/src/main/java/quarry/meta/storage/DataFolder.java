@@ -200,10 +200,10 @@ final class DataFolder implements AutoCloseable {
 
   /**
    * The version that shuts out every release which would misread the folder. Files follow level 2
-   * from the start, and a listener's store follows this release at any level.
+   * from the start, and a listener's store follows level 3.
    */
   private int versionAt(int level) {
-    return identity.getVoter() ? Math.max(level, FormatLevel.OLDEST_SERVED) : FormatLevel.NEWEST;
+    return Math.max(level, identity.getVoter() ? FormatLevel.OLDEST_SERVED : FormatLevel.THIRD);
   }
 
   private static StoredFile<Identity> formatAt(int version) {

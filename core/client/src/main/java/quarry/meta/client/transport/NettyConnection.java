@@ -27,6 +27,7 @@ import quarry.meta.client.routing.Network;
 import quarry.meta.protocol.Dialing;
 import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.FourthLevelFields;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.NewFields;
@@ -252,7 +253,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     }
   }
 
-  private Request inNodesTerms(Request request) {
+  private Request inNodesTerms(Request current) {
+    if (nodesNewestLevel >= FormatLevel.FOURTH) {
+      return current;
+    }
+    Request request = FourthLevelFields.withoutOptional(current);
     if (!Feature.REMEMBERED_ANSWERS.isOnAt(nodesNewestLevel)) {
       return NewFields.forOldNode(request);
     }
@@ -265,8 +270,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     } else if (isFourthRelease) {
       return NewFields.refusalByFourthRelease(request);
     }
-    // Release 0.3.0 would call a new field an invalid argument, and not ask for the upgrade.
-    return nodesNewestLevel < FormatLevel.THIRD ? NewFields.refusalOf(request) : null;
+    // An older node would call a new field an invalid argument, and not ask for the upgrade.
+    if (nodesNewestLevel < FormatLevel.THIRD) {
+      return NewFields.refusalOf(request);
+    }
+    return nodesNewestLevel < FormatLevel.FOURTH ? FourthLevelFields.refusalOf(request) : null;
   }
 
   @Override

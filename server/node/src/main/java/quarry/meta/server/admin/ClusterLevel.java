@@ -11,6 +11,7 @@ import quarry.meta.consensus.replica.Replica;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.FourthLevelFields;
 import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
@@ -40,7 +41,10 @@ public final class ClusterLevel {
     if (applied == FormatLevel.NEWEST) {
       return null;
     }
-    Reply refusal = NewFields.refusalOf(request);
+    Reply refusal =
+        applied < FormatLevel.THIRD
+            ? NewFields.refusalOf(request)
+            : FourthLevelFields.refusalOf(request);
     return refusal == null || isCurrent(applied) ? refusal : BEHIND;
   }
 

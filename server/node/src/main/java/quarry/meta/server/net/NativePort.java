@@ -132,6 +132,9 @@ public final class NativePort {
     if (hello.getNewestLevel() >= FormatLevel.NEWEST) {
       return allowed;
     } else if (!access.isNode(channel)) {
+      if (hello.getNewestLevel() >= FormatLevel.THIRD) {
+        return allowed;
+      }
       return markedAsOld(
           hello.getNewestLevel() < FormatLevel.OLDEST_SERVED
               ? withoutWholeNamespace(allowed)
