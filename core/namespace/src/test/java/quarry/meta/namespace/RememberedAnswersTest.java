@@ -60,18 +60,6 @@ class RememberedAnswersTest {
   }
 
   @Test
-  void aTentativeRefusalIsForgotten() {
-    Request.Builder tentative = LOCK.toBuilder();
-    tentative.getIdempotencyBuilder().setTentative(true);
-    node.write(put("k", "theirs"));
-    node.write(tentative.build());
-    node.write(delete("k"));
-
-    assertThat(node.write(tentative.build()).getError()).isEqualTo(ErrorCode.OK);
-    assertThat(node.write(tentative.build()).getError()).isEqualTo(ErrorCode.OK);
-  }
-
-  @Test
   void anAttemptThatFoundNoStoredAnswerSeesOneThatWasAppliedMeanwhile() {
     // Attempts that lock no row in common, so that the second can pass the first.
     CompletableFuture<Reply> slow = node.submit(keyed("id", put("a", "e")));

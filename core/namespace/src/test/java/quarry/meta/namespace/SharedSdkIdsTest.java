@@ -20,13 +20,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.state.AnswerClock;
-import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.IdempotencyKeys;
-import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.BeginMigration;
@@ -280,48 +277,6 @@ class SharedSdkIdsTest {
     assertUnknown(node.write(loser));
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "true, FIRST_ATTEMPT",
-    "true, LATER_ATTEMPT",
-    "false, FIRST_ATTEMPT",
-    "false, LATER_ATTEMPT"
-  })
-  void aCopyIsMadeOnceThroughNodesOfTwoReleases(boolean oldFirst, SdkAttempt number) {
-    Request.Builder byOld = attempt(copy(), SdkAttempt.UNNUMBERED_ATTEMPT).toBuilder();
-    byOld.getIdempotencyBuilder().setKey(utf8("former")).setTentative(true);
-    Request.Builder byNew = attempt(copy(), number).toBuilder();
-    byNew.getIdempotencyBuilder().setFormerKey(utf8("former"));
-    Request second = (oldFirst ? byNew : byOld).build();
-
-    Reply first = node.write((oldFirst ? byOld : byNew).build());
-    assertThat(node.write(second).getBody()).isEqualTo(first.getBody());
-    node.write(put("k", "later"));
-    node.flushAndRestart();
-
-    assertUnknown(node.write(second));
-    assertThat(held()).isEqualTo("later");
-  }
-
-  /** The key by which a node of 0.4.0 knows a copy depends on its source's etag. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/s3-retry-is-made-twice.md",
-      withExceptions = AssertionError.class)
-  void soIsACopyWhoseSourceChangesBetweenThoseAttempts() {
-    Request.Builder byOld = attempt(copy(), SdkAttempt.UNNUMBERED_ATTEMPT).toBuilder();
-    byOld.getIdempotencyBuilder().setKey(utf8(node.stat("source").getEtag())).setTentative(true);
-    node.write(byOld.build());
-    node.write(put("source", "changed"));
-    node.write(put("k", "later"));
-
-    Request.Builder byNew = attempt(copy(), LATER_ATTEMPT).toBuilder();
-    byNew.getIdempotencyBuilder().setFormerKey(utf8(node.stat("source").getEtag()));
-    node.write(byNew.build());
-
-    assertThat(held()).isEqualTo("later");
-  }
-
   /** Calls share seconds, and their attempts come in any order, any number of times. */
   @Test
   void noCallTakesEffectTwiceOrSucceedsWithoutAnEffect() {
@@ -428,61 +383,6 @@ class SharedSdkIdsTest {
 
     assertUnknown(send(put("k", "mine"), FIRST_ATTEMPT));
     assertThat(held()).isEqualTo("between");
-  }
-
-  @Test
-  void aLeaderOfTheFourthReleaseIsAskedToMarkEveryRepeat() {
-    Request request = NewFields.forFourthRelease(attempt(put("k", "mine"), FIRST_ATTEMPT));
-
-    assertThat(request.getIdempotency().getAttempt()).isEqualTo(SdkAttempt.UNNUMBERED_ATTEMPT);
-    assertThat(node.write(request).getCause()).isEqualTo(Cause.NO_CAUSE);
-    assertThat(node.write(request).getCause()).isEqualTo(Cause.REPEATED);
-  }
-
-  @Test
-  void aLeaderOfTheFourthReleaseRemembersARefusalOnceItIsConfirmed() {
-    node.write(put("k", "taken"));
-    Write.Builder lock = put("k", "mine");
-    lock.getPutBuilder().setIfAbsent(true);
-    Request late = NewFields.forFourthRelease(attempt(lock, FIRST_ATTEMPT));
-
-    assertThat(NewFields.fromFourthRelease(node.write(late)).getCause()).isEqualTo(Cause.FORGOTTEN);
-    node.write(NewFields.forFourthRelease(attempt(lock, SdkAttempt.CONFIRMING_ATTEMPT)));
-    node.write(Requests.delete("k"));
-
-    assertThat(node.write(late).getCause()).isEqualTo(Cause.REPEATED);
-    assertThat(node.write(lock).getError()).as("the lock is still free").isEqualTo(ErrorCode.OK);
-  }
-
-  /** The old leader's reply is lost, and its successor is asked under the same write id. */
-  @Test
-  void aRefusalThatOnlyTheSessionRemembersIsCalledForgotten() {
-    long session = node.openSession();
-    Write.Builder lock = putIfAbsent("k", "mine");
-    Request.Builder sent = Requests.request(lock, session, 1, 0).toBuilder();
-    Request forgotten = sent.setIdempotency(attempt(lock, FIRST_ATTEMPT).getIdempotency()).build();
-    node.write(NewFields.forFourthRelease(forgotten));
-    node.flushAndRestart();
-
-    assertThat(node.write(forgotten).getCause()).isEqualTo(Cause.FORGOTTEN);
-
-    sent.getWriteIdBuilder().setSequence(2);
-    Reply remembered = node.write(sent.build());
-    assertThat(node.write(sent.build())).isEqualTo(remembered);
-    assertThat(node.write(forgotten).getCause()).isEqualTo(Cause.FORGOTTEN);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/s3-retry-is-made-twice.md",
-      withExceptions = AssertionError.class)
-  void aRetryBelowTheThirdLevelSparesALaterPut() {
-    node.formatLevel = FormatLevel.SECOND;
-    send(put("k", "mine"), FIRST_ATTEMPT);
-    node.write(put("k", "later"));
-    send(put("k", "mine"), LATER_ATTEMPT);
-
-    assertThat(held()).isEqualTo("later");
   }
 
   @Test

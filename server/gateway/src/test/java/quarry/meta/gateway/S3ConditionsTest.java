@@ -3,26 +3,19 @@ package quarry.meta.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Replies;
-import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.Reply;
-import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -59,97 +52,6 @@ class S3ConditionsTest extends S3Fixture {
   void aCopyWithAnUnreadableDateIsRefused(String date) {
     assertThat(copyIfUnmodifiedSince(date)).isEqualTo(400);
     assertThat(node.requests).isEmpty();
-  }
-
-  @Test
-  void aCopyThroughAnOldLeaderUsesUpItsOwnKeyAndIsMadeUnderTheFormer() {
-    answerWrites(write -> asOldLeader(write, Replies.error(ErrorCode.NO_SUCH_UPLOAD, "")));
-    copy();
-
-    Idempotency both = node.keys.getFirst();
-    assertThat(node.keys)
-        .map(Idempotency::getKey)
-        .containsExactly(both.getKey(), both.getKey(), both.getFormerKey());
-
-    answerWrites(write -> asOldLeader(write, Replies.AMBIGUOUS_RETRY));
-    assertError(this::copy, 504, "OutcomeUnknown");
-  }
-
-  @Test
-  void aCopyThroughAnOldLeaderRequiresTheVersionThatWasJudged() {
-    answerWrites(write -> asOldLeader(write, Replies.error(ErrorCode.NO_SUCH_UPLOAD, "")));
-
-    assertThat(copy()).isEqualTo("\"e\"");
-    assertThat(node.requests.getLast().getWrite().getCopy().getIfVersion()).isEqualTo(5);
-  }
-
-  @Test
-  void aCopyThroughAnOldLeaderDoesNotKeepAnAclThatItShouldReplace() {
-    ObjectRecord source =
-        EMPTY.toBuilder().setAttributes(ByteString.copyFromUtf8("public")).build();
-    Reply toClaim = Replies.error(ErrorCode.NO_SUCH_UPLOAD, "");
-    node.script(
-        request -> {
-          if (request.hasStat()) {
-            return Replies.ok(1, source);
-          }
-          return request.getWrite().getCopy().getIfVersion() > source.getVersion()
-              ? Replies.error(ErrorCode.PRECONDITION_FAILED, "")
-              : asOldLeader(request.getWrite(), toClaim);
-        });
-
-    assertError(
-        () ->
-            s3.copyObject(
-                r ->
-                    r.sourceBucket(BUCKET)
-                        .sourceKey("from")
-                        .destinationBucket(BUCKET)
-                        .destinationKey("k")
-                        .acl("private")),
-        400,
-        "InvalidArgument");
-  }
-
-  @Test
-  void aRefusalThatAnOldLeaderForgetsIsDecidedAgain() {
-    Reply forgotten = NewFields.fromFourthRelease(Replies.error(ErrorCode.PRECONDITION_FAILED, ""));
-    answerWrites(_ -> forgotten);
-    assertError(this::copy, 412, "PreconditionFailed");
-    assertThat(node.requests).filteredOn(Request::hasWrite).hasSize(2);
-
-    Iterator<Reply> replies =
-        List.of(forgotten, Replies.ok(1, WriteResult.newBuilder().setEtag("e").build())).iterator();
-    answerWrites(_ -> replies.next());
-    assertThat(copy()).isEqualTo("\"e\"");
-
-    Iterator<Reply> ofTwin = List.of(forgotten, Replies.AMBIGUOUS_RETRY).iterator();
-    answerWrites(_ -> ofTwin.next());
-    assertError(this::copy, 504, "OutcomeUnknown");
-  }
-
-  /** The stat finds the etag "e". By the time of the write, the key is gone or has passed. */
-  @Test
-  void aListOfEtagsGetsTheAnswerThatAnOldLeaderRemembers() {
-    Runnable delete = () -> s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch("\"a\", \"b\""));
-    answerWrites(write -> asOldLeader(write, Replies.error(ErrorCode.NO_SUCH_KEY, "")));
-    assertError(delete::run, 404, "NoSuchKey");
-
-    answerWrites(write -> asOldLeader(write, Replies.ok(2)));
-    delete.run();
-    assertThat(node.requests.getLast().getWrite().getDelete())
-        .isEqualTo(ScriptedNode.proto(Delete.class, "key: 'k' if_match: 'a'"));
-  }
-
-  @Test
-  void etagsThatNoRecordCanHaveGetTheAnswerThatAnOldLeaderRemembers() {
-    String tooLong = "\"" + "z".repeat(Limits.ETAG_BYTES + 1) + "\"";
-    answerWrites(write -> asOldLeader(write, Replies.error(ErrorCode.NO_SUCH_KEY, "")));
-    for (String etags : List.of("W/\"e\"", tooLong + ", \"a\"", tooLong + ", W/\"e\"")) {
-      assertError(
-          () -> s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch(etags)), 404, "NoSuchKey");
-      assertThat(node.requests.getLast().getWrite().getDelete().getIfMatch()).isIn("", "a");
-    }
   }
 
   @Test
@@ -217,13 +119,6 @@ class S3ConditionsTest extends S3Fixture {
   private void answerWrites(Function<Write, Reply> leader) {
     node.script(
         request -> request.hasStat() ? Replies.ok(1, EMPTY) : leader.apply(request.getWrite()));
-  }
-
-  private static Reply asOldLeader(Write write, Reply toClaim) {
-    if (write.hasTest()) {
-      return Replies.error(ErrorCode.UPGRADE_REQUIRED, "");
-    }
-    return write.hasCopy() ? Replies.ok(2) : toClaim;
   }
 
   private String copy() {

@@ -31,7 +31,6 @@ import quarry.meta.protocol.budget.BudgetLimits;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -43,8 +42,6 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
 
   /** Taken out of {@link #requests}: the time that each change had used up. */
   final List<Long> ageNanos = new CopyOnWriteArrayList<>();
-
-  final List<Idempotency> keys = new CopyOnWriteArrayList<>();
 
   /** That of a small node. */
   final Budget budget = new Budget(BudgetLimits.of(256 << 20, 4096));
@@ -118,9 +115,6 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
     Request request = call.request();
     if (request.hasDecideBy()) {
       ageNanos.add(request.getDecideBy().getNanos());
-    }
-    if (request.hasIdempotency()) {
-      keys.add(request.getIdempotency());
     }
     requests.add(request.toBuilder().clearDecideBy().clearIdempotency().clearPageForm().build());
     Reply reply = script.apply(request);

@@ -1,7 +1,6 @@
 package quarry.meta.client.routing;
 
 import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.wire.SdkAttempt;
 
 /** One sending of a call on one connection. */
 final class Attempt {
@@ -9,9 +8,6 @@ final class Attempt {
   final Call call;
   final Link link;
   final long sentAt;
-
-  /** Whether it was sent as a {@code CONFIRMING_ATTEMPT}, which its call may no longer be. */
-  final boolean confirms;
 
   /** Whether its slowness has caused a further attempt. */
   boolean hedged;
@@ -31,7 +27,6 @@ final class Attempt {
     this.call = call;
     this.link = link;
     this.sentAt = sentAt;
-    this.confirms = call.request.getIdempotency().getAttempt() == SdkAttempt.CONFIRMING_ATTEMPT;
   }
 
   /** Holds a long wait against the node, once. Returns {@link #overdue}. */

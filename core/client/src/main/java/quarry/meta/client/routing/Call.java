@@ -11,7 +11,6 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.SdkAttempt;
 
 /** One request of a caller, through all its attempts. Owned by the dispatcher once submitted. */
 public abstract class Call {
@@ -143,14 +142,6 @@ public abstract class Call {
     if (isRead() && !failedAt.contains(node.address)) {
       failedAt = Stream.concat(failedAt.stream(), Stream.of(node.address)).toList();
     }
-  }
-
-  /** See {@link ReplyOutcome#UNOWNED_SUCCESS}. */
-  final void onUnownedSuccess() {
-    inDoubt = true;
-    Request.Builder again = request.toBuilder();
-    again.getIdempotencyBuilder().setAttempt(SdkAttempt.LATER_ATTEMPT);
-    request = again.build();
   }
 
   /** How long a read waits for one node, which leaves it time for three more. */

@@ -286,10 +286,6 @@ public final class Dispatcher {
         call.inDoubt = true;
         onRefused(call, remote, reply);
       }
-      case UNOWNED_SUCCESS -> {
-        call.onUnownedSuccess();
-        retryAfter(attempt, remote.address + ": the success may be another call's");
-      }
       case TOO_LATE -> {
         if (call.kind == Call.Kind.ADMIN || router.leaderClock.leavesTimeFor(call)) {
           retry(call, describe(remote, reply));

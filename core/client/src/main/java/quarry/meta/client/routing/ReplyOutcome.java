@@ -20,11 +20,6 @@ enum ReplyOutcome {
   NOT_IN_THIS_LOG,
   /** The attempt may have happened; another under the same id will tell. */
   DOUBTFUL,
-  /**
-   * A leader of 0.4.0 may have repeated another call's success. It says so to a tentative attempt
-   * under the same write id, unless the session has the answer, which is then this call's own.
-   */
-  UNOWNED_SUCCESS,
   /** The attempt came after its {@code decide_by}, which was based on an old reading. */
   TOO_LATE,
   /** The attempt did nothing. What that means depends on superseded ones, which have yet to end. */
@@ -37,9 +32,7 @@ enum ReplyOutcome {
   /** Judges the reply to an attempt that no longer counts as live. */
   static ReplyOutcome of(Attempt attempt, Reply reply) {
     Call call = attempt.call;
-    if (attempt.confirms && reply.getError() == ErrorCode.OK) {
-      return UNOWNED_SUCCESS;
-    } else if (isDecided(reply)) {
+    if (isDecided(reply)) {
       return ANSWER;
     }
     // A search meets every node, and one that is broken must not end it.

@@ -20,7 +20,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Cause;
@@ -29,7 +28,6 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.SdkAttempt;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteId;
@@ -66,37 +64,6 @@ class WriteRoutingTest {
 
     assertThat(later.stream().filter(write -> write.code() != OK || write.tookMs > 300).count())
         .isZero();
-  }
-
-  @Test
-  void aConfirmingAttemptsSuccessIsAskedForAgainUnderTheSameWriteId() {
-    Request.Builder confirming = WRITE.toBuilder();
-    confirming.getIdempotencyBuilder().setAttempt(SdkAttempt.CONFIRMING_ATTEMPT);
-    for (Cause whose : List.of(Cause.NO_CAUSE, Cause.REPEATED)) {
-      first.writes.clear();
-      first.script =
-          request ->
-              NewFields.forFourthRelease(request).getIdempotency().getTentative()
-                  ? Replies.ok(1).toBuilder().setCause(whose).build()
-                  : Replies.ok(1);
-
-      assertThat(cluster.call(confirming.build()).reply).returns(whose, Reply::getCause);
-      assertThat(first.writes).hasSize(2);
-      assertThat(first.writes.get(1).getWriteId()).isEqualTo(first.writes.get(0).getWriteId());
-    }
-  }
-
-  @Test
-  void aConfirmingAttemptThatSucceededIsNeverCalledUndone() {
-    Request.Builder confirming = WRITE.toBuilder();
-    confirming.getIdempotencyBuilder().setAttempt(SdkAttempt.CONFIRMING_ATTEMPT);
-    first.script =
-        request ->
-            request.getIdempotency().getAttempt() == SdkAttempt.CONFIRMING_ATTEMPT
-                ? Replies.ok(1)
-                : Replies.unavailable("stopping");
-
-    assertThat(cluster.call(confirming.build()).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package quarry.meta.namespace.codec;
 
-import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 import quarry.meta.protocol.IdempotencyKeys;
@@ -17,12 +16,8 @@ public record RememberedAnswer(UUID id, long generation, long contentHash, Outco
 
   /** Returns 128 bits that stand for the request's credential and its idempotency key. */
   public static UUID idOf(Request request) {
-    return idOf(request, request.getIdempotency().getKey());
-  }
-
-  /** The same for another key of the request. */
-  public static UUID idOf(Request request, ByteString key) {
-    ByteBuffer hash = IdempotencyKeys.hash(request.getCallerBytes(), key);
+    ByteBuffer hash =
+        IdempotencyKeys.hash(request.getCallerBytes(), request.getIdempotency().getKey());
     return new UUID(hash.getLong(), hash.getLong());
   }
 

@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write;
 
-import com.google.protobuf.ByteString;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RememberedAnswer;
@@ -26,26 +25,13 @@ final class AnswerRead {
   /** A third row exists while a retry has lately come under an SDK's id. */
   final UUID retryId;
 
-  /** The same search under the key that release 0.4.0 gives the call, if that is another. */
-  final @Nullable AnswerRead former;
-
   boolean isRead;
   StoredAnswers.@Nullable Earlier stored;
   StoredAnswers.@Nullable Earlier storedNote;
   StoredAnswers.@Nullable Earlier storedRetry;
 
-  static AnswerRead of(Request request) {
-    ByteString formerKey = request.getIdempotency().getFormerKey();
-    return new AnswerRead(
-        RememberedAnswer.idOf(request),
-        formerKey.isEmpty()
-            ? null
-            : new AnswerRead(RememberedAnswer.idOf(request, formerKey), null));
-  }
-
-  private AnswerRead(UUID id, @Nullable AnswerRead former) {
-    this.former = former;
-    this.id = id;
+  AnswerRead(Request request) {
+    this.id = RememberedAnswer.idOf(request);
     this.noteId = new UUID(id.getMostSignificantBits(), ~id.getLeastSignificantBits());
     this.retryId = new UUID(~id.getMostSignificantBits(), id.getLeastSignificantBits());
   }
@@ -54,9 +40,6 @@ final class AnswerRead {
     stored = StoredAnswers.find(view, id);
     storedNote = stored == null ? null : StoredAnswers.find(view, noteId);
     storedRetry = stored == null ? null : StoredAnswers.find(view, retryId);
-    if (former != null) {
-      former.load(view);
-    }
     isRead = true;
   }
 }

@@ -80,10 +80,7 @@ final class Decider {
     // A retry is answered even if it is late: the first attempt was not.
     LoggedOutcome earlier = request.hasWriteId() ? screen(request) : null;
     if (earlier != null) {
-      Draft.Result again = repeat(attempt, earlier);
-      return isForgotten(attempt, earlier)
-          ? index -> again.at(index).setCause(Cause.FORGOTTEN)
-          : again;
+      return repeat(attempt, earlier);
     }
     AnswerRead read = attempt.answerRead;
     Idempotency key = request.getIdempotency();
@@ -107,20 +104,6 @@ final class Decider {
     return decideNew(attempt, remembered);
   }
 
-  /** A leader of 0.4.0 keeps a tentative write's refusal in its session, and not under its id. */
-  private boolean isForgotten(PendingWrite attempt, LoggedOutcome ofSession) throws WriteRefusal {
-    AnswerRead read = attempt.answerRead;
-    Idempotency key = attempt.request.getIdempotency();
-    if (read == null
-        || key.getTentative()
-        || !IdempotencyKeys.isOfSdk(attempt.request)
-        || ofSession.outcome().error() != ErrorCode.PRECONDITION_FAILED) {
-      return false;
-    }
-    LoggedOutcome remembered = answers.find(read, key);
-    return remembered == null || remembered.index() != ofSession.index();
-  }
-
   /**
    * The attempt may be a retry, or the call of a forked process that drew the same id. It changes
    * nothing, and gets only an answer that is right for both: the earlier one, if deciding it now
@@ -140,10 +123,7 @@ final class Decider {
     if (!isStillTrue) {
       return WriteReplies.of(AMBIGUOUS_RETRY);
     }
-    Draft.Result again = now.reply(attempt, earlier);
-    return attempt.request.getIdempotency().getTentative()
-        ? index -> again.at(index).setCause(Cause.REPEATED)
-        : again;
+    return now.reply(attempt, earlier);
   }
 
   private Draft.Result repeat(PendingWrite attempt, LoggedOutcome earlier) throws WriteRefusal {
@@ -197,9 +177,7 @@ final class Decider {
     requireResources(attempt, decision);
     BufferedTransaction txn = decision.txn();
     Outcome outcome = decision.outcome();
-    boolean goesOn =
-        outcome.error() == ErrorCode.PRECONDITION_FAILED && request.getIdempotency().getTentative();
-    AnswerRead toRemember = goesOn ? null : read;
+    AnswerRead toRemember = read;
     if (read != null
         && !decision.succeeds()
         && ofTwin != null

@@ -71,14 +71,8 @@ final class LeaderAnswers {
     }
   }
 
-  /** Returns the newest answer under the key, or null. Of two keys' answers, a success counts. */
+  /** Returns the newest answer under the key, or null. */
   @Nullable LoggedOutcome find(AnswerRead read, Idempotency key) throws WriteRefusal {
-    LoggedOutcome own = findOwn(read, key);
-    LoggedOutcome former = read.former == null ? null : findOwn(read.former, key);
-    return former == null || (own != null && own.outcome().error() == ErrorCode.OK) ? own : former;
-  }
-
-  private @Nullable LoggedOutcome findOwn(AnswerRead read, Idempotency key) throws WriteRefusal {
     Earlier earlier = newest(read.id, read.stored);
     if (earlier == null) {
       return null;
@@ -100,9 +94,7 @@ final class LeaderAnswers {
    * may be that retry's late original.
    */
   boolean isNewCall(AnswerRead read, Idempotency key) {
-    return (newest(read.id, read.stored) == null
-            || (!mayHaveBeenRetried(read) && dateOfCall(key) > newestCall(read)))
-        && (read.former == null || isNewCall(read.former, key));
+    return !mayHaveBeenRetried(read) && dateOfCall(key) > newestCall(read);
   }
 
   /**
@@ -126,9 +118,6 @@ final class LeaderAnswers {
       requireRoom();
       RememberedAnswer again = hold(read.id, 0, answer, draft);
       rows.add(draft.add(StoredAnswers.renewal(again, answer.index())));
-    }
-    if (read.former != null) {
-      renew(read.former, key, found, draft);
     }
   }
 
@@ -171,9 +160,6 @@ final class LeaderAnswers {
       addNote(read.noteId, key.getSortedHash(), draft);
     } else if (key.getContentHash() == 0) {
       noteAttempt(read, key, draft);
-    }
-    if (read.former != null) {
-      remember(read.former, key, answer, draft);
     }
   }
 

@@ -37,7 +37,7 @@ public final class PendingWrite {
     this.done = done;
     this.bytes = op.bytes(request);
     if (request.hasIdempotency()) {
-      answerRead = AnswerRead.of(request);
+      answerRead = new AnswerRead(request);
     }
     op.declare(reads);
     int changed = 0;

@@ -107,14 +107,9 @@ final class ObjectCopy {
   }
 
   private void copy(@Nullable ObjectRecord source) {
-    Write untested = Write.newBuilder().setBucket(request.bucket()).setCopy(asked).build();
-    Write.Builder write = untested.toBuilder().setTest(test);
+    Write.Builder write =
+        Write.newBuilder().setBucket(request.bucket()).setCopy(asked).setTest(test);
     Idempotency key = SdkCalls.identify(call, write.build(), "");
-    Idempotency former =
-        source == null ? null : SdkCalls.identify(call, untested, source.getEtag());
-    if (key != null && former != null) {
-      key = key.toBuilder().setFormerKey(former.getKey()).build();
-    }
     call.write(write, key, body -> onCopied(WriteResult.parseFrom(body), source));
   }
 

@@ -6,12 +6,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.Response;
-import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.SdkAttempt;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 
@@ -62,33 +60,7 @@ final class S3Call {
    */
   void write(Write.Builder write, @Nullable Idempotency key, Exchange.Continuation then) {
     Request.Builder asked = Request.newBuilder().setWrite(write);
-    Predicate<Reply> standIn =
-        refusal -> {
-          if (!OldLeaderWrite.canAnswer(asked.getWrite(), refusal)) {
-            return false;
-          }
-          new OldLeaderWrite(this, asked.build(), then).start();
-          return true;
-        };
-    ask(
-        key == null ? asked : asked.setIdempotency(key),
-        then,
-        refusal -> {
-          if (key == null || refusal.getCause() != Cause.FORGOTTEN) {
-            return standIn.test(refusal);
-          }
-          confirm(asked.clone(), then, standIn);
-          return true;
-        });
-  }
-
-  /**
-   * Sends a write that is likely to fail, so that a leader of 0.4.0 remembers even a refusal, and
-   * no other attempt can take effect.
-   */
-  void confirm(Request.Builder write, Exchange.Continuation then, Predicate<Reply> onError) {
-    write.getIdempotencyBuilder().setAttempt(SdkAttempt.CONFIRMING_ATTEMPT);
-    ask(write, then, onError);
+    ask(key == null ? asked : asked.setIdempotency(key), then);
   }
 
   /** Returns a step that makes the answer name the index of the last reply so far, again. */

@@ -129,7 +129,7 @@ final class S3Writes {
     } else if (etag != null) {
       write.getDeleteBuilder().setIfMatch(etag);
     }
-    // Release 0.4.0 derives the same key, so it covers the other conditions only as the header.
+    // Nodes of every release must derive the same key, which covers a list of etags as its header.
     Idempotency key =
         SdkCalls.identify(
             call,
