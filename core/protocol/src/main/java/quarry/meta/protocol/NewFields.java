@@ -11,14 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.wire.CallerAge;
-import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.SdkAttempt;
-import quarry.meta.protocol.wire.WriteSource;
 
 /**
  * Finds the fields of a request that format level 2 lacks. The fields of that level are frozen
@@ -96,13 +91,6 @@ public final class NewFields {
             field.getJsonName() + " needs format level 3; run 'quarry-meta upgrade'");
   }
 
-  /** Returns the refusal of a request that release 0.4.0 cannot carry out, or null. */
-  public static @Nullable Reply refusalByFourthRelease(Request request) {
-    return request.getWrite().hasTest()
-        ? Replies.error(ErrorCode.UPGRADE_REQUIRED, "test needs a leader of release 0.5.0")
-        : null;
-  }
-
   private static @Nullable FieldDescriptor find(Message message) {
     for (FieldDescriptor field : WATCHED.getOrDefault(message.getDescriptorForType(), List.of())) {
       int values =
@@ -142,74 +130,5 @@ public final class NewFields {
     String message = field.getContainingType().getName();
     return field.getNumber() > SECOND_LEVEL.getOrDefault(message, 0)
         && !SECOND_LEVEL_SPARSE.getOrDefault(message, Set.of()).contains(field.getNumber());
-  }
-
-  /**
-   * Leaves out the fields that release 0.4.0 would refuse. It takes every known id of an SDK for a
-   * retry, and says so only to a tentative write. The sender must not trust such an answer.
-   */
-  public static Request forFourthRelease(Request request) {
-    if (describesCaller(request)) {
-      return forFourthRelease(withoutCaller(request).build());
-    } else if (!request.hasIdempotency()) {
-      return request;
-    }
-    Idempotency.Builder key =
-        request.getIdempotency().toBuilder()
-            .clearAttempt()
-            .clearSortedHash()
-            .clearSignedAt()
-            .clearFormerKey();
-    boolean confirms = request.getIdempotency().getAttempt() == SdkAttempt.CONFIRMING_ATTEMPT;
-    return request.toBuilder()
-        .setIdempotency(key.setTentative(IdempotencyKeys.isOfSdk(request) && !confirms))
-        .build();
-  }
-
-  private static boolean describesCaller(Request request) {
-    return request.getCallerAge() != CallerAge.CURRENT_CALLER
-        || request.getWriteSource() != WriteSource.UNSTATED_SOURCE;
-  }
-
-  private static Request.Builder withoutCaller(Request request) {
-    return request.toBuilder().clearCallerAge().clearOpsWithAttributes().clearWriteSource();
-  }
-
-  /** Marks a refusal that release 0.4.0 has not remembered, if the write was tentative. */
-  public static Reply fromFourthRelease(Reply reply) {
-    return reply.getError() == ErrorCode.PRECONDITION_FAILED && reply.getCause() == Cause.NO_CAUSE
-        ? reply.toBuilder().setCause(Cause.FORGOTTEN).build()
-        : reply;
-  }
-
-  /**
-   * Leaves out the fields that release 0.3.0 would refuse, and that make no difference below level
-   * 3: there no answer is remembered, and no bucket has an id, an owner or totals.
-   */
-  public static Request forOldNode(Request request) {
-    if (request.hasIdempotency() || describesCaller(request)) {
-      return forOldNode(withoutCaller(request).clearIdempotency().build());
-    } else if (request.getStatBucket().getDetails()) {
-      return request.toBuilder()
-          .setStatBucket(request.getStatBucket().toBuilder().clearDetails())
-          .build();
-    } else if (request.getListBuckets().getDetails()) {
-      return request.toBuilder()
-          .setListBuckets(request.getListBuckets().toBuilder().clearDetails())
-          .build();
-    } else if (request.getReadChanges().getObjectModel()) {
-      return request.toBuilder()
-          .setReadChanges(request.getReadChanges().toBuilder().clearObjectModel())
-          .build();
-    } else if (request.getOpenPin().getObjectModel()) {
-      return request.toBuilder()
-          .setOpenPin(request.getOpenPin().toBuilder().clearObjectModel())
-          .build();
-    } else if (request.getWrite().getObjectModel()) {
-      return request.toBuilder()
-          .setWrite(request.getWrite().toBuilder().clearObjectModel())
-          .build();
-    }
-    return request;
   }
 }

@@ -25,12 +25,10 @@ import javax.naming.InvalidNameException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.routing.Network;
 import quarry.meta.protocol.Dialing;
-import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.FourthLevelFields;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Release;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Hello;
@@ -63,8 +61,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   private @Nullable Future<?> timer;
 
   private boolean welcomed;
-  private int nodesNewestLevel;
-  private boolean isFourthRelease;
+  private boolean knowsFourthLevel;
   private boolean closed;
 
   NettyConnection(
@@ -165,7 +162,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   private void onReply(long id, Reply reply) {
     learn(reply.getRevocations());
     if (!failIfRevoked()) {
-      events.onReply(id, isFourthRelease ? NewFields.fromFourthRelease(reply) : reply);
+      events.onReply(id, reply);
     }
   }
 
@@ -209,8 +206,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
       fail(Release.TOO_OLD);
     } else {
       welcomed = true;
-      nodesNewestLevel = welcome.getNewestLevel();
-      isFourthRelease = Release.isFourth(welcome);
+      knowsFourthLevel = welcome.getNewestLevel() >= FormatLevel.FOURTH;
       firstGreetings.onGreeted(this, () -> open(welcome));
     }
   }
@@ -242,7 +238,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     if (pending == null) {
       pending = Objects.requireNonNull(channel).alloc().ioBuffer(GATHERED_BYTES);
     }
-    Frames.writeWithId(pending, inNodesTerms(request), id);
+    Frames.writeWithId(
+        pending, knowsFourthLevel ? request : FourthLevelFields.withoutOptional(request), id);
     if (nanos > 0 && pending.readableBytes() < GATHERED_BYTES) {
       if (first) {
         timer = bootstrap.config().group().schedule(this::flush, nanos, TimeUnit.NANOSECONDS);
@@ -253,28 +250,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     }
   }
 
-  private Request inNodesTerms(Request current) {
-    if (nodesNewestLevel >= FormatLevel.FOURTH) {
-      return current;
-    }
-    Request request = FourthLevelFields.withoutOptional(current);
-    if (!Feature.REMEMBERED_ANSWERS.isOnAt(nodesNewestLevel)) {
-      return NewFields.forOldNode(request);
-    }
-    return isFourthRelease ? NewFields.forFourthRelease(request) : request;
-  }
-
   private @Nullable Reply refusalOf(Request request) {
     if (node != null && !node.isVoter() && (request.hasWrite() || request.hasAdmin())) {
       return NO_VOTER;
-    } else if (isFourthRelease) {
-      return NewFields.refusalByFourthRelease(request);
     }
     // An older node would call a new field an invalid argument, and not ask for the upgrade.
-    if (nodesNewestLevel < FormatLevel.THIRD) {
-      return NewFields.refusalOf(request);
-    }
-    return nodesNewestLevel < FormatLevel.FOURTH ? FourthLevelFields.refusalOf(request) : null;
+    return knowsFourthLevel ? null : FourthLevelFields.refusalOf(request);
   }
 
   @Override
