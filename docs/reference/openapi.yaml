@@ -251,6 +251,32 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/birth-token:
+    post:
+      operationId: birthToken
+      tags: [reads]
+      summary: Get a token with which a put or a part calls its location new
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Read"
+            example: {}
+      responses:
+        "200":
+          description: The token, which lasts at least 14 minutes
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [index, birthToken]
+                properties:
+                  index: {$ref: "#/components/schemas/Count"}
+                  session: {$ref: "#/components/schemas/Token"}
+                  birthToken: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/open-pin:
     post:
       operationId: openPin
@@ -491,6 +517,7 @@ paths:
                 size: {$ref: "#/components/schemas/Count"}
                 etag: {type: string}
                 location: {$ref: "#/components/schemas/Bytes"}
+                birthToken: {type: string, description: Calls the location new}
             example: {bucket: example-logs, key: big, uploadId: "7", partNumber: 1, size: 5242880, etag: 9e107d9d, location: YQ==}
       responses:
         "200": {$ref: "#/components/responses/Written"}
@@ -1009,7 +1036,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Write"}]
       properties:
         returnPrevious: {type: boolean}
-        objectModel: {type: boolean, description: The caller knows that a previous record's blobs may be shared}
+        objectModel: {type: boolean, description: The caller knows that records may have parts and share blobs}
     Put:
       type: object
       required: [key, size, etag]
@@ -1024,6 +1051,7 @@ components:
         userMetadata: {type: object, additionalProperties: {type: string}}
         attributes: {$ref: "#/components/schemas/Bytes"}
         body: {$ref: "#/components/schemas/Bytes"}
+        birthToken: {type: string, description: Calls the location new}
         uploadId: {type: string, description: "That of the key's object, whose parts it then keeps"}
         ifAbsent: {type: boolean}
         ifExists: {type: boolean}

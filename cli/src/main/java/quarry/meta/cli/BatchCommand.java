@@ -3,6 +3,7 @@ package quarry.meta.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -30,12 +31,15 @@ final class BatchCommand extends ClientCommand {
       description = "A JSON array, as in the field 'ops' of the JSON API's batch.")
   private Path file;
 
+  @Mixin private ObjectModelOption objectModel;
+
   @Override
   int run(QuarryClient client) throws IOException {
     String name = ObjectPath.bucket(bucket);
     Batch batch =
         JsonBatch.parse(name, SmallFiles.read(file, MAX_FILE_BYTES, "split it").toByteArray());
-    Write.Builder write = Write.newBuilder().setBucket(name).setBatch(batch);
+    Write.Builder write =
+        Write.newBuilder().setBucket(name).setBatch(batch).setObjectModel(objectModel.isKnown());
     Reply reply = client.send(Request.newBuilder().setWrite(write).build()).join();
     if (reply.getError() != ErrorCode.OK) {
       throw QuarryException.of(reply);

@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 import quarry.meta.client.CopyOp;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Session;
 
 @Command(description = "Copy an object, atomically. The copy shares the object's blobs.")
 final class CopyCommand extends ClientCommand {
@@ -74,7 +75,7 @@ final class CopyCommand extends ClientCommand {
     copy = onto.ifMatch == null ? copy : copy.ifTargetMatch(onto.ifMatch);
     copy = onto.ifVersion == null ? copy : copy.ifTargetVersion(onto.ifVersion);
     String done = "Copied " + from + " to " + to;
-    previous.write(client, to.bucket(), copy, output, done, client::copy);
+    previous.write(client, to.bucket(), copy, output, done, Session::copy);
     return ExitCode.OK;
   }
 
@@ -87,7 +88,7 @@ final class CopyCommand extends ClientCommand {
       throw new IllegalArgumentException(from + " and " + to + " overlap");
     }
     UnaryOperator<String> targetOf = key -> to.key() + key.substring(from.key().length());
-    new FolderBatches(client, output, from, "Copied")
+    new FolderBatches(previous.declare(client), output, from, "Copied")
         .into(to)
         .choosing(
             page ->

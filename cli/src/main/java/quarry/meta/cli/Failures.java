@@ -48,6 +48,14 @@ final class Failures {
         code = ExitCode.BAD_INPUT;
         message += " (here, --object-model)";
       }
+      case QuarryException refused when refused.isUnheldLocation() -> {
+        name = "UnheldLocation";
+        code = ExitCode.BAD_INPUT;
+      }
+      case QuarryException refused when refused.isExpiredBirthToken() -> {
+        name = "ExpiredBirthToken";
+        code = ExitCode.BAD_INPUT;
+      }
       case QuarryException refused -> {
         name = nameOf(refused.code());
         code = ExitCode.of(refused.code());

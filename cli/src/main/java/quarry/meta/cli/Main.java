@@ -62,6 +62,7 @@ public final class Main {
     commands.put("mv", MoveCommand.class);
     commands.put("rm", RemoveCommand.class);
     commands.put("upload", UploadCommand.class);
+    commands.put("birth-token", BirthTokenCommand.class);
     commands.put("patch", PatchCommand.class);
     commands.put("batch", BatchCommand.class);
     commands.put("watch", WatchCommand.class);

@@ -7,6 +7,7 @@ import picocli.CommandLine.Parameters;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.RenameOp;
+import quarry.meta.client.Session;
 
 @Command(description = "Rename an object within its bucket, atomically.")
 final class MoveCommand extends ClientCommand {
@@ -51,7 +52,7 @@ final class MoveCommand extends ClientCommand {
     rename = onto.ifMatch == null ? rename : rename.ifTargetMatch(onto.ifMatch);
     rename = onto.ifVersion == null ? rename : rename.ifTargetVersion(onto.ifVersion);
     String done = "Moved " + from + " to " + to;
-    previous.write(client, from.bucket(), rename, output, done, client::rename);
+    previous.write(client, from.bucket(), rename, output, done, Session::rename);
     return ExitCode.OK;
   }
 
@@ -60,7 +61,8 @@ final class MoveCommand extends ClientCommand {
     if (to.key().startsWith(from.key())) {
       throw new IllegalArgumentException(to + " lies within " + from);
     }
-    FolderBatches batches = new FolderBatches(client, output, from, "Moved").into(to);
+    FolderBatches batches =
+        new FolderBatches(previous.declare(client), output, from, "Moved").into(to);
     if (from.key().startsWith(to.key())) {
       // Moving a/b/ to a/ would take a/b/b/x to a/b/x, where it would be moved again.
       String inner = from.key() + from.key().substring(to.key().length());

@@ -1,7 +1,6 @@
 package quarry.meta.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.function.BiFunction;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.client.Displaced;
@@ -12,6 +11,10 @@ import quarry.meta.client.Session;
 
 /** The {@code --return-previous} option of the commands that write one object. */
 final class PreviousOption {
+  interface PlainWrite<T> {
+    Receipt send(Session session, String bucket, T op);
+  }
+
   @Option(
       names = "--return-previous",
       description = "Show the record that was replaced or removed.")
@@ -26,29 +29,23 @@ final class PreviousOption {
     }
   }
 
+  /** Returns the session for the command's writes. */
+  Session declare(Session session) {
+    return objectModel.apply(session);
+  }
+
   /**
    * Writes, and prints what it did, such as "Put logs/a", and if wanted what it displaced.
    *
    * @param plain the session's call for this operation that returns no record
    */
   <T extends Op> void write(
-      Session session,
-      String bucket,
-      T op,
-      Output output,
-      String done,
-      BiFunction<String, T, Receipt> plain) {
-    if (!wanted) {
-      output.printReceipt(done, plain.apply(bucket, op));
-      return;
+      Session session, String bucket, T op, Output output, String done, PlainWrite<T> plain) {
+    if (wanted) {
+      print(declare(session).writeReturningPrevious(bucket, op), output, done);
+    } else {
+      output.printReceipt(done, plain.send(declare(session), bucket, op));
     }
-    print(writeAndLearn(session, bucket, op), output, done);
-  }
-
-  /** A record that is not printed cannot be mistaken for a freed blob. */
-  Displaced writeAndLearn(Session session, String bucket, Op op) {
-    return (wanted ? objectModel.apply(session) : session.withObjectModel())
-        .writeReturningPrevious(bucket, op);
   }
 
   void print(Displaced result, Output output, String done) {

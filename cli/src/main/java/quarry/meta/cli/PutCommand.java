@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Session;
 import quarry.meta.protocol.Limits;
 
 @Command(description = "Record an object: its --size and --etag, or a small --body.")
@@ -32,8 +33,7 @@ final class PutCommand extends ClientCommand {
       description = "Store this file inline, up to 4 KiB.")
   private @Nullable Path bodyFile;
 
-  @Option(names = "--location", description = "Where Quarry keeps the data.")
-  private String location = "";
+  @Mixin private LocationOptions data;
 
   @Mixin private DescriptionOptions description;
 
@@ -47,11 +47,15 @@ final class PutCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) throws IOException {
     ObjectPath path = ObjectPath.object(target);
-    PutOp put = description.addTo(content(path.key())).location(ByteString.copyFromUtf8(location));
+    PutOp described = description.addTo(content(path.key()));
+    PutOp put =
+        data.birth()
+            .map(birth -> described.newLocation(data.location(), birth))
+            .orElseGet(() -> described.location(data.location()));
     put = only.ifExists ? put.ifExists() : put;
     put = ifAbsent ? put.ifAbsent() : put;
     put = only.addTo(put, PutOp::ifMatch, PutOp::ifVersion);
-    previous.write(client, path.bucket(), put, output, "Put " + path, client::put);
+    previous.write(client, path.bucket(), put, output, "Put " + path, Session::put);
     return ExitCode.OK;
   }
 

@@ -8,6 +8,8 @@ import quarry.meta.client.DeleteOp;
 import quarry.meta.client.Displaced;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.client.Session;
 
 @Command(description = "Remove an object. Without a condition, a missing key is no error.")
 final class RemoveCommand extends ClientCommand {
@@ -32,7 +34,8 @@ final class RemoveCommand extends ClientCommand {
       if (conditional) {
         throw new IllegalArgumentException("A condition is on one object, so not for --recursive");
       }
-      new FolderBatches(client, output, ObjectPath.folder(target), "Removed").remove();
+      new FolderBatches(previous.declare(client), output, ObjectPath.folder(target), "Removed")
+          .remove();
       return ExitCode.OK;
     }
     ObjectPath path = ObjectPath.object(target);
@@ -43,7 +46,7 @@ final class RemoveCommand extends ClientCommand {
     }
     delete = only.ifExists ? delete.ifExists() : delete;
     delete = only.addTo(delete, DeleteOp::ifMatch, DeleteOp::ifVersion);
-    previous.write(client, path.bucket(), delete, output, "Removed " + path, client::delete);
+    previous.write(client, path.bucket(), delete, output, "Removed " + path, Session::delete);
     return ExitCode.OK;
   }
 
@@ -52,7 +55,17 @@ final class RemoveCommand extends ClientCommand {
    * commit, and in a migration even the delete of a missing key must be noted.
    */
   private void removeIfPresent(QuarryClient client, ObjectPath path, DeleteOp delete) {
-    Displaced result = previous.writeAndLearn(client, path.bucket(), delete);
+    Displaced result;
+    try {
+      result = previous.declare(client).writeReturningPrevious(path.bucket(), delete);
+    } catch (QuarryException refused) {
+      if (!refused.needsObjectModel()) {
+        throw refused;
+      }
+      // There is a record, which may share its blob. Removing it unseen may need no declaration.
+      previous.write(client, path.bucket(), delete, output, "Removed " + path, Session::delete);
+      return;
+    }
     if (result.isGone() || result.previous().isPresent()) {
       previous.print(result, output, "Removed " + path);
     } else {

@@ -1,7 +1,6 @@
 package quarry.meta.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -89,8 +88,7 @@ final class UploadCommand {
     @Option(names = "--etag", required = true, description = "Its etag.")
     private String etag;
 
-    @Option(names = "--location", description = "Where Quarry keeps its data.")
-    private String location = "";
+    @Mixin private LocationOptions data;
 
     @Override
     int run(QuarryClient client) {
@@ -99,11 +97,13 @@ final class UploadCommand {
               .setNumber(number)
               .setSize(size)
               .setEtag(etag)
-              .setLocation(ByteString.copyFromUtf8(location))
+              .setLocation(data.location())
               .build();
       output.printReceipt(
           "Put part " + number + " of " + named.path(),
-          client.uploads().putPart(named.upload(), part));
+          data.birth()
+              .map(birth -> client.uploads().putNewPart(named.upload(), part, birth))
+              .orElseGet(() -> client.uploads().putPart(named.upload(), part)));
       return ExitCode.OK;
     }
   }

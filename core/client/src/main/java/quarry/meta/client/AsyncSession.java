@@ -241,6 +241,7 @@ public final class AsyncSession {
   }
 
   CompletableFuture<Receipt> write(Write.Builder write) {
+    write.setObjectModel(scope.options().objectModel());
     return scope.call(scope.newWrite(write.build()), (reply, from) -> WriteCalls.receipt(reply));
   }
 

@@ -3,6 +3,7 @@ package quarry.meta.client;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.function.UnaryOperator;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -53,13 +54,26 @@ public final class PutOp implements Op {
     return with(record -> record.setStorageClass(Utf8.checked(storageClass)));
   }
 
-  /** Where Quarry's data layer keeps the bytes. */
+  /**
+   * Where Quarry's data layer keeps the bytes. In a bucket that counts blobs, a record or part must
+   * still hold this location: see {@link #newLocation} for the first.
+   */
   public PutOp location(ByteString location) {
-    return with(record -> record.setLocation(location));
+    Put.Builder put = wire.toBuilder().clearBirth();
+    put.getRecordBuilder().setLocation(location);
+    return new PutOp(put);
   }
 
   public PutOp location(byte[] location) {
     return location(ByteString.copyFrom(location));
+  }
+
+  /**
+   * A location that no write had named when {@link QuarryClient#birthToken} gave the token. This
+   * operation may be sent again at any time: it is refused if the blob may have been freed since.
+   */
+  public PutOp newLocation(ByteString location, BirthToken birth) {
+    return new PutOp(location(location).wire.toBuilder().setBirth(birth));
   }
 
   /** The media type, as in HTTP's Content-Type. */

@@ -13,6 +13,7 @@ import quarry.meta.client.routing.RoutingOptions;
 import quarry.meta.client.transport.IoThreads;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.Zones;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -32,8 +33,11 @@ import quarry.meta.protocol.wire.Request;
  * made.
  */
 public final class QuarryClient extends Session implements AutoCloseable {
+  private final RecentBirthToken births;
+
   private QuarryClient(Scope scope) {
     super(scope);
+    this.births = new RecentBirthToken(scope);
   }
 
   /** Makes a client with default settings from the {@code host:port} of one or more nodes. */
@@ -81,6 +85,16 @@ public final class QuarryClient extends Session implements AutoCloseable {
       readIndex();
     }
     return scope.lanes().identity().historyId();
+  }
+
+  /**
+   * Returns a token for {@link PutOp#newLocation} and {@link Uploads#putNewPart}. Take it before
+   * the first write that names the location, and keep it for every retry. It lasts at least 14
+   * minutes. Blocks for a read about twice a minute. {@link quarry.meta.protocol.BirthTokens} gives
+   * its text.
+   */
+  public BirthToken birthToken() {
+    return births.get();
   }
 
   /** See {@link AsyncSession#send}. */

@@ -64,6 +64,22 @@ public sealed class QuarryException extends RuntimeException
   }
 
   /**
+   * Whether a write got INVALID_ARGUMENT because nothing holds a counted location that it names,
+   * which has been freed or was not called {@linkplain PutOp#newLocation new}.
+   */
+  public boolean isUnheldLocation() {
+    return reason == Cause.UNHELD_LOCATION;
+  }
+
+  /**
+   * Whether a write got INVALID_ARGUMENT because its birth token is too old, or of another history.
+   * An earlier write with that token may have taken effect, so store the data under a new location.
+   */
+  public boolean isExpiredBirthToken() {
+    return reason == Cause.EXPIRED_BIRTH_TOKEN;
+  }
+
+  /**
    * Whether a call got UNAVAILABLE because every seed and voter showed a certificate from an
    * authority that this client does not trust, as after a restore.
    */

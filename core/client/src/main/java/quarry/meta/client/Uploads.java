@@ -3,6 +3,7 @@ package quarry.meta.client;
 import com.google.protobuf.Parser;
 import quarry.meta.protocol.wire.AbortUpload;
 import quarry.meta.protocol.wire.BeginUpload;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.ListParts;
 import quarry.meta.protocol.wire.ListUploads;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -50,9 +51,19 @@ public final class Uploads {
         write(WriteCalls.to(bucket).setBeginUpload(begin)).version());
   }
 
-  /** Stores a part, numbered from 1 to 10,000, in place of any with that number. */
+  /**
+   * Stores a part, numbered from 1 to 10,000, in place of any with that number. In a bucket that
+   * counts blobs, a record or another part must still hold its location.
+   */
   public Receipt putPart(Upload upload, Part part) {
     return write(partWrite(upload, part));
+  }
+
+  /** The same for a part whose location is {@linkplain PutOp#newLocation new}. */
+  public Receipt putNewPart(Upload upload, Part part, BirthToken birth) {
+    Write.Builder write = partWrite(upload, part);
+    write.getPutPartBuilder().setBirth(birth);
+    return write(write);
   }
 
   /**

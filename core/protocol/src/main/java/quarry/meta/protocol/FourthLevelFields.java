@@ -26,7 +26,8 @@ public final class FourthLevelFields {
    * New fields, such as {@code "Put.example"}, that a request can lose without changing its meaning
    * at level 3. Nodes take them at any level, and clients leave them out for a node of 0.5.0.
    */
-  private static final Set<String> OPTIONAL = Set.of();
+  private static final Set<String> OPTIONAL =
+      Set.of("ReadIndex.birth_token", "Put.birth", "PutPart.birth", "ReadChanges.known_kinds");
 
   /** The numbers of each message's fields in release 0.5.0. */
   private static final Map<String, Set<Integer>> THIRD_LEVEL =

@@ -31,6 +31,9 @@ final class UploadRules {
   static void putPart(PutPart put) throws InvalidRequest {
     FieldRules.key("key", known(put).getKey());
     part(put.getPart());
+    if (put.hasBirth()) {
+      WriteRules.birth(put.getBirth(), put.getPart().getLocation());
+    }
   }
 
   static void complete(CompleteUpload complete) throws InvalidRequest {

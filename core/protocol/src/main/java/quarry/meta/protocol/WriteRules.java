@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.Check;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.Delete;
@@ -81,6 +82,9 @@ final class WriteRules {
 
   static void put(Put put) throws InvalidRequest {
     known(put.getIfDeletes());
+    if (put.hasBirth()) {
+      birth(put.getBirth(), put.getRecord().getLocation());
+    }
     FieldRules.record(known(put).getRecord());
     if (put.getIfAbsent()) {
       onlyAbsent(put.getIfExists(), put.hasIfMatch(), put.hasIfVersion());
@@ -90,6 +94,11 @@ final class WriteRules {
     if (put.getKeepModified()) {
       FieldRules.time("The modification time", put.getRecord().getModifiedMs());
     }
+  }
+
+  static void birth(BirthToken token, ByteString location) throws InvalidRequest {
+    known(token);
+    require(!location.isEmpty(), "A birth token needs a location");
   }
 
   private static void delete(Delete delete) throws InvalidRequest {

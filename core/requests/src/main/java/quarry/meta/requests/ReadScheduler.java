@@ -11,6 +11,7 @@ import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.call.FairShare;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -138,7 +139,10 @@ public final class ReadScheduler {
       call.addFilter(tellHistory);
     }
     Operation<?> operation = call.operation();
-    if (request.hasReadIndex()) {
+    if (request.getReadIndex().getBirthToken()) {
+      call.addFilter((_, reply) -> withHistory(reply));
+      call.split(toWorkers);
+    } else if (request.hasReadIndex()) {
       call.finish(Replies.ok(gate.appliedIndex()));
     } else if (operation.queue() == Operation.Queue.CHANGES) {
       toChanges.accept(call);
@@ -152,6 +156,14 @@ public final class ReadScheduler {
     } else {
       call.split(toWorkers);
     }
+  }
+
+  /** Completes the birth token in a reply. */
+  private Reply withHistory(Reply reply) {
+    BirthToken history = BirthToken.newBuilder().setHistoryId(gate.historyId()).build();
+    return reply.getError() == ErrorCode.OK
+        ? reply.toBuilder().setBody(reply.getBody().concat(history.toByteString())).build()
+        : reply;
   }
 
   private void onTurn(Call call) {

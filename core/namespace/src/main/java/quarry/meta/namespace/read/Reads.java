@@ -6,14 +6,17 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Amount;
+import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.Operations;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListBuckets;
+import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -117,11 +120,19 @@ public final class Reads {
             pins.release(request.getClosePin().getPinId());
             return Replies.ok(context.index());
           };
-      case READ_INDEX -> context -> Replies.ok(context.index());
+      case READ_INDEX -> context -> readIndex(context.view(), request.getReadIndex());
       default ->
           throw new IllegalArgumentException(
               "not a read of the store: " + request.getOperationCase());
     };
+  }
+
+  /** The namespace does not know its history, so the scheduler adds that to a birth token. */
+  private static Reply readIndex(NamespaceView view, ReadIndex read) {
+    long generation = AnswerClock.of(view.settings()).generation();
+    return read.getBirthToken()
+        ? Replies.ok(view.index(), BirthToken.newBuilder().setGeneration(generation).build())
+        : Replies.ok(view.index());
   }
 
   /** Its rows are not held beside it, so it may be twice as long as other replies. */

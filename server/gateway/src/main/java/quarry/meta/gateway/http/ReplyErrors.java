@@ -28,6 +28,11 @@ public final class ReplyErrors {
           case DATA_ELSEWHERE -> dataIsElsewhere();
           case QUOTA_EXCEEDED -> new Refusal(403, "QuotaExceeded", "the bucket is at its quota");
           case NEEDS_OBJECT_MODEL -> new Refusal(400, "NeedsObjectModel", "set objectModel");
+          case UNHELD_LOCATION -> new Refusal(400, "UnheldLocation", "nothing holds the location");
+          case EXPIRED_BIRTH_TOKEN ->
+              new Refusal(400, "ExpiredBirthToken", "the birth token has expired");
+          case UNKNOWN_CHANGE_KIND ->
+              new Refusal(400, "UnknownChangeKind", "the next change is of another kind");
           case IDEMPOTENCY_KEY_REUSED ->
               new Refusal(422, "IdempotencyKeyReused", "the key belongs to another write");
           default -> describe(reply.getError(), request.hasWrite());

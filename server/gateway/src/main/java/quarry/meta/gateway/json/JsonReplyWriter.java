@@ -10,10 +10,12 @@ import java.util.HexFormat;
 import java.util.List;
 import quarry.meta.gateway.http.ListedPage;
 import quarry.meta.gateway.http.UploadIds;
+import quarry.meta.protocol.BirthTokens;
 import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.SplitMessage;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Writes;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -70,6 +72,11 @@ final class JsonReplyWriter {
       case SUMMARIZE -> summary(SummaryPage.parseFrom(body));
       case LIST_UPLOADS -> uploads(UploadPage.parseFrom(body));
       case LIST_PARTS -> parts(request.getListParts(), PartPage.parseFrom(body));
+      case READ_INDEX -> {
+        if (request.getReadIndex().getBirthToken()) {
+          out.writeStringField("birthToken", BirthTokens.format(BirthToken.parseFrom(body)));
+        }
+      }
       case OPEN_PIN -> pin(Pin.parseFrom(body));
       case SCAN -> scan(ScanPage.parseFrom(body));
       case READ_CHANGES -> changes(SplitMessage.of(body, ChangePage.ENTRIES_FIELD_NUMBER));

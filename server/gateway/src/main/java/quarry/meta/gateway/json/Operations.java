@@ -47,6 +47,7 @@ final class Operations {
     read("list-buckets", (in, out) -> out.setListBuckets(ReadRequests.listBuckets(in)));
     read("stat-bucket", (in, out) -> out.setStatBucket(ReadRequests.statBucket(in)));
     read("read-index", (in, out) -> out.setReadIndex(ReadIndex.getDefaultInstance()));
+    read("birth-token", (in, out) -> out.setReadIndex(ReadIndex.newBuilder().setBirthToken(true)));
     read("open-pin", (in, out) -> out.setOpenPin(ReadRequests.openPin(in)));
     read("close-pin", (in, out) -> out.setClosePin(ClosePin.newBuilder().setPinId(in.id("pin"))));
     read("scan", (in, out) -> out.setScan(ReadRequests.scan(in)));

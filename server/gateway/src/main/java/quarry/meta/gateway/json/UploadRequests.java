@@ -18,14 +18,16 @@ final class UploadRequests {
   }
 
   static PutPart putPart(Fields in) {
-    return PutPart.newBuilder()
-        .setKey(in.utf8("key"))
-        .setUploadId(id(in))
-        .setPart(
-            namedPart(in).toBuilder()
-                .setSize(in.number("size"))
-                .setLocation(in.base64OrEmpty("location")))
-        .build();
+    PutPart.Builder put =
+        PutPart.newBuilder()
+            .setKey(in.utf8("key"))
+            .setUploadId(id(in))
+            .setPart(
+                namedPart(in).toBuilder()
+                    .setSize(in.number("size"))
+                    .setLocation(in.base64OrEmpty("location")));
+    WriteRequests.birthToken(in, put::setBirth);
+    return put.build();
   }
 
   static CompleteUpload complete(Fields in) {

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import quarry.meta.protocol.BirthTokens;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.Check;
 import quarry.meta.protocol.wire.Copy;
@@ -69,7 +71,19 @@ final class WriteRequests {
             .setIfAbsent(in.flag("ifAbsent"))
             .setIfExists(in.flag("ifExists"));
     conditions(in, put::setIfMatch, put::setIfVersion);
+    birthToken(in, put::setBirth);
     return put.setKeepModified(in.has("modifiedMs")).build();
+  }
+
+  static void birthToken(Fields in, Consumer<BirthToken> token) {
+    if (in.has("birthToken")) {
+      String text = in.text("birthToken");
+      try {
+        token.accept(BirthTokens.parse(text));
+      } catch (IllegalArgumentException e) {
+        throw Fields.wrong(in.name("birthToken"), "the text that birth-token gave");
+      }
+    }
   }
 
   /**
