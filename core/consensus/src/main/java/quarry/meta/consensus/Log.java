@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
-import quarry.meta.protocol.LogPosition;
 
 /**
  * A replica's entries in {@code (base().index, last().index]}. Changes are visible at once, and
@@ -84,13 +83,13 @@ public interface Log {
   }
 
   /**
-   * Like {@link #fetchCold}, for the detached entries after a cursor. Gives only those that the
-   * committed log with these eras is proved to have.
+   * Like {@link #fetchCold}, for detached entries. Gives only those that the committed log with
+   * these eras is proved to have.
    *
    * @param unproved runs in place of {@code done} if the first is not among them
    */
   default void fetchDetached(
-      LogPosition cursor,
+      long from,
       int maxBytes,
       LongUnaryOperator eraAt,
       Consumer<List<Entry>> done,

@@ -139,7 +139,6 @@ public final class ChangeFeed {
     ChangePoll poll =
         new ChangePoll(
             request,
-            LogPosition.seenBy(whole),
             ChangeFilter.of(whole),
             credential,
             reply -> {
@@ -216,7 +215,7 @@ public final class ChangeFeed {
   private void onReleased(ChangePoll poll, long emptyUpTo) {
     long hash = hashAt(emptyUpTo);
     boolean mustQueue = pages.get() >= maxPages || !ready.isEmpty();
-    // A cursor without its hash could not go on in a detached stretch.
+    // A cursor without its hash could not be checked against a later log.
     if (emptyUpTo <= poll.afterIndex() || hash == 0) {
       waiting.add(poll);
     } else if (!mustQueue || !poll.isDue(clock.nanos())) {
@@ -266,7 +265,7 @@ public final class ChangeFeed {
     long from = poll.afterIndex() + 1;
     // Just after a checkpoint is installed, the log is being restarted and may not reach this far.
     long to = Math.min(applied, log.last().getIndex());
-    if ((from <= log.coldBaseIndex() && !isInDetached(poll)) || from > to) {
+    if ((from <= log.coldBaseIndex() && !log.holdsDetached(from)) || from > to) {
       poll.finish(compacted());
       return true;
     }
@@ -284,7 +283,7 @@ public final class ChangeFeed {
         log.fetchCold(from, maxBytes, entries -> sendCold(fetching, entries, applied));
       } else {
         log.fetchDetached(
-            poll.cursorIn(gate.lineage()),
+            from,
             maxBytes,
             gate.lineage()::eraAt,
             entries -> sendCold(fetching, entries, applied),
@@ -294,17 +293,6 @@ public final class ChangeFeed {
       return false;
     }
     return true;
-  }
-
-  /**
-   * No chain of hashes leads from detached entries to this node's state. So they go only to a
-   * reader whose cursor has a hash, which must be the one that they follow, or to one that says
-   * that it will check them itself.
-   */
-  private boolean isInDetached(ChangePoll poll) {
-    ReadChanges request = poll.request();
-    return (request.getAfterHash() != 0 || request.getIncludeDetached())
-        && log.holdsDetached(request.getAfterIndex() + 1);
   }
 
   /** Counts a poll until its loop has run the task that delivers the reply. */

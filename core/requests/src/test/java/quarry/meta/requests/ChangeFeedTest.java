@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.wire.Entry;
@@ -26,7 +25,6 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.Totals;
-import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangePage;
@@ -146,8 +144,7 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
-  void detachedEntriesGoOnlyToACursorWithTheHashThatTheyFollow()
-      throws InvalidProtocolBufferException {
+  void detachedEntriesGoToAnyCursorButOneWithAnotherHash() throws InvalidProtocolBufferException {
     log.compact(4, 0);
     log.detachedThrough = 3;
     poll(after(1).setAfterHash(log.positionAt(1).getHash()));
@@ -157,8 +154,10 @@ class ChangeFeedTest extends ReadFixture {
     take(CURSOR_COMPACTED);
     poll(after(1).setAfterHash(log.positionAt(2).getHash()));
     take(CURSOR_COMPACTED);
-    poll(after(1));
-    take(CURSOR_COMPACTED);
+    for (int index = 0; index <= 1; index++) {
+      poll(after(index));
+      assertThat(ChangePage.parseFrom(take(OK).getBody()).getLastIndex()).isEqualTo(3);
+    }
   }
 
   @Test
@@ -184,50 +183,6 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
-  void onlyAnEraAtTheCursorsOwnIndexHelpsToProveThem() {
-    log.compact(4, 0);
-    log.detachedThrough = 3;
-    for (int seenIndex = 1; seenIndex <= 3; seenIndex++) {
-      read(
-          Request.newBuilder()
-              .setMaxStalenessMs(60_000)
-              .setSeenIndex(seenIndex)
-              .setSeenEra(11)
-              .setReadChanges(after(2).setAfterHash(log.positionAt(2).getHash())));
-      take(OK);
-      assertThat(log.lastCursor)
-          .isEqualTo(new LogPosition(0, 2, seenIndex == 2 ? 11 : 0, log.positionAt(2).getHash()));
-    }
-  }
-
-  @Test
-  void aStoredHashGetsItsEraFromAHistoryThatHadNotForkedByThen() {
-    log.compact(4, 0);
-    log.detachedThrough = 4;
-    replica.identify(7);
-    Eras.Builder eras =
-        Eras.newBuilder().addFirstIndexes(1).addFingerprints(11).setRestartsKnownFrom(2);
-    replica.know(eras.addRestartIndexes(2).build(), 5);
-    ReadChanges.Builder stored = after(3).setAfterHash(log.positionAt(3).getHash());
-
-    assertThat(eraForProof(stored, 7)).isEqualTo(11);
-    assertThat(eraForProof(stored, 0)).isZero();
-    assertThat(eraForProof(stored.clone().setIncludeDetached(true), 7)).isZero();
-    replica.know(eras.addRestartIndexes(3).build(), 5);
-    assertThat(eraForProof(stored, 7)).isZero();
-  }
-
-  private long eraForProof(ReadChanges.Builder cursor, long historyId) {
-    read(
-        Request.newBuilder()
-            .setMaxStalenessMs(60_000)
-            .setHistoryId(historyId)
-            .setReadChanges(cursor));
-    take(OK);
-    return Objects.requireNonNull(log.lastCursor).era();
-  }
-
-  @Test
   void anEmptyPageKeepsTheCursorsHashThoughTheLogHasStartedAfresh()
       throws InvalidProtocolBufferException {
     long hash = log.positionAt(5).getHash();
@@ -240,7 +195,7 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
-  void orToAReaderThatChecksThemItself() throws InvalidProtocolBufferException {
+  void aCursorThatMayBeOfAnotherLogIsSentToOtherNodes() throws InvalidProtocolBufferException {
     log.compact(4, 0);
     log.detachedThrough = 3;
     poll(after(1).setIncludeDetached(true));

@@ -10,7 +10,6 @@ import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
-import quarry.meta.protocol.LogPosition;
 
 /** A log for reading. Once it is cold, its reads wait until a test ends them. */
 final class ListLog implements Log {
@@ -24,9 +23,8 @@ final class ListLog implements Log {
   long detachedThrough;
 
   /** The last that asked for detached entries. */
-  @Nullable LogPosition lastCursor;
-
   private final List<Entry> entries = new ArrayList<>();
+
   private long baseIndex;
 
   void add(Entry.Kind kind, ByteString payload) {
@@ -83,14 +81,13 @@ final class ListLog implements Log {
   /** The whole stretch has the era that the log began with. */
   @Override
   public void fetchDetached(
-      LogPosition cursor,
+      long from,
       int maxBytes,
       LongUnaryOperator eraAt,
       Consumer<List<Entry>> done,
       Runnable unproved) {
-    lastCursor = cursor;
     List<Entry> proven =
-        range(cursor.index() + 1, detachedThrough).stream()
+        range(from, detachedThrough).stream()
             .takeWhile(entry -> eraAt.applyAsLong(entry.getIndex()) == eraAt.applyAsLong(1))
             .toList();
     if (proven.isEmpty()) {

@@ -26,9 +26,6 @@ import quarry.meta.protocol.LogPosition;
  */
 public record Lineage(
     long historyId, List<Eras> closed, Eras newest, long throughIndex, boolean keepsEveryEra) {
-  /** Where a new cluster's first leader names its start, right after its barrier. */
-  private static final long FOUNDING_INDEX = 2;
-
   /** What a log shows of a position. */
   public enum Verdict {
     SAME_LOG,
@@ -68,19 +65,6 @@ public record Lineage(
       }
     }
     return UNKNOWN;
-  }
-
-  /**
-   * The era of whatever this history has committed at an index. That is {@link LogPosition#UNKNOWN}
-   * if there may have been a {@link EraRecorder restart} by then, since the voters may have left
-   * another branch in it.
-   */
-  public long onlyEraAt(long index) {
-    boolean isUnforked =
-        newest.getRestartsKnownFrom() == FOUNDING_INDEX
-            && newest.getRestartIndexesList().stream()
-                .noneMatch(restart -> restart > FOUNDING_INDEX && restart <= index);
-    return isUnforked ? eraAt(index) : UNKNOWN;
   }
 
   /** The {@link #eraAt eras} of a range of indexes, by the first index that each has there. */

@@ -11,12 +11,11 @@ import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
-import quarry.meta.protocol.LogPosition;
 
 /**
  * The outline of consecutive entries that a node once logged, and the proof of how far they are in
  * a committed log. What the node knew of their commit proves nothing: the voters may have gone back
- * to old disks since.
+ * to old disks since. Nor does a reader's cursor, which may itself be in a lost branch.
  *
  * <p>A leader names its own start in a membership before it logs any write. So one process wrote
  * all of an era but its barrier, and two logs that both have such an entry of the same era at an
@@ -25,25 +24,16 @@ import quarry.meta.protocol.LogPosition;
  *
  * @param membership the one in force at the base, or null if that is unknown
  * @param eraStarts the entries that begin an era
- * @param told the eras that cursors have shown some of its positions to have
  */
 public record Stretch(
-    Position base,
-    @Nullable Membership membership,
-    List<Entry> eraStarts,
-    List<LogPosition> told,
-    Position last) {
+    Position base, @Nullable Membership membership, List<Entry> eraStarts, Position last) {
   /** The part of an era that lies in the stretch, or at its base. */
   private record Era(long fingerprint, long firstIndex, Entry.Kind firstKind, long lastIndex) {}
 
   /** A stretch with no entries. */
   public static Stretch after(Position base, @Nullable Membership membership) {
     return new Stretch(
-        base,
-        base.getIndex() == 0 ? Membership.getDefaultInstance() : membership,
-        List.of(),
-        List.of(),
-        base);
+        base, base.getIndex() == 0 ? Membership.getDefaultInstance() : membership, List.of(), base);
   }
 
   /** Adds the entry that follows the last. */
@@ -53,7 +43,6 @@ public record Stretch(
         base,
         membership,
         beginsEra ? concat(eraStarts, List.of(next)) : eraStarts,
-        told,
         HashChain.positionOf(next));
   }
 
@@ -63,33 +52,7 @@ public record Stretch(
         base,
         knowsLastEra() ? membership : next.membership,
         concat(eraStarts, next.eraStarts),
-        concat(told, next.told),
         next.last);
-  }
-
-  /** Adds the era of one of its positions, which serves where the membership is unknown. */
-  public Stretch with(LogPosition cursor) {
-    return new Stretch(base, membership, eraStarts, concat(told, List.of(cursor)), last);
-  }
-
-  /**
-   * Makes use of a committed membership that was still in force after its base. If that was logged
-   * by then, the eras that were told must be its own, and it then serves for later terms too.
-   */
-  public Stretch under(Membership committed) {
-    if (membership != null || told.isEmpty() || committed.getIndex() > base.getIndex()) {
-      return this;
-    }
-    Stretch named = new Stretch(base, committed, eraStarts, List.of(), last);
-    return told.stream().allMatch(named::hasEraOf)
-        ? named
-        : new Stretch(base, null, eraStarts, List.of(), last);
-  }
-
-  private boolean hasEraOf(LogPosition cursor) {
-    return eras().stream()
-        .filter(era -> era.firstIndex <= cursor.index() && cursor.index() <= era.lastIndex)
-        .anyMatch(era -> era.fingerprint == cursor.era());
   }
 
   /** Whether it can tell the membership at its end. */
@@ -102,7 +65,7 @@ public record Stretch(
     long proven = 0;
     for (Era era : eras()) {
       long shared = lastSharedIndex(era, eraAt);
-      if (shared == 0 || beginsElsewhere(era, eraAt)) {
+      if (shared == 0) {
         continue;
       }
       boolean isSameEntry =
@@ -122,17 +85,6 @@ public record Stretch(
     long own = eras().getLast().fingerprint;
     long theirs = eraAt.applyAsLong(last.getIndex());
     return own != UNKNOWN && theirs != UNKNOWN && own != theirs;
-  }
-
-  /**
-   * Two logs that share an entry agree on where its era begins. This finds out a cursor that has
-   * the hash of one log and the era of the other.
-   */
-  private boolean beginsElsewhere(Era era, LongUnaryOperator eraAt) {
-    long theirs = eraAt.applyAsLong(era.firstIndex);
-    return (theirs != UNKNOWN && theirs != era.fingerprint)
-        || (era.firstIndex > base.getIndex()
-            && eraAt.applyAsLong(era.firstIndex - 1) == era.fingerprint);
   }
 
   /** Zero if there is none, or the other log's era begins later and ends sooner. */
@@ -170,15 +122,9 @@ public record Stretch(
     return eras;
   }
 
-  private Era era(Entry first, @Nullable Membership inForce, long lastIndex) {
+  private static Era era(Entry first, @Nullable Membership inForce, long lastIndex) {
     long fingerprint =
-        inForce != null
-            ? EraRecorder.fingerprint(first.getTerm(), inForce)
-            : told.stream()
-                .filter(cursor -> cursor.index() >= first.getIndex() && cursor.index() <= lastIndex)
-                .mapToLong(LogPosition::era)
-                .findFirst()
-                .orElse(UNKNOWN);
+        inForce == null ? UNKNOWN : EraRecorder.fingerprint(first.getTerm(), inForce);
     return new Era(fingerprint, first.getIndex(), first.getKind(), lastIndex);
   }
 

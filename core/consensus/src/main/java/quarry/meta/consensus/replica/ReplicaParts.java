@@ -11,6 +11,7 @@ import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.catchup.CheckpointSource;
 import quarry.meta.consensus.check.ProbeTarget;
 import quarry.meta.consensus.check.ReadChecks;
+import quarry.meta.consensus.history.SpoolMembership;
 import quarry.meta.consensus.latency.BackgroundSendRate;
 import quarry.meta.consensus.relay.RelayTree;
 import quarry.meta.consensus.voters.KnownVoters;
@@ -41,6 +42,7 @@ final class ReplicaParts {
   private final RelayTree tree;
   private final CheckpointSource source;
   private final CatchUp catchUp;
+  private final SpoolMembership spool;
   private boolean leaving;
   private RangeInfo ranges = RangeInfo.getDefaultInstance();
 
@@ -70,6 +72,7 @@ final class ReplicaParts {
     this.source = new CheckpointSource(settings, host, progress, voters, backgroundRate);
     this.tree = new RelayTree(settings, host, progress, voters, backgroundRate, new TreeOwner());
     this.catchUp = new CatchUp(settings, host, applier, voters, progress, source, tree, checks);
+    this.spool = new SpoolMembership(host.log());
   }
 
   KnownVoters voters() {
@@ -149,6 +152,9 @@ final class ReplicaParts {
       case CATCH_UP -> catchUp.onMessage(from, fromVoter, message.getCatchUp());
       case RAFT, PING, PONG, KIND_NOT_SET -> {}
     }
+    if (applier.needsCheckpoint()) {
+      spool.onMessage(message);
+    }
   }
 
   /** Other nodes come first, since applying may take this thread. Returns when to poll again. */
@@ -166,6 +172,7 @@ final class ReplicaParts {
       applier.poll(now, progress.commitIndex());
     }
     checks.confirm(progress.commitIndex(), applier.applied());
+    spool.poll();
     long catchUpAt = catchUp.poll(now);
     return Math.min(Math.min(treeAt, catchUpAt), checks.deadline(now));
   }

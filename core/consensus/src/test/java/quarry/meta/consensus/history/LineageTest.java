@@ -57,28 +57,6 @@ class LineageTest {
   }
 
   @Test
-  void anIndexHasOnlyOneEraUntilTheVotersMayHaveGoneBack() {
-    StateMetadata oneRebooted = write(name(write(elect(fork), 3), "one voter"), 3);
-    long last = oneRebooted.getPosition().getIndex();
-    Lineage lineage = Lineage.of(write(name(elect(oneRebooted), "every voter"), 9));
-
-    for (long index = 2; index <= last; index++) {
-      assertThat(lineage.onlyEraAt(index)).isNotZero().isEqualTo(lineage.eraAt(index));
-    }
-    for (long index = last + 2; index <= lineage.throughIndex(); index++) {
-      assertThat(lineage.onlyEraAt(index)).isZero();
-    }
-  }
-
-  @Test
-  void theyMayHaveIfSomeRestartsWereNotRecorded() {
-    Lineage lineage = Lineage.of(write(elect(fork.toBuilder().clearEras().build()), 3));
-
-    assertThat(lineage.eraAt(lineage.throughIndex())).isNotZero();
-    assertThat(lineage.onlyEraAt(lineage.throughIndex())).isZero();
-  }
-
-  @Test
   void belowLevelThreeOnlyTheNewestErasAreKept() {
     StateMetadata state = fork;
     for (int era = 1; era < EraRecorder.LIST_LENGTH; era++) {

@@ -23,13 +23,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quarry.meta.consensus.history.Lineage;
 import quarry.meta.consensus.history.Stretch;
 import quarry.meta.consensus.wire.Entry;
-import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.files.Presence;
-import quarry.meta.protocol.LogPosition;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
@@ -60,7 +57,7 @@ public final class ColdLog implements AutoCloseable {
   private final DiskWorker reader;
 
   private final FailedReads failedReads = new FailedReads();
-  private final DetachedProof proof = new DetachedProof(new Evidence());
+  private final DetachedProof proof = new DetachedProof(this::outline);
 
   // Guarded by this.
   private final NavigableSet<ColdSegment> joined = new TreeSet<>(ColdSegment.BY_END);
@@ -115,10 +112,6 @@ public final class ColdLog implements AutoCloseable {
   /** The index just before its first entry that leads up to the log, or else the log's own. */
   synchronized long baseIndex(long logBaseIndex) {
     return joined.isEmpty() ? logBaseIndex : joined.first().baseIndex();
-  }
-
-  void noteMembership(long index, Membership membership) {
-    proof.noteMembership(index, membership);
   }
 
   synchronized boolean holdsDetached(long index) {
@@ -222,12 +215,11 @@ public final class ColdLog implements AutoCloseable {
 
   /** As {@link FileLog#fetchDetached}, but calls back on another thread. */
   void readDetached(
-      LogPosition cursor,
+      long from,
       int maxBytes,
       LongUnaryOperator eraAt,
       Consumer<List<Entry>> done,
       Runnable unproved) {
-    long from = cursor.index() + 1;
     reader.submit(
         () -> {
           Set<ColdSegment> held = all();
@@ -236,7 +228,7 @@ public final class ColdLog implements AutoCloseable {
           for (ColdSegment segment : held.stream().filter(each -> each.holds(from)).toList()) {
             long proven = 0;
             try {
-              proven = proof.provenThrough(segment, cursor, held, eraAt);
+              proven = proof.provenThrough(segment, held, eraAt);
             } catch (IOException _) {
               otherwise = () -> done.accept(List.of());
             }
@@ -249,31 +241,19 @@ public final class ColdLog implements AutoCloseable {
         });
   }
 
-  private final class Evidence implements DetachedProof.Files {
-    @Override
-    public boolean follows(ColdSegment segment, LogPosition cursor) throws IOException {
-      List<Entry> next = readPage(segment, cursor.index() + 1, cursor.index() + 1, 1);
-      if (next.isEmpty()) {
-        throw new IOException("cannot read " + segment.in(folder));
-      }
-      return Lineage.judgeByNext(cursor, next.getFirst()) == Lineage.Verdict.SAME_LOG;
-    }
-
-    @Override
-    public @Nullable Stretch outline(ColdSegment segment) throws IOException {
-      try {
-        Stretch outline =
-            inFile(
-                segment,
-                path ->
-                    SegmentMender.outlineOf(
-                        new SegmentFile(path, segment.sequence()), segment.lastIndex()));
-        failedReads.forget(segment.baseIndex() + 1);
-        return outline;
-      } catch (IOException e) {
-        onFailedRead(segment, segment.baseIndex() + 1, e);
-        throw e;
-      }
+  private @Nullable Stretch outline(ColdSegment segment) throws IOException {
+    try {
+      Stretch outline =
+          inFile(
+              segment,
+              path ->
+                  SegmentMender.outlineOf(
+                      new SegmentFile(path, segment.sequence()), segment.lastIndex()));
+      failedReads.forget(segment.baseIndex() + 1);
+      return outline;
+    } catch (IOException e) {
+      onFailedRead(segment, segment.baseIndex() + 1, e);
+      throw e;
     }
   }
 

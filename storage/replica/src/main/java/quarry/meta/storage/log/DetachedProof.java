@@ -7,8 +7,6 @@ import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.history.Stretch;
-import quarry.meta.consensus.wire.Membership;
-import quarry.meta.protocol.LogPosition;
 
 /**
  * Gathers the {@link Stretch} that proves a detached segment's entries: the segment itself, and as
@@ -19,56 +17,28 @@ final class DetachedProof {
   interface Files {
     /** Null if nothing of the file is sound. */
     @Nullable Stretch outline(ColdSegment segment) throws IOException;
-
-    /** Whether the segment's next entry was made to follow a cursor's hash. */
-    boolean follows(ColdSegment segment, LogPosition cursor) throws IOException;
   }
-
-  private record Applied(long index, Membership membership) {}
 
   private final Files files;
   private final Map<ColdSegment, Stretch> outlines = new HashMap<>();
-  private volatile @Nullable Applied applied;
 
   DetachedProof(Files files) {
     this.files = files;
-  }
-
-  /** Takes the membership of the node's state at an index. From any thread. */
-  void noteMembership(long index, Membership membership) {
-    applied = new Applied(index, membership);
   }
 
   /**
    * The last entry of a segment that the log with these eras is proved to have, or less than its
    * first.
    *
-   * @param cursor the reader's, whose next entry the segment holds
    * @param held every segment of the cold log
    */
-  long provenThrough(
-      ColdSegment segment, LogPosition cursor, Set<ColdSegment> held, LongUnaryOperator eraAt)
+  long provenThrough(ColdSegment segment, Set<ColdSegment> held, LongUnaryOperator eraAt)
       throws IOException {
     outlines.keySet().retainAll(held);
-    Stretch own = outline(segment);
-    if (own == null) {
+    Stretch stretch = outline(segment);
+    if (stretch == null) {
       return 0;
     }
-    long proven = provenThrough(own, held, eraAt);
-    if (proven > cursor.index() || cursor.era() == LogPosition.UNKNOWN) {
-      return proven;
-    }
-    long withCursor = provenThrough(own.with(cursor), held, eraAt);
-    if (withCursor <= cursor.index() || !files.follows(segment, cursor)) {
-      return proven;
-    }
-    outlines.put(segment, own.with(cursor));
-    return withCursor;
-  }
-
-  private long provenThrough(Stretch own, Set<ColdSegment> held, LongUnaryOperator eraAt)
-      throws IOException {
-    Stretch stretch = own;
     long end = stretch.last().getIndex();
     // A file that does not name its membership may follow one that does.
     for (boolean isKnown = stretch.membership() != null; !isKnown; ) {
@@ -79,22 +49,14 @@ final class DetachedProof {
       isKnown = earlier.knowsLastEra();
       stretch = earlier.with(stretch);
     }
-    while (underApplied(stretch).provenThrough(eraAt) < end
-        && !underApplied(stretch).endsOutside(eraAt)) {
+    while (stretch.provenThrough(eraAt) < end && !stretch.endsOutside(eraAt)) {
       Stretch later = after(stretch, held);
       if (later == null) {
         break;
       }
       stretch = stretch.with(later);
     }
-    return Math.min(end, underApplied(stretch).provenThrough(eraAt));
-  }
-
-  private Stretch underApplied(Stretch stretch) {
-    Applied known = applied;
-    return known != null && stretch.base().getIndex() <= known.index
-        ? stretch.under(known.membership)
-        : stretch;
+    return Math.min(end, stretch.provenThrough(eraAt));
   }
 
   private @Nullable Stretch before(Stretch stretch, Set<ColdSegment> held) throws IOException {

@@ -14,7 +14,6 @@ import quarry.meta.consensus.raft.Recovery.LogPoint;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
-import quarry.meta.protocol.LogPosition;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskWorker;
@@ -135,13 +134,13 @@ public final class FileLog implements Log, AutoCloseable {
 
   @Override
   public void fetchDetached(
-      LogPosition cursor,
+      long from,
       int maxBytes,
       LongUnaryOperator eraAt,
       Consumer<List<Entry>> done,
       Runnable unproved) {
     cold.readDetached(
-        cursor,
+        from,
         maxBytes,
         eraAt,
         entries -> core.execute(() -> done.accept(entries)),
@@ -223,7 +222,6 @@ public final class FileLog implements Log, AutoCloseable {
   @Override
   public synchronized void noteMembership(long entryIndex, Membership membership) {
     index.noteMembership(entryIndex, membership.toByteString());
-    cold.noteMembership(entryIndex, membership);
     if (!index.newestNamesMembership() && index.last().getIndex() > 0) {
       writer.begin(begin(index, index.last(), false));
     }

@@ -13,7 +13,6 @@ import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
-import quarry.meta.protocol.LogPosition;
 
 /** A cluster's log from its first entry on, as leaders write it. */
 final class Branch {
@@ -77,10 +76,6 @@ final class Branch {
 
   LongUnaryOperator eras() {
     return Lineage.of(stateAt(size()))::eraAt;
-  }
-
-  LogPosition cursorAt(long index) {
-    return new LogPosition(0, index, eras().applyAsLong(index), at(index).getHash());
   }
 
   private Branch add(int terms, Entry.Kind kind, ByteString payload) {

@@ -22,13 +22,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.HashChain;
-import quarry.meta.consensus.history.Lineage;
+import quarry.meta.consensus.history.SpoolMembership;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.Membership;
-import quarry.meta.consensus.wire.Position;
-import quarry.meta.protocol.LogPosition;
+import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
 import quarry.meta.storage.Disk;
@@ -45,7 +44,7 @@ class DetachedProofTest {
   private Branch cluster = new Branch(random).elect().nameAStart();
   private FileLog log;
 
-  /** Whether logs have files that name no membership, and so readers must bring their eras. */
+  /** Whether the log spools entries after it starts afresh, and the copy then never finishes. */
   private boolean spools;
 
   @BeforeEach
@@ -110,13 +109,11 @@ class DetachedProofTest {
     follow();
     log.cold().trim(0, 0, Instant.MIN);
     log.compact(60, 0);
-    Branch lost = cluster;
     cluster = restored;
     copyACheckpoint();
 
     assertThat(log.holdsDetached(100)).isTrue();
     assertThat(served()).isEmpty();
-    assertThat(Logs.proven(log, lost.cursorAt(99), 1, cluster.eras())).isEmpty();
   }
 
   @Test
@@ -156,162 +153,85 @@ class DetachedProofTest {
     assertThat(served()).isEqualTo(held);
   }
 
-  @Test
-  void orByTheEraOfACursorThatTheyFollow() {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 9, 10, 30, 61, 62, 63, 80, 103})
+  void andOtherwiseByNothing(int fork) {
     startNameless();
+    cluster = cluster.forkAfter(fork).elect().nameAStart().write(200);
     copyACheckpoint();
-    Branch other = cluster.forkAfter(5).elect().nameAStart().write(200);
 
+    assertThat(log.holdsDetached(20)).isTrue();
     assertThat(served()).isEmpty();
-    assertThat(Logs.proven(log, other.cursorAt(20), 1, other.eras())).isEmpty();
-    assertThat(Logs.proven(log, cluster.cursorAt(20), 1, other.eras())).isEmpty();
-    assertThat(Logs.proven(log, cluster.cursorAt(20), 1, cluster.eras())).hasSize(1);
+  }
+
+  @Test
+  void theSpoolOfACopyThatNeverFinishedIsGivenThoughAVoterHasRebootedSince() {
+    startNameless();
+    new SpoolMembership(log).onMessage(refusal(10, 30));
+    cluster.nameAStart();
+    copyACheckpoint();
+
     assertThat(served()).isEqualTo(cluster.between(10, 103));
   }
 
   @Test
-  void whichServesForItsOwnTermThoughTheMembershipHasChanged() {
-    startNameless();
+  void soIsOneThatHeardOnlyAManifestFromAheadOfIt() {
+    SpoolMembership spool = new SpoolMembership(log);
+    cluster.write(60).elect().write(40);
+    log.reset(cluster.at(10));
+    spool.onMessage(manifest(90));
+    follow();
+    spool.poll();
     cluster.nameAStart();
     copyACheckpoint();
 
-    assertThat(Logs.proven(log, cluster.cursorAt(20), 1, cluster.eras())).hasSize(1);
-    assertThat(served()).isEqualTo(cluster.between(10, 62));
+    assertThat(served()).isEqualTo(cluster.between(10, 103));
   }
 
   @Test
-  void aCursorWithALostHashAndThePresentEraProvesNothingAcrossTheFork() {
+  void aSpoolTakesNoMembershipFromAnotherBranch() {
     startNameless();
-    Branch lost = cluster;
-    cluster = lost.forkAfter(30).elect().nameAStart().write(200);
-    copyACheckpoint();
-
-    for (long index = 31; index < lost.size(); index++) {
-      long era = cluster.eras().applyAsLong(index);
-      LogPosition mixed = new LogPosition(0, index, era, lost.at(index).getHash());
-      assertThat(Logs.proven(log, mixed, 1, cluster.eras())).as("after %d", index).isEmpty();
-    }
-    assertThat(Logs.proven(log, cluster.cursorAt(30), 1, cluster.eras())).isEmpty();
-    assertThat(Logs.proven(log, cluster.cursorAt(29), 4000, cluster.eras())).hasSize(1);
-  }
-
-  @Test
-  void norOnceTheForkIsTrimmed() {
-    startNameless();
-    long lostHash = cluster.at(20).getHash();
     cluster = cluster.forkAfter(5).elect().nameAStart().write(200);
+    SpoolMembership spool = new SpoolMembership(log);
+    spool.onMessage(refusal(70, 80));
+    spool.onMessage(manifest(90));
     copyACheckpoint();
-    LogPosition mixed = new LogPosition(0, 20, cluster.eras().applyAsLong(20), lostHash);
 
-    assertThat(Logs.proven(log, mixed, 1, cluster.eras())).isEmpty();
+    assertThat(served()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/one-cursor-unlocks-a-lost-branch.md",
-      withExceptions = AssertionError.class)
-  void norIfBothBranchesAlsoHaveTheSameTerm() {
-    cluster.write(3).elect().nameAStart();
-    startNameless();
-    long lostHash = cluster.at(20).getHash();
-    cluster = cluster.forkAfter(5).elect().nameAStart().write(200);
-    copyACheckpoint();
-    LogPosition mixed = new LogPosition(0, 20, cluster.eras().applyAsLong(20), lostHash);
-
-    assertThat(Logs.proven(log, mixed, 1, cluster.eras())).isEmpty();
-  }
-
-  @Test
-  void andSoAreThoseAfterAnElection() {
-    startNameless();
-    copyACheckpoint();
-
-    assertThat(Logs.proven(log, cluster.cursorAt(62), 1, cluster.eras())).hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/kept-log-gives-a-lost-branch.md",
-      withExceptions = AssertionError.class)
-  void evenIfAVoterHasRebootedSince() {
-    startNameless();
-    cluster.nameAStart();
-    copyACheckpoint();
-
-    assertThat(Logs.proven(log, cluster.cursorAt(62), 1, cluster.eras())).hasSize(1);
-  }
-
-  @Test
-  void anArchivesPositionProvesThemThoughTheVotersHaveSinceRestarted() {
-    startNameless();
-    cluster.elect().nameAStart();
-    copyACheckpoint();
-
-    assertThat(afterStored(cluster.at(20))).isEqualTo(cluster.between(20, 21));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {5, 9, 10, 30, 61, 62, 63, 80})
-  void butNeverALostBranch(int fork) {
-    startNameless();
-    Branch lost = cluster;
-    cluster = lost.forkAfter(fork).elect().nameAStart().write(200);
-    copyACheckpoint();
-
-    for (long index = 10; index < lost.size(); index++) {
-      assertThat(afterStored(lost.at(index)))
-          .allMatch(entry -> cluster.has(HashChain.positionOf(entry)));
-    }
-    assertThat(served()).allMatch(entry -> cluster.has(HashChain.positionOf(entry)));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/archiver-goes-on-in-a-lost-branch.md",
-      withExceptions = AssertionError.class)
-  void notEvenIfAnOldDiskBroughtBackWritesThatHadNotCommitted() {
+  void aSpoolIsNotGivenOnceAnOldDiskHasBroughtBackWritesThatHadNotCommitted() {
     Branch deposed = cluster.write(3).forkAfter(5).write(30);
     cluster.elect();
     startNameless();
-    Position lost = cluster.at(20);
+    new SpoolMembership(log).onMessage(refusal(10, 30));
     cluster = deposed.elect().nameAStart().write(200);
     copyACheckpoint();
 
-    assertThat(afterStored(lost)).isEmpty();
+    assertThat(log.holdsDetached(20)).isTrue();
+    assertThat(served()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/upgrade-hides-a-kept-log.md",
-      withExceptions = AssertionError.class)
-  void anArchivesPositionProvesThemAfterAnEarlierPowerCut() {
-    cluster.write(3).elect().nameAStart();
-    startNameless();
-    copyACheckpoint();
-
-    assertThat(afterStored(cluster.at(20))).isEqualTo(cluster.between(20, 21));
+  /** What a node at an index tells one that is behind its log. */
+  private PeerMessage refusal(long restartAt, long applied) {
+    PeerMessage.Builder message = PeerMessage.newBuilder();
+    message
+        .getRelayBuilder()
+        .getRefusalBuilder()
+        .setReason(FeedRefusal.Reason.BEHIND)
+        .setRestartAt(cluster.at(restartAt))
+        .setApplied(cluster.stateAt(applied));
+    return message.build();
   }
 
-  @Test
-  void theSameMembershipDoesNotProveTheTermOfALeaderThatCommittedNothing() {
-    startNameless();
-    cluster = cluster.forkAfter(62).electInALaterTerm().write(200);
-    copyACheckpoint();
-
-    assertThat(afterStored(cluster.at(20))).hasSize(1);
-    assertThat(afterStored(cluster.at(62))).isEmpty();
-    assertThat(served()).isEqualTo(cluster.between(10, 62));
+  private PeerMessage manifest(long index) {
+    PeerMessage.Builder message = PeerMessage.newBuilder();
+    message.getCatchUpBuilder().getManifestBuilder().setStateMetadata(cluster.stateAt(index));
+    return message.build();
   }
 
-  /** The next entry for a reader that has stored no era. */
-  private List<Entry> afterStored(Position stored) {
-    Lineage lineage = Lineage.of(cluster.stateAt(cluster.size()));
-    long index = stored.getIndex();
-    LogPosition cursor = new LogPosition(0, index, lineage.onlyEraAt(index), stored.getHash());
-    return Logs.proven(log, cursor, 1, lineage::eraAt);
-  }
-
-  /** As release 0.4.0 leaves a log. */
+  /** As a log is when it has started afresh, and as release 0.4.0 leaves one. */
   private void startNameless() {
     cluster.write(60).elect().write(40);
     log.reset(cluster.at(10));
@@ -343,15 +263,33 @@ class DetachedProofTest {
     }
   }
 
-  /** The log may spool some writes before the checkpoint tells their membership. */
+  /** A log that spools hears only what other nodes say of their own states. */
   private void copyACheckpoint() {
     cluster.write(1 + random.nextInt(20));
-    log.resetKeeping(cluster.at(cluster.size()));
-    sound.removeIf(entry -> entry.getIndex() > cluster.size());
-    long installed = cluster.size();
-    cluster.write(spools ? random.nextInt(30) : 0);
+    long base = cluster.size();
+    log.resetKeeping(cluster.at(base));
+    sound.removeIf(entry -> entry.getIndex() > base);
+    if (!spools) {
+      log.noteMembership(base, cluster.stateAt(base).getMembership());
+      follow();
+      return;
+    }
+    cluster.write(random.nextInt(30));
+    if (random.nextInt(3) == 0) {
+      cluster.nameAStart().write(random.nextInt(30));
+    }
+    long theirs = random.nextLong(base, cluster.size() + 1);
+    SpoolMembership spool = new SpoolMembership(log);
+    boolean isRefusal = random.nextBoolean();
+    spool.onMessage(isRefusal ? refusal(base, theirs) : manifest(theirs));
     follow();
-    log.noteMembership(installed, cluster.stateAt(installed).getMembership());
+    if (theirs > base
+        && !(isRefusal && cluster.stateAt(theirs).getMembership().getIndex() <= base)) {
+      // Only later files name a membership, and a fork or damage may cut these off from them.
+      cluster.between(base, cluster.size()).forEach(sound::remove);
+    }
+    spool.poll();
+    follow();
   }
 
   private void follow() {
@@ -385,12 +323,10 @@ class DetachedProofTest {
     List<Entry> served = new ArrayList<>();
     for (long next = 1; next <= log.base().getIndex(); ) {
       long from = next;
-      long era = spools ? eras.applyAsLong(from - 1) : LogPosition.UNKNOWN;
-      LogPosition cursor = new LogPosition(0, from - 1, era, cluster.at(from - 1).getHash());
       List<Entry> page =
           from > log.coldBaseIndex()
               ? Calls.result(done -> log.fetchCold(from, 1000, done))
-              : Logs.proven(log, cursor, 1000, eras);
+              : Logs.proven(log, from, 1000, eras);
       served.addAll(page);
       next += Math.max(1, page.size());
     }

@@ -15,7 +15,6 @@ import quarry.meta.consensus.history.Lineage;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
-import quarry.meta.protocol.LogPosition;
 import quarry.meta.storage.Calls;
 import quarry.meta.storage.CrashDisk;
 import quarry.meta.storage.Disk;
@@ -87,15 +86,11 @@ public final class Logs {
         ::eraAt;
   }
 
-  /** The detached entries that a reader with no era gets. */
+  /** The detached entries that a reader gets. */
   public static List<Entry> proven(Log log, long from, int maxBytes, LongUnaryOperator eraAt) {
-    return proven(log, LogPosition.ofHash(from - 1, LogPosition.UNKNOWN), maxBytes, eraAt);
-  }
-
-  static List<Entry> proven(Log log, LogPosition cursor, int maxBytes, LongUnaryOperator eraAt) {
-    return log.holdsDetached(cursor.index() + 1)
+    return log.holdsDetached(from)
         ? Calls.result(
-            done -> log.fetchDetached(cursor, maxBytes, eraAt, done, () -> done.accept(List.of())))
+            done -> log.fetchDetached(from, maxBytes, eraAt, done, () -> done.accept(List.of())))
         : List.of();
   }
 
