@@ -418,9 +418,8 @@ paths:
                 - $ref: "#/components/schemas/Write"
                 - $ref: "#/components/schemas/BucketSettings"
               properties:
-                complete: {type: boolean, description: Whether every object of the bucket has a record}
                 ifId: {$ref: "#/components/schemas/Count"}
-            example: {bucket: example-logs, complete: true, quotaObjects: -1}
+            example: {bucket: example-logs, complete: false, quotaObjects: -1}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
@@ -905,6 +904,7 @@ components:
               name: {type: string}
               createdMs: {$ref: "#/components/schemas/Count"}
               complete: {type: boolean}
+              proved: {type: boolean}
               id: {$ref: "#/components/schemas/Count"}
               objects: {$ref: "#/components/schemas/Count"}
               bytes: {$ref: "#/components/schemas/Total"}
@@ -1177,6 +1177,7 @@ components:
         name: {type: string}
         createdMs: {$ref: "#/components/schemas/Count"}
         complete: {type: boolean}
+        proved: {type: boolean}
         id: {$ref: "#/components/schemas/Count"}
         objects: {$ref: "#/components/schemas/Count"}
         bytes: {$ref: "#/components/schemas/Total"}
@@ -1188,6 +1189,7 @@ components:
     BucketSettings:
       type: object
       properties:
+        complete: {type: boolean, description: Whether an object exists exactly when its record does}
         owner: {type: string, description: Empty for none}
         quotaBytes: {$ref: "#/components/schemas/Quota"}
         quotaObjects: {$ref: "#/components/schemas/Quota"}

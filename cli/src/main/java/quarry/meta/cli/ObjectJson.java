@@ -21,6 +21,9 @@ final class ObjectJson {
 
   static ObjectNode of(BucketDetails bucket) {
     ObjectNode json = of(bucket.info());
+    if (bucket.isProved()) {
+      json.put("proved", true);
+    }
     if (bucket.id() != 0) {
       json.put("id", bucket.id());
     }

@@ -33,6 +33,9 @@ final class StatBucketCommand extends ClientCommand {
             .row("name", info.name())
             .row("created", info.created())
             .row("complete", info.complete());
+    if (info.complete()) {
+      table.row("proved", bucket.isProved());
+    }
     if (bucket.id() != 0) {
       table.row("id", bucket.id());
     }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.RequestRate;
 
@@ -25,8 +26,21 @@ final class StatusCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) throws IOException {
     ClusterReport report = new Survey(client.admin()).take(cluster.seeds());
-    output.print(() -> StatusText.of(report), () -> json(report));
+    List<String> unproved = report.isAvailable() ? unprovedMarks(client) : List.of();
+    output.print(
+        () -> StatusText.of(report, unproved),
+        () -> json(report).putPOJO("unprovedMarks", unproved));
     return report.isAvailable() ? ExitCode.OK : ExitCode.UNAVAILABLE;
+  }
+
+  /** The rest of the report matters most when reads fail, so their failure does not hide it. */
+  private List<String> unprovedMarks(QuarryClient client) {
+    try {
+      return client.bucketsWithUnprovedMarks();
+    } catch (QuarryException e) {
+      output.err().println("quarry-meta: cannot look for unproved marks: " + e.getMessage());
+      return List.of();
+    }
   }
 
   private static ObjectNode json(ClusterReport report) {

@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ import quarry.meta.protocol.wire.RequestRate;
 
 /** Draws a report for a terminal, with each listener under the node that feeds it. */
 final class StatusText {
+  private static final int NAMED_BUCKETS = 10;
+
   private final ClusterReport report;
   private final TextTable table = new TextTable();
   private final Set<String> drawn = new HashSet<>();
@@ -22,21 +25,34 @@ final class StatusText {
     this.children = report.listeners().stream().collect(Collectors.groupingBy(StatusText::parent));
   }
 
-  static String of(ClusterReport report) {
-    return new StatusText(report).draw();
+  static String of(ClusterReport report, List<String> unprovedMarks) {
+    return new StatusText(report).draw(unprovedMarks);
   }
 
-  private String draw() {
+  private String draw(List<String> unprovedMarks) {
     table.row("NODE", "ADDRESS", "ROLE", "APPLIED", "LAG", "LOG", "STATE");
     // Voters come first, so only listeners without a living parent start a tree of their own.
     report.nodes().forEach(node -> drawTree(node, 0));
     StringBuilder text = new StringBuilder(summary()).append("\n\n").append(table);
     text.append(busiest("credentials", report.busiest(NodeStatus::getBusiestCredentialsList)));
     text.append(busiest("buckets", report.busiest(NodeStatus::getBusiestBucketsList)));
-    List<String> advice = report.advice();
+    List<String> advice = new ArrayList<>(report.advice());
+    if (!unprovedMarks.isEmpty()) {
+      advice.add(adviceOnMarks(unprovedMarks));
+    }
     text.append(advice.isEmpty() ? "" : "\n");
     advice.forEach(line -> text.append("\n! ").append(Texts.escape(line)));
     return text.toString();
+  }
+
+  private static String adviceOnMarks(List<String> buckets) {
+    return ("Listeners answer for buckets whose mark nobody has proved: %s%s. Run 'update-bucket"
+            + " BUCKET' with '--complete --store URL', or with '--complete=false'.")
+        .formatted(
+            buckets.stream().limit(NAMED_BUCKETS).collect(Collectors.joining(", ")),
+            buckets.size() > NAMED_BUCKETS
+                ? " and %,d more, which --json lists".formatted(buckets.size() - NAMED_BUCKETS)
+                : "");
   }
 
   private static String busiest(String what, List<RequestRate> rates) {

@@ -7,6 +7,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.remote.StoreEndpoint;
 
 @Command(description = "Change the settings of one or more buckets.")
 final class UpdateBucketCommand extends ClientCommand {
@@ -18,10 +19,12 @@ final class UpdateBucketCommand extends ClientCommand {
       fallbackValue = "true",
       paramLabel = "true|false",
       description =
-          "Whether quarry-meta has a record of every object that the store has in the bucket. The"
-              + " proxy lets listeners answer only for such buckets. Check with 'compare' first.")
+          "Whether an object exists exactly when its record does. The proxy lets listeners answer"
+              + " only for such buckets. Each is marked only once that is proved through --store,"
+              + " and the exit code is 4 if one fails.")
   private @Nullable Boolean complete;
 
+  @Mixin private StoreOptions store;
   @Mixin private BucketSettingOptions settings;
 
   @Option(
@@ -38,6 +41,14 @@ final class UpdateBucketCommand extends ClientCommand {
     }
     BucketUpdate update = settings.toUpdate();
     update = complete == null ? update : update.complete(complete);
+    if (Boolean.TRUE.equals(complete)) {
+      StoreEndpoint endpoint = store.endpoint("prove that the store answers from the records");
+      long failed =
+          new MarkProofs(client, output).apply(endpoint, buckets.names(client), update, ifId);
+      return failed == 0 ? ExitCode.OK : ExitCode.CONFLICT;
+    } else if (store.isGiven()) {
+      throw new IllegalArgumentException("--store goes only with --complete");
+    }
     update = ifId == null ? update : update.ifId(ifId);
     new BucketUpdates(client, output)
         .apply(

@@ -24,6 +24,11 @@ public final class BucketDetails {
     return BucketInfo.of(record);
   }
 
+  /** Whether it was marked complete as it was made, or its mark has been proved since. */
+  public boolean isProved() {
+    return record.getProved();
+  }
+
   /** A number that no other bucket ever has. It may be 0 while {@link #totals} is empty. */
   public long id() {
     return record.getId();

@@ -18,12 +18,24 @@ public final class BucketUpdate {
   }
 
   /**
-   * Says whether quarry-meta has a record of every object that the store has in the bucket. The
-   * proxy lets listeners answer only for such buckets. Setting the mark takes a credential that may
-   * write to every bucket; any writer of the bucket may clear it.
+   * Says whether an object of the bucket exists exactly when its record does. The proxy lets
+   * listeners answer only for such buckets. Setting the mark takes a credential that may write to
+   * every bucket; any writer of the bucket may clear it.
+   *
+   * <p>A store sets it as it creates a bucket. Later the mark counts as unproved, unless {@code
+   * update-bucket --complete} sets it. Storing the {@link #setting} {@code policy} or {@code acl}
+   * clears it, and marking a bucket with either fails with PRECONDITION_FAILED.
    */
   public BucketUpdate complete(boolean complete) {
     return new BucketUpdate(wire.toBuilder().setComplete(complete).build());
+  }
+
+  /**
+   * For operators' tools: the store's own endpoint has been seen to follow the bucket's records. It
+   * sets no mark by itself.
+   */
+  public BucketUpdate proved() {
+    return new BucketUpdate(wire.toBuilder().setProved(true).build());
   }
 
   /**

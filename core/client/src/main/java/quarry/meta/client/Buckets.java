@@ -38,6 +38,13 @@ final class Buckets {
     return allPages(scope, query).stream().map(BucketDetails::new).toList();
   }
 
+  static List<String> withUnprovedMarks(Scope scope) {
+    return allPages(scope, ListBuckets.newBuilder()).stream()
+        .filter(bucket -> bucket.getComplete() && !bucket.getProved())
+        .map(BucketRecord::getName)
+        .toList();
+  }
+
   private static List<BucketRecord> allPages(Scope scope, ListBuckets.Builder query) {
     List<BucketRecord> buckets = new ArrayList<>();
     while (true) {

@@ -154,6 +154,13 @@ public sealed class Session permits QuarryClient {
     return Buckets.list(scope, prefix);
   }
 
+  /**
+   * Names the buckets that are marked complete, but not {@linkplain BucketDetails#isProved proved}.
+   */
+  public List<String> bucketsWithUnprovedMarks() {
+    return Buckets.withUnprovedMarks(scope);
+  }
+
   /** Returns the index that a read would reflect now. */
   public long readIndex() {
     return scope.await(async::readIndex);

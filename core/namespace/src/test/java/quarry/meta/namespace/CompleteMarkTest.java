@@ -2,13 +2,22 @@ package quarry.meta.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.Reply;
@@ -73,6 +82,72 @@ class CompleteMarkTest {
     assertComplete(false);
   }
 
+  /** Writes are submitted in bursts, so that each is decided on others that are not yet applied. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void noBucketIsCompleteWhileItHasAPolicyOrAnAcl(int seed) {
+    Random random = new Random(seed);
+    Set<String> rules = new HashSet<>();
+    boolean isMarked = false;
+    boolean isProved = false;
+    for (int burst = 0; burst < 100; burst++) {
+      List<CompletableFuture<Reply>> replies = new ArrayList<>();
+      List<ErrorCode> expected = new ArrayList<>();
+      for (int n = random.nextInt(4); n >= 0; n--) {
+        UpdateBucket.Builder update = UpdateBucket.newBuilder().setOwner("o");
+        Set<String> after = new HashSet<>(rules);
+        if (random.nextBoolean()) {
+          String name = List.of("policy", "acl", "cors").get(random.nextInt(3));
+          boolean stores = random.nextInt(4) == 0;
+          update.putSettings(name, Requests.utf8(stores ? "x" : ""));
+          after.remove(name);
+          after.addAll(stores && !name.equals("cors") ? Set.of(name) : Set.of());
+        }
+        switch (random.nextInt(8)) {
+          case 0, 1 -> update.setComplete(true);
+          case 2 -> update.setComplete(true).setProved(true);
+          case 3 -> update.setProved(true);
+          case 4 -> update.setComplete(false);
+          default -> {}
+        }
+        boolean isRefused = !after.isEmpty() && (update.getComplete() || update.getProved());
+        expected.add(isRefused ? ErrorCode.PRECONDITION_FAILED : ErrorCode.OK);
+        replies.add(node.submit(Requests.request(Requests.write().setUpdateBucket(update))));
+        if (!isRefused) {
+          rules = after;
+          isMarked = rules.isEmpty() && (update.hasComplete() ? update.getComplete() : isMarked);
+          isProved = isMarked && (isProved || update.getProved());
+        }
+      }
+      node.settle();
+      assertThat(replies).extracting(reply -> reply.join().getError()).isEqualTo(expected);
+      assertComplete(isMarked);
+      assertThat(statBucket().getProved()).isEqualTo(isProved);
+    }
+  }
+
+  @Test
+  void aMarkThatIsSetAsTheBucketIsMadeNeedsNoProof() {
+    node.write(Requests.delete("key"));
+    node.write(Requests.deleteBucket());
+    UpdateBucket.Builder initial = UpdateBucket.newBuilder().setComplete(true);
+    Function<UpdateBucket.Builder, ErrorCode> create =
+        update -> {
+          var reply =
+              node.submit(
+                  Requests.request(
+                      Requests.write()
+                          .setCreateBucket(CreateBucket.newBuilder().setInitial(update))));
+          node.settle();
+          return reply.join().getError();
+        };
+
+    assertThat(create.apply(initial.clone().putSettings("acl", Requests.utf8("x"))))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(create.apply(initial)).isEqualTo(ErrorCode.OK);
+    assertThat(statBucket().getProved()).isTrue();
+  }
+
   @Test
   void aBucketThatWasNeverRecordedIsNotCalledMissing() {
     Reply reply = node.read(ifComplete(Requests.list(Requests.listOf("", "").setBucket("other"))));
@@ -93,8 +168,12 @@ class CompleteMarkTest {
         .containsOnly(ErrorCode.INVALID_ARGUMENT);
   }
 
+  private BucketRecord statBucket() {
+    return Requests.body(node.read(STAT_BUCKET), BucketRecord.parser());
+  }
+
   private void assertComplete(boolean complete) {
-    BucketRecord bucket = Requests.body(node.read(STAT_BUCKET), BucketRecord.parser());
+    BucketRecord bucket = statBucket();
     assertThat(bucket.getComplete()).isEqualTo(complete);
     assertThat(Requests.body(node.read(LIST_BUCKETS), BucketPage.parser()).getBucketsList())
         .containsExactly(bucket);

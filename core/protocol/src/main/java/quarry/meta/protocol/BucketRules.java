@@ -32,6 +32,7 @@ final class BucketRules {
    */
   static boolean isForOperators(UpdateBucket update) {
     return update.getComplete()
+        || update.getProved()
         || update.hasOwner()
         || update.hasQuotaBytes()
         || update.hasQuotaObjects();

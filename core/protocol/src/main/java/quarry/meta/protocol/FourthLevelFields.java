@@ -27,7 +27,12 @@ public final class FourthLevelFields {
    * at level 3. Nodes take them at any level, and clients leave them out for a node of 0.5.0.
    */
   private static final Set<String> OPTIONAL =
-      Set.of("ReadIndex.birth_token", "Put.birth", "PutPart.birth", "ReadChanges.known_kinds");
+      Set.of(
+          "UpdateBucket.proved",
+          "ReadIndex.birth_token",
+          "Put.birth",
+          "PutPart.birth",
+          "ReadChanges.known_kinds");
 
   /** The numbers of each message's fields in release 0.5.0. */
   private static final Map<String, Set<Integer>> THIRD_LEVEL =

@@ -255,7 +255,8 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
         loader.add(copyFromUtf8(bucket), object.build());
       }
     }
-    store.write(List.of(new Row(CompleteMark.key(copyFromUtf8("complete")), CompleteMark.value())));
+    store.write(
+        List.of(new Row(CompleteMark.key(copyFromUtf8("complete")), CompleteMark.value(true))));
     loader.finish(INDEX, new byte[0]);
     return new Namespace(store, new NamespaceOptions("c", MIB, () -> 0, () -> 1));
   }

@@ -93,6 +93,9 @@ class S3ReadTest extends S3Fixture {
         DECLARED + "content_type:'a/b'",
         WHOLE + "user_metadata {name:':x-amz-new' value:'1'}",
         WHOLE + "user_metadata {name:'a b' value:'1'}",
+        WHOLE + "user_metadata {name:':x-amz-object-lock-mode' value:'COMPLIANCE'}",
+        WHOLE + "user_metadata {name:':x-amz-tagging-count' value:'1'}",
+        WHOLE + "user_metadata {name:':x-amz-server-side-encryption-customer-algorithm' value:'a'}",
         WHOLE + "user_metadata {name:':content-disposition' value:'é'}"
       })
   void aProxiedHeadIsDeclinedIfAnyHeaderMayDifferFromQuarrys(String record) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
 import quarry.meta.backup.PinnedSource;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -41,7 +42,7 @@ class BackupTest {
   void aBackupTakenUnderTrafficRestoresAsANewClusterAtOneIndex(SharedCluster old) throws Exception {
     String bucket = old.newBucket();
     String emptyBucket = old.newBucket();
-    Cli.PLAIN.ok("update-bucket", bucket, "--complete", "--dir", old.dir());
+    old.client().updateBucket(bucket, BucketUpdate.of().complete(true));
     ByteString body = ByteString.copyFromUtf8("done");
     old.client()
         .put(bucket, PutOp.of("é/_SUCCESS", 4, "x").body(body).location(body).metadata("a", "b"));

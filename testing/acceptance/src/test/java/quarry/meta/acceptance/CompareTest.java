@@ -122,7 +122,8 @@ class CompareTest {
             .mapToObj(i -> bucket + ",k" + i + ",1,e," + LONG_AGO + "\n")
             .collect(joining("", "bucket,key,size,etag,modified\n", ""));
     cli.ok("import", Files.writeString(dir.resolve("first.csv"), rows), "--state-dir", dir);
-    cli.ok("update-bucket", bucket, other, "--complete");
+    client.updateBucket(bucket, BucketUpdate.of().complete(true));
+    client.updateBucket(other, BucketUpdate.of().complete(true));
 
     Cli.Run run = compare(beginInventory(), rows + other + ",a,1,e,\nnever-made,a,1,e,\n");
 

@@ -148,6 +148,9 @@ public final class BenchCommand implements Callable<Integer> {
       Sessions sessions = clients.sessions();
       Loader loader = new Loader(plan.dataset(), shuffled, sessions, err::println);
       Totals loaded = loader.loadOrAwait(plan.shard());
+      if (!protocol.urls.isEmpty()) {
+        loader.markComplete();
+      }
       if (loadOnly) {
         return 0;
       }

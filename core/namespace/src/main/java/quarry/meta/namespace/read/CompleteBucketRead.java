@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.CompleteMark;
 import quarry.meta.namespace.store.Fetch;
-import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -22,17 +21,13 @@ final class CompleteBucketRead implements Read {
     this.bucket = ByteString.copyFromUtf8(bucket);
   }
 
-  static boolean isComplete(ByteString bucket, StoreView rows) {
-    return rows.get(CompleteMark.key(bucket)) != null;
-  }
-
   @Override
   public @Nullable Reply attempt(ReadContext context) {
     return lookUp(context, context.newFetch());
   }
 
   private @Nullable Reply lookUp(ReadContext context, Fetch rows) {
-    boolean isComplete = isComplete(bucket, rows);
+    boolean isComplete = rows.get(CompleteMark.key(bucket)) != null;
     if (rows.isIncomplete()) {
       return context.await(rows, () -> lookUp(context, rows));
     }

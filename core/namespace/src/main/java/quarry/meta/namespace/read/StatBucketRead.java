@@ -8,6 +8,7 @@ import quarry.meta.namespace.codec.Amount;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.BucketUsage;
+import quarry.meta.namespace.codec.CompleteMark;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.state.NamespaceView;
@@ -63,8 +64,9 @@ final class StatBucketRead implements Read {
   static BucketRecord.Builder describe(
       BucketRecord plain, @Nullable Map<ByteString, Amount> unlogged, StoreView rows) {
     ByteString name = plain.getNameBytes();
+    byte[] mark = rows.get(CompleteMark.key(name));
     BucketRecord.Builder bucket =
-        plain.toBuilder().setComplete(CompleteBucketRead.isComplete(name, rows));
+        plain.toBuilder().setComplete(mark != null).setProved(CompleteMark.isProved(mark));
     if (unlogged != null) {
       BucketUsage usage =
           BucketUsage.decode(name, rows.get(BucketUsage.key(name).bytes()))

@@ -18,6 +18,9 @@ final class BucketFields {
     out.writeStringField("name", bucket.getName());
     out.writeNumberField("createdMs", bucket.getCreatedMs());
     out.writeBooleanField("complete", bucket.getComplete());
+    if (bucket.getProved()) {
+      out.writeBooleanField("proved", true);
+    }
     if (bucket.getId() != 0) {
       out.writeNumberField("id", bucket.getId());
     }

@@ -37,9 +37,6 @@ final class WriteRequests {
 
   static UpdateBucket updateBucket(Fields in) {
     UpdateBucket.Builder update = bucketSettings(in);
-    if (in.has("complete")) {
-      update.setComplete(in.flag("complete"));
-    }
     // On the wire 0 means no condition.
     if (in.has("ifId") && update.setIfId(in.number("ifId")).getIfId() == 0) {
       throw Fields.wrong("ifId", "the id that stat-bucket gave");
@@ -49,6 +46,9 @@ final class WriteRequests {
 
   private static UpdateBucket.Builder bucketSettings(Fields in) {
     UpdateBucket.Builder update = UpdateBucket.newBuilder();
+    if (in.has("complete")) {
+      update.setComplete(in.flag("complete"));
+    }
     if (in.has("owner")) {
       update.setOwner(in.text("owner"));
     }

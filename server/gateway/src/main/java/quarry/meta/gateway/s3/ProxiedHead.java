@@ -3,16 +3,26 @@ package quarry.meta.gateway.s3;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
  * A HEAD through the proxy has Quarry's own headers, or is left to Quarry. Clients build a copy
- * from a HEAD of its source, so a header that is missing here would be lost from the store.
+ * from a HEAD of its source, so a header that is missing here would be lost from the store. A
+ * header that Quarry shows only to some callers must not reach the others.
  */
 final class ProxiedHead {
   /** The proxy passes on no object's headers unless this says that they are whole. */
   private static final AsciiString HEADERS = AsciiString.cached("x-quarry-headers");
+
+  /**
+   * S3 shows a lock and the number of tags only to callers with rights of their own, and answers
+   * for an object under a customer's key only if the request has that key.
+   */
+  private static final Pattern DEPENDS_ON_CALLER =
+      Pattern.compile(":x-amz-(object-lock-|tagging-count|server-side-encryption-customer-)");
 
   private ProxiedHead() {}
 
@@ -26,6 +36,12 @@ final class ProxiedHead {
     return !record.getEtag().isEmpty()
         && !record.getContentType().isEmpty()
         && UserMetadata.isSentAsStored(record.getContentType())
-        && UserMetadata.isWhole(record.getUserMetadataList());
+        && UserMetadata.isWhole(record.getUserMetadataList())
+        && record.getUserMetadataList().stream().noneMatch(ProxiedHead::dependsOnCaller);
+  }
+
+  private static boolean dependsOnCaller(MetadataEntry entry) {
+    return entry.getName().startsWith(":")
+        && DEPENDS_ON_CALLER.matcher(entry.getName()).lookingAt();
   }
 }

@@ -78,6 +78,14 @@ public final class Loader {
     return totals;
   }
 
+  /** Lets listeners answer through the proxy. No store has these buckets, so none can differ. */
+  public void markComplete() throws IOException, InterruptedException {
+    for (String bucket : dataset.buckets()) {
+      writer.send(Requests.markComplete(bucket));
+    }
+    writer.finish();
+  }
+
   private List<Part> parts() {
     List<Part> parts = new ArrayList<>();
     for (int key = 0; key < dataset.keys(); ) {

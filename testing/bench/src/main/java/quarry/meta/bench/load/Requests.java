@@ -14,6 +14,7 @@ import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
 
 /** The requests that the benchmark sends. Reads are linearizable, as by default. */
@@ -38,6 +39,11 @@ final class Requests {
                 .setStartAfter(copyFromUtf8(startAfter))
                 .setMaxKeys(maxKeys))
         .build();
+  }
+
+  static Request markComplete(String bucket) {
+    return write(
+        bucket, Write.newBuilder().setUpdateBucket(UpdateBucket.newBuilder().setComplete(true)));
   }
 
   static Request createBucket(String bucket) {

@@ -85,9 +85,7 @@ final class S3Messages {
     boolean isMissing = response.status().equals(HttpResponseStatus.NOT_FOUND);
     String indexHeader = headers.get("x-quarry-index");
     if (!"quarry-meta".equals(headers.get(HttpHeaderNames.SERVER))) {
-      return Replies.unavailable(
-          response.status()
-              + " is not from a node; for a proxy, run update-bucket --all --complete");
+      return Replies.unavailable(response.status() + " is not from a node");
     } else if (indexHeader == null
         || (!isMissing && !response.status().equals(HttpResponseStatus.OK))) {
       return Replies.unavailable(response.status() + " " + response.content().toString(UTF_8));

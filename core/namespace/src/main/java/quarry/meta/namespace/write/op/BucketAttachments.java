@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.BucketUsage;
-import quarry.meta.namespace.codec.CompleteMark;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.UploadRows;
@@ -24,7 +23,7 @@ import quarry.meta.protocol.wire.UpdateBucket;
 /** The rows that one bucket has besides its own: its marks, usage, configuration and settings. */
 final class BucketAttachments {
   private final ByteString bucket;
-  private final RowKey completeMark;
+  private final Completeness completeness;
   private final RowKey usage;
   private final RowKey config;
   private final RowKey settings;
@@ -33,7 +32,7 @@ final class BucketAttachments {
   BucketAttachments(ByteString bucket) {
     this.bucket = bucket;
     this.sharing = new BlobSharing(bucket);
-    this.completeMark = new RowKey(CompleteMark.key(bucket));
+    this.completeness = new Completeness(bucket);
     this.usage = BucketUsage.key(bucket);
     this.config = BucketConfigs.key(bucket);
     this.settings = BucketConfigs.settingsKey(bucket);
@@ -41,6 +40,7 @@ final class BucketAttachments {
 
   /** Declares what an update reads. */
   void declare(ReadSet reads, UpdateBucket update) {
+    completeness.declare(reads, update);
     if (changesConfig(update) || update.getIfId() != 0) {
       reads.unlocked(usage);
       reads.unlocked(config);
@@ -64,6 +64,7 @@ final class BucketAttachments {
       txn.put(usage, BucketUsage.ofNewBucket(id).encode());
       sharing.onBucketCreated(txn);
       write(txn, id, initial);
+      completeness.write(txn, initial, /* isNew= */ true);
     } else if (!initial.equals(UpdateBucket.getDefaultInstance())) {
       throw new WriteRefusal(ErrorCode.UNAVAILABLE, "the leader has yet to apply format level 3");
     }
@@ -78,6 +79,7 @@ final class BucketAttachments {
       return ErrorCode.BUCKET_NOT_EMPTY;
     }
     write(txn, changesConfig(update) ? idForUpdate(txn, update) : 0, update);
+    completeness.write(txn, update, /* isNew= */ false);
     return ErrorCode.OK;
   }
 
@@ -102,7 +104,7 @@ final class BucketAttachments {
   }
 
   private List<RowKey> all() {
-    return List.of(completeMark, usage, config, settings, BlobRows.markKey(bucket));
+    return List.of(completeness.row(), usage, config, settings, BlobRows.markKey(bucket));
   }
 
   /** Gives the bucket an id if it has none yet. */
@@ -125,11 +127,6 @@ final class BucketAttachments {
   }
 
   private void write(Transaction txn, long id, UpdateBucket update) throws WriteRefusal {
-    if (update.getComplete()) {
-      txn.put(completeMark, CompleteMark.value());
-    } else if (update.hasComplete()) {
-      txn.delete(completeMark);
-    }
     if (update.getCountBlobs() || update.getObjectModel()) {
       sharing.begin(txn);
     }
