@@ -225,7 +225,7 @@ class QuarryClientTest {
 
     assertThatThrownBy(session::readIndex)
         .isInstanceOf(UnavailableException.class)
-        .hasMessageContaining("older than 0.3.0");
+        .hasMessageContaining("older than 0.5.0");
     assertThat(seen).isEmpty();
   }
 

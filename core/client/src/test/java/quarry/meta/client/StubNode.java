@@ -1,5 +1,6 @@
 package quarry.meta.client;
 
+import quarry.meta.protocol.Release;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -95,8 +96,8 @@ final class StubNode implements AutoCloseable {
             out,
             Welcome.newBuilder()
                 .setProtocolVersion(Frames.PROTOCOL_VERSION)
-                .setNewestLevel(FormatLevel.NEWEST)
-                .setKnowsEras(!isOfOldRelease)
+                .setNewestLevel(isOfOldRelease ? FormatLevel.THIRD : FormatLevel.NEWEST).setRelease(isOfOldRelease ? "0.4.0" : Release.CURRENT)
+                
                 .setClusterId(CLUSTER)
                 .build());
         return;

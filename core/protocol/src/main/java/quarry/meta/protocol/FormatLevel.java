@@ -21,7 +21,7 @@ public final class FormatLevel {
   public static final int FOURTH = 4;
 
   /** No cluster serves below this. The first leader of an older one raises it this far. */
-  public static final int OLDEST_SERVED = SECOND;
+  public static final int OLDEST_SERVED = THIRD;
 
   /** Where a new cluster starts, and where {@code upgrade} takes an older one. */
   public static final int NEWEST = FOURTH;

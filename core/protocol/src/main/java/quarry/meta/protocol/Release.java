@@ -1,28 +1,43 @@
 package quarry.meta.protocol;
 
+import java.lang.module.ModuleDescriptor.Version;
+import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.Welcome;
 
 /** The release of this program, which it names to each peer in its Hello or Welcome. */
 public final class Release {
   public static final String CURRENT = "0.6.0";
 
+  /** The oldest release whose nodes run beside this one, and whose programs may do everything. */
+  public static final String OLDEST_SUPPORTED = "0.5.0";
+
   /** Why a node that fails {@link #isSupported} is refused. */
   public static final String TOO_OLD =
-      "it runs a release older than 0.3.0, which does not work with "
+      "it runs a release older than "
+          + OLDEST_SUPPORTED
+          + ", which does not work with "
           + CURRENT
-          + "; see the upgrade steps in CHANGELOG.md";
+          + "; see docs/operations/upgrading.md";
 
   private Release() {}
 
-  /**
-   * Whether a node runs 0.3.0 or later. That release names none, but was the first to know eras.
-   */
   public static boolean isSupported(Welcome welcome) {
-    return welcome.getKnowsEras();
+    return isSupported(welcome.getNewestLevel(), welcome.getRelease());
   }
 
-  /** Whether a node runs 0.4.0, which has format level 3 but lacks some of that level's fields. */
-  public static boolean isFourth(Welcome welcome) {
-    return welcome.getRelease().equals("0.4.0");
+  public static boolean isSupported(Hello hello) {
+    return isSupported(hello.getNewestLevel(), hello.getRelease());
+  }
+
+  /** Releases 0.4.0 and 0.5.0 both read up to level 3, so only their names tell them apart. */
+  private static boolean isSupported(int newestLevel, String release) {
+    if (newestLevel != FormatLevel.THIRD) {
+      return newestLevel > FormatLevel.THIRD;
+    }
+    try {
+      return Version.parse(release).compareTo(Version.parse(OLDEST_SUPPORTED)) >= 0;
+    } catch (IllegalArgumentException unnamed) {
+      return false;
+    }
   }
 }

@@ -127,7 +127,7 @@ final class FrontEnds {
                 discovery,
                 level,
                 new LoggedAdmin(host.writes, host.state, host.voter),
-                new NodeUsage(host.space, host.state, buckets),
+                new NodeUsage(host.space, host.state, buckets, host.outdatedCallers),
                 host.voter),
             bootstrap,
             level,
@@ -170,7 +170,7 @@ final class FrontEnds {
     openParts.keep(() -> forwarder.stop().join());
     Credentials credentials = access.httpCredentials();
     NativePort nativePort =
-        new NativePort(config.clusterId(), config.id(), requests, host.peers, host.replica, access);
+        new NativePort(config.clusterId(), config.id(), requests, host.peers, host.replica, access, host.outdatedCallers);
     ports.open(
         Ports.HTTP, http(access, new JsonApi(forwarder, credentials, metrics.registry())::install));
     ports.open(

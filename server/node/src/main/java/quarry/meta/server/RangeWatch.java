@@ -72,9 +72,6 @@ final class RangeWatch implements AutoCloseable {
   }
 
   private void look() {
-    if (!Feature.KEY_RANGES.isOnAt(host.replica.formatLevel())) {
-      return;
-    }
     try {
       update(
           CompletableFuture.supplyAsync(this::fleet, host.core)

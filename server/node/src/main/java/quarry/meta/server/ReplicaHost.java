@@ -1,5 +1,6 @@
 package quarry.meta.server;
 
+import quarry.meta.requests.OutdatedCallers;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,6 +57,7 @@ final class ReplicaHost {
   final Replica replica;
   final SpaceWatch space;
   final Latencies latencies = new Latencies();
+  final OutdatedCallers outdatedCallers = new OutdatedCallers(System::nanoTime);
   final @Nullable VoterReplica voter;
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();

@@ -1,5 +1,6 @@
 package quarry.meta.server;
 
+import quarry.meta.protocol.wire.NodeStatus;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ final class UpgradePath {
     this.folderLevel = folderLevel;
   }
 
-  /** Throws if some voters are running, and this release can work with none of them. Blocks. */
+  /** Throws if a voter is too old to run beside, and none is at a level that is served. Blocks. */
   static void check(NodeConfig config, Access access) throws IOException {
     int level = ReplicaStorage.levelOf(Path.of(config.dataDir())).orElse(FormatLevel.NEWEST);
     if (level < FormatLevel.NEWEST) {
@@ -48,14 +49,17 @@ final class UpgradePath {
       Welcome welcome = voter.getValue();
       if (!Release.isSupported(welcome)) {
         refusal =
-            welcome.getNodeId()
-                + " runs a release older than 0.3.0. Either upgrade the cluster to 0.3.0 first";
-      } else if (!isSurelyCompatible(welcome) && isAtFirstLevel(voter.getKey())) {
-        refusal =
-            welcome.getNodeId()
-                + " runs at format level 1. Either run 'quarry-meta upgrade' of 0.3.0 first";
-      } else {
+            "%s runs a release older than %s. Either upgrade the cluster to %2$s first"
+                .formatted(welcome.getNodeId(), Release.OLDEST_SUPPORTED);
+        continue;
+      }
+      int level = isSurelyCompatible(welcome) ? folderLevel : appliedLevel(voter.getKey());
+      if (level >= FormatLevel.OLDEST_SERVED) {
         return;
+      } else if (level != FormatLevel.UNKNOWN && welcome.getNewestLevel() < FormatLevel.NEWEST) {
+        refusal =
+            "%s runs at format level %d. Either run 'quarry-meta upgrade' of %s first"
+                .formatted(welcome.getNodeId(), level, Release.OLDEST_SUPPORTED);
       }
     }
     if (!refusal.isEmpty()) {
@@ -97,17 +101,17 @@ final class UpgradePath {
   }
 
   private boolean isSurelyCompatible(Welcome welcome) {
-    return !welcome.getRelease().isEmpty()
-        || (Release.isSupported(welcome) && folderLevel >= FormatLevel.OLDEST_SERVED);
+    return Release.isSupported(welcome) && folderLevel >= FormatLevel.OLDEST_SERVED;
   }
 
-  /** The folder cannot tell: one that was emptied is at level 1 until it has met a peer. */
-  private boolean isAtFirstLevel(String address) {
+  /** This node's folder cannot tell, since it may have been emptied, or have missed the raise. */
+  private int appliedLevel(String address) {
     try (QuarryClient client =
         access.identify(QuarryClient.builder(List.of(address))).ioThreads(1).build()) {
-      return client.admin().status(address).getFormatLevel() < FormatLevel.OLDEST_SERVED;
+      NodeStatus status = client.admin().status(address);
+      return status.getAppliedIndex() == 0 ? FormatLevel.UNKNOWN : status.getFormatLevel();
     } catch (QuarryException silent) {
-      return false;
+      return FormatLevel.UNKNOWN;
     }
   }
 }

@@ -198,12 +198,9 @@ final class DataFolder implements AutoCloseable {
     requiredLevel = level;
   }
 
-  /**
-   * The version that shuts out every release which would misread the folder. Files follow level 2
-   * from the start, and a listener's store follows level 3.
-   */
-  private int versionAt(int level) {
-    return Math.max(level, identity.getVoter() ? FormatLevel.OLDEST_SERVED : FormatLevel.THIRD);
+  /** The version that shuts out every release which would misread the files of this one. */
+  private static int versionAt(int level) {
+    return Math.max(level, FormatLevel.OLDEST_SERVED);
   }
 
   private static StoredFile<Identity> formatAt(int version) {

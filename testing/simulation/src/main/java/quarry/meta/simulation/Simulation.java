@@ -56,7 +56,7 @@ public final class Simulation {
             world,
             setup,
             world.dice().chance(0.2)
-                ? world.dice().between(FormatLevel.FIRST, FormatLevel.SECOND)
+                ? world.dice().between(FormatLevel.FIRST, FormatLevel.THIRD)
                 : FormatLevel.NEWEST,
             setup.listeners() > 1 && setup.syncNanos() % 3 == 0);
     if (world.dice().chance(0.3)) {
@@ -100,7 +100,7 @@ public final class Simulation {
       world.runFor(dice.around(2 * World.SECONDS));
     }
     world.runFor(dice.around(400 * World.MILLIS));
-    if (cluster.requiredLevel() == FormatLevel.FIRST) {
+    if (cluster.requiredLevel() < FormatLevel.OLDEST_SERVED) {
       nemesis.operator().restartOnThisRelease();
     }
     nemesis.start();

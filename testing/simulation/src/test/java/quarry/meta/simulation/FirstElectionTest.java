@@ -37,7 +37,7 @@ class FirstElectionTest {
       story.world.runFor(MILLIS / 10);
       for (Machine machine : story.cluster.inService()) {
         if (node(machine).isLeading() || node(machine).replica().gate().isServing()) {
-          assertThat(node(machine).replica().formatLevel()).isEqualTo(FormatLevel.SECOND);
+          assertThat(node(machine).replica().formatLevel()).isEqualTo(FormatLevel.OLDEST_SERVED);
         }
       }
     }

@@ -30,7 +30,6 @@ final class RunsOnDemand {
   boolean isWorthwhileFor(CheckpointRequest request, long now) {
     int cores = host.checkpoints().convertingCores();
     return request.getTakesRuns()
-        && Feature.GROUPED_RUNS.isOnAt(host.transport().requiredLevel())
         && cores / 2 >= request.getConvertingCores()
         && now - refusedUntilNanos >= 0;
   }

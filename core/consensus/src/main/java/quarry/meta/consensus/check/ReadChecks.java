@@ -230,8 +230,7 @@ public final class ReadChecks {
     boolean wantsHold =
         pacer.isTicking()
             && pacer.isBusy()
-            && !asksVoters
-            && Feature.TICKED_FEED.isOnAt(host.transport().requiredLevel());
+            && !asksVoters;
     CheckStart check = gate.startCheck();
     pacer.started(check);
     if (!idle) {

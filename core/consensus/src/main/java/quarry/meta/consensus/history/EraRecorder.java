@@ -9,7 +9,7 @@ import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Eras;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.StateMetadata;
-import quarry.meta.protocol.Feature;
+import quarry.meta.protocol.FormatLevel;
 
 /**
  * Records a log's eras in its state's metadata, from which {@link Lineage} reads them.
@@ -104,7 +104,7 @@ public final class EraRecorder {
   }
 
   static boolean keepsEveryEra(Membership membership) {
-    return Feature.EVERY_ERA.isOnAt(membership.getFormatLevel());
+    return membership.getFormatLevel() >= FormatLevel.THIRD;
   }
 
   /** An era never returns, so if the last era is the present, no earlier release has missed any. */

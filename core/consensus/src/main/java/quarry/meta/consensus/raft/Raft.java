@@ -1,5 +1,6 @@
 package quarry.meta.consensus.raft;
 
+import quarry.meta.protocol.FormatLevel;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -172,12 +173,13 @@ public final class Raft {
 
   /**
    * Whether this voter leads, and its commit index covers all that earlier leaders committed. It
-   * covers the raise from format level 1 too, so that no read is confirmed before that.
+   * covers the raise of an old log to a level that is served, so that nothing is answered before.
    */
   public boolean hasCommittedInTerm() {
+    int served = Math.min(voter.transport().requiredLevel(), FormatLevel.OLDEST_SERVED);
     return role instanceof Leader leader
         && leader.hasCommittedInTerm()
-        && log.committedMembership().hasHistory() == log.membership().hasHistory();
+        && FormatLevel.of(log.committedMembership().getFormatLevel()) >= served;
   }
 
   public Incarnation incarnation() {

@@ -208,9 +208,7 @@ final class ReplicaParts {
             .setLastHistoryId(applier.applied().getMembership().getHistory().getId());
       }
       catchUp.describe(info);
-      if (Feature.ZONES.isOnAt(formatLevel())) {
-        info.setZone(settings.zone());
-      }
+      info.setZone(settings.zone());
       if (ranges.getSerializedSize() > 0) {
         info.setRanges(ranges);
       }

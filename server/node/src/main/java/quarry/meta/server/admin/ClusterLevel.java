@@ -36,15 +36,12 @@ public final class ClusterLevel {
 
   /** Returns the refusal of a request that needs a higher level, or null. Safe on any thread. */
   public @Nullable Reply refusalOf(Request request) {
-    // An empty or old store is at level 1, but the cluster that it answers for never is.
+    // An empty or old store may be below level 3, but the cluster that it answers for never is.
     int applied = Math.max(replica.formatLevel(), FormatLevel.OLDEST_SERVED);
     if (applied == FormatLevel.NEWEST) {
       return null;
     }
-    Reply refusal =
-        applied < FormatLevel.THIRD
-            ? NewFields.refusalOf(request)
-            : FourthLevelFields.refusalOf(request);
+    Reply refusal = FourthLevelFields.refusalOf(request);
     return refusal == null || isCurrent(applied) ? refusal : BEHIND;
   }
 

@@ -1,5 +1,7 @@
 package quarry.meta.server.net;
 
+import java.net.InetSocketAddress;
+import quarry.meta.requests.OutdatedCallers;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
@@ -49,13 +51,14 @@ public final class NativePort {
   static final int HELLO_BYTES = 2048;
 
   private static final String TOO_OLD =
-      "release " + Release.CURRENT + " works only with 0.3.0 and later; upgrade this node";
+      "release " + Release.CURRENT + " works only with " + Release.OLDEST_SUPPORTED + " and later; upgrade this node";
 
   private final Welcome welcome;
   private final RequestHandler requests;
   private final PeerNetwork peers;
   private final Replica replica;
   private final Access access;
+  private final OldPrograms oldPrograms;
 
   public NativePort(
       String clusterId,
@@ -63,7 +66,8 @@ public final class NativePort {
       RequestHandler requests,
       PeerNetwork peers,
       Replica replica,
-      Access access) {
+      Access access,
+      OutdatedCallers outdatedCallers) {
     this.welcome =
         Welcome.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
@@ -79,6 +83,7 @@ public final class NativePort {
     this.peers = peers;
     this.replica = replica;
     this.access = access;
+    this.oldPrograms = new OldPrograms(peers::requiredLevel, outdatedCallers);
   }
 
   public void install(ChannelPipeline pipeline, ConnectionBudget budget, Handshakes handshakes) {
@@ -100,11 +105,9 @@ public final class NativePort {
     if (!hello.hasPeer()) {
       return null;
     }
-    if (hello.getNewestLevel() < FormatLevel.OLDEST_SERVED) {
-      return TOO_OLD;
-    }
-    if (isOutdated(hello)) {
-      return outdated();
+    String tooOld = objectionToRelease(hello);
+    if (tooOld != null) {
+      return tooOld;
     }
     if (!hello.getPeer().getClusterId().equals(welcome.getClusterId())) {
       return "this node belongs to another cluster, " + welcome.getClusterId();
@@ -118,65 +121,40 @@ public final class NativePort {
         : "unknown lane";
   }
 
-  private boolean isOutdated(Hello hello) {
-    return FormatLevel.of(hello.getNewestLevel()) < peers.requiredLevel();
-  }
-
-  private String outdated() {
-    return "the cluster is at format level " + peers.requiredLevel() + "; upgrade this node";
-  }
-
-  /** An old node forwards its callers' writes as a client, having judged them by old rules. */
-  private RequestHandler handlerFor(Channel channel, Hello hello) {
-    RequestHandler allowed = access.restrict(channel, requests);
-    if (hello.getNewestLevel() >= FormatLevel.NEWEST) {
-      return allowed;
-    } else if (!access.isNode(channel)) {
-      if (hello.getNewestLevel() >= FormatLevel.THIRD) {
-        return allowed;
-      }
-      return markedAsOld(
-          hello.getNewestLevel() < FormatLevel.OLDEST_SERVED
-              ? withoutWholeNamespace(allowed)
-              : allowed);
+  /** Why a node may not run beside this one, or null. */
+  private @Nullable String objectionToRelease(Hello hello) {
+    if (!Release.isSupported(hello)) {
+      return TOO_OLD;
     }
+    return hello.getNewestLevel() < peers.requiredLevel()
+        ? "the cluster is at format level " + peers.requiredLevel() + "; upgrade this node"
+        : null;
+  }
+
+  private RequestHandler handlerFor(Channel channel, Hello hello) {
+    if (!access.isNode(channel) || hello.getNewestLevel() >= FormatLevel.NEWEST) {
+      return access.restrict(
+          channel,
+          Release.isSupported(hello)
+              ? requests
+              : oldPrograms.limit(hello, hostOf(channel), requests));
+    }
+    // An old node forwards its callers' writes as a client, having judged them by its own rules.
+    RequestHandler allowed = access.restrict(channel, requests);
     return call -> {
-      if (isOutdated(hello)) {
-        call.finish(Replies.unavailable(outdated()));
+      String objection = objectionToRelease(hello);
+      if (objection != null) {
+        call.finish(Replies.unavailable(objection));
       } else {
         allowed.handle(call);
       }
     };
   }
 
-  /** See {@link NewData}. Stats and lists are served to a caller of any age. */
-  private static RequestHandler markedAsOld(RequestHandler allowed) {
-    return call -> {
-      var request = call.request();
-      if (request.hasWrite() || request.hasScan() || request.hasReadChanges()) {
-        call.setRequest(request.toBuilder().setCallerAge(CallerAge.BEFORE_LEVEL_THREE).build());
-      }
-      allowed.handle(call);
-    };
-  }
-
-  /**
-   * The tools of release 0.1.0 would copy records without their newer fields, and take a tenant's
-   * buckets for all that there are.
-   */
-  private static RequestHandler withoutWholeNamespace(RequestHandler allowed) {
-    return call -> {
-      var request = call.request();
-      if (request.hasOpenPin() || request.hasScan() || request.hasReadChanges()) {
-        call.finish(
-            Replies.error(
-                ErrorCode.ACCESS_DENIED,
-                "snapshots and changes need a client that reads format level 2; one of release"
-                    + " 0.1.0 would miss data"));
-      } else {
-        allowed.handle(call);
-      }
-    };
+  private static String hostOf(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "an unknown host";
   }
 
   private static String credentialOf(Channel channel) {
@@ -239,12 +217,6 @@ public final class NativePort {
                     peer.getMayBeRetired())
                 : access.admit(context.channel(), null);
       }
-      if (objection == null
-          && hello.hasPeer()
-          && hello.getRelease().isEmpty()
-          && peers.unnamedReleases().isTooOld(caller, peer.getProcessId(), context.channel())) {
-        objection = TOO_OLD;
-      }
       if (objection == null && !findRoom(context.channel(), hello)) {
         objection = ConnectionBudget.TOO_MANY_CONNECTIONS;
       }
@@ -264,7 +236,7 @@ public final class NativePort {
             channel,
             caller,
             peer.getListener(),
-            FormatLevel.of(hello.getNewestLevel()),
+            hello.getNewestLevel(),
             LANES.get(peer.getLane()));
       } else {
         int known = hello.hasKnownRevocations() ? hello.getKnownRevocations() : Integer.MAX_VALUE;

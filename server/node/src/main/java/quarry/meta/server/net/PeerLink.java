@@ -1,5 +1,6 @@
 package quarry.meta.server.net;
 
+import quarry.meta.protocol.Release;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
@@ -226,6 +227,8 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     if (!peer.id().isEmpty() && !peer.id().equals(welcome.getNodeId())) {
       objection = "it is " + welcome.getNodeId() + ", not " + peer.id();
       network.mistaken(peer, welcome.getNodeId());
+    } else if (!Release.isSupported(welcome)) {
+      objection = Release.TOO_OLD;
     } else if (objection.isEmpty()) {
       objection =
           network.admit(
@@ -241,7 +244,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       context.close();
       return;
     }
-    greeted(answerer, welcome.getListener(), FormatLevel.of(welcome.getNewestLevel()));
+    greeted(answerer, welcome.getListener(), welcome.getNewestLevel());
     network.welcomed(this);
   }
 

@@ -50,7 +50,6 @@ public final class PeerNetwork implements Transport {
   private final VoterProcesses processes = new VoterProcesses();
   private final RetiredMachines retired = new RetiredMachines();
   private final PeerDialer dialer;
-  private final UnnamedReleases unnamedReleases;
   private final AddressBook addresses;
   private final SeedAddresses seeds = new SeedAddresses();
   private final boolean listener;
@@ -63,7 +62,7 @@ public final class PeerNetwork implements Transport {
   private final LongAdder sentBytes = new LongAdder();
   private final IntConsumer storeLevel;
 
-  /** As in the folder. It is 1 until the cluster is known to have left that level. */
+  /** As in the folder. An empty folder is at level 1 until it has met its cluster. */
   private volatile int storedLevel;
 
   private @Nullable Replica replica;
@@ -83,7 +82,6 @@ public final class PeerNetwork implements Transport {
     this.storeLevel = storeLevel;
     this.selfId = self.id();
     this.dialer = new PeerDialer(clusterId, self, listener, processId, retired, access);
-    this.unnamedReleases = new UnnamedReleases(new NodeProbe(clusterId, access, bulkLoop)::greet);
     this.addresses = new AddressBook(voters);
     this.listener = listener;
     this.core = core;
@@ -137,10 +135,6 @@ public final class PeerNetwork implements Transport {
     return sentBytes.sum();
   }
 
-  UnnamedReleases unnamedReleases() {
-    return unnamedReleases;
-  }
-
   public RetiredMachines retiredMachines() {
     return retired;
   }
@@ -161,7 +155,7 @@ public final class PeerNetwork implements Transport {
   @Override
   public void flush() {
     if (replica != null) {
-      // Only the raise from level 1 is logged before the links are told of it.
+      // Only the raise to the oldest level that is served is logged before the links are told of it.
       requireLevel(replica.formatLevel());
     }
     for (PeerLink link : unflushed) {
@@ -199,10 +193,9 @@ public final class PeerNetwork implements Transport {
           } else if (message.getRequiredLevel() > 0) {
             // Any node may be of another history, or of none yet, so its word waits for its data.
             link.setNoticedLevel(message.getRequiredLevel());
-          } else if (mayServeAtFirstLevel(link)) {
+          } else if (mayServeTooLow(link)) {
             link.warn(
-                "it runs an older release at format level 1; see the upgrade steps in"
-                    + " CHANGELOG.md");
+                "it runs an older release below format level 3; see docs/operations/upgrading.md");
             link.close();
           } else if (replica != null) {
             if (link.noticedLevel() > storedLevel && bringsData(replica, fromVoter, message)) {
@@ -231,10 +224,13 @@ public final class PeerNetwork implements Transport {
         || message.getRelay().getRefusal().getReason() == FeedRefusal.Reason.BEHIND;
   }
 
-  /** A node of this release never does. An older one has said so by now if it is past level 1. */
-  private boolean mayServeAtFirstLevel(PeerLink link) {
-    return link.newestLevel() < FormatLevel.THIRD
-        && Math.max(storedLevel, link.noticedLevel()) == FormatLevel.FIRST;
+  /**
+   * Whether a peer may be serving a level that this node would raise unasked, if it were elected. A
+   * node of this release never does. An older one has named its level before any other message.
+   */
+  private boolean mayServeTooLow(PeerLink link) {
+    return link.newestLevel() < FormatLevel.NEWEST
+        && Math.max(storedLevel, link.noticedLevel()) < FormatLevel.OLDEST_SERVED;
   }
 
   void arriving(Peer from, long bytes) {

@@ -13,7 +13,7 @@ import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Freshness;
-import quarry.meta.protocol.NewFields;
+import quarry.meta.protocol.FourthLevelFields;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Request.OperationCase;
@@ -123,7 +123,7 @@ final class Tour implements Actor {
     } catch (QuarryException e) {
       if (upgraded
           || e.code() != ErrorCode.UPGRADE_REQUIRED
-          || NewFields.refusalOf(read.build()) == null) {
+          || FourthLevelFields.refusalOf(read.build()) == null) {
         throw e;
       }
       return api.send(request(OperationCase.READ_INDEX, "", 0), freshness).getIndex();

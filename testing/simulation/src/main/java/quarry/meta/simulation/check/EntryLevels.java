@@ -8,35 +8,16 @@ import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.simulation.world.Violation;
 
-/**
- * Below format level 3, an entry may hold only what release 0.3.0 could have logged, and the
- * records of clock steps, which it stores unread.
- */
+/** An entry holds no kind of row that the releases of its format level do not know. */
 final class EntryLevels {
-  private static final Set<RowKind> OLD_ROWS = Set.of(RowKind.BUCKET, RowKind.OBJECT);
-  private static final List<String> OLD_SETTING_PREFIXES =
-      List.of(
-          "credentials/",
-          "storage-class",
-          TimeReset.PREFIX,
-          "time-doubts",
-          "time-restarts",
-          "time-restored",
-          "time-unwatched");
-
   private EntryLevels() {}
 
+  /** The nodes that stand in for the releases before level 3 write that level's rows. */
   static void check(long index, Payload payload, int formatLevel) {
+    int level = Math.max(formatLevel, FormatLevel.OLDEST_SERVED);
     Violation.unless(
-        formatLevel >= FormatLevel.THIRD || isOld(payload),
+        payload.effects().stream().allMatch(effect -> effect.key().kind().level() <= level),
         OneHistory.NAME,
-        () -> "entry " + index + " needs format level 3, which has not begun: " + payload);
-  }
-
-  private static boolean isOld(Payload payload) {
-    return payload.extension().answers().isEmpty()
-        && payload.effects().stream().allMatch(effect -> OLD_ROWS.contains(effect.key().kind()))
-        && payload.extension().settings().stream()
-            .allMatch(each -> OLD_SETTING_PREFIXES.stream().anyMatch(each.name()::startsWith));
+        () -> "entry " + index + " needs a format level above " + level + ": " + payload);
   }
 }

@@ -51,16 +51,13 @@ final class SimRanges {
   /** Writes and faults fall between the steps of a revision. */
   private void update() {
     Replica replica = node.replica();
-    boolean isRevising = false;
-    if (Feature.KEY_RANGES.isOnAt(replica.formatLevel())) {
-      long now = node.machine().clock().nanos();
-      List<NodeInfo> listeners = node.servingListeners();
-      boolean isServing = replica.status().self().getServing();
-      replica.onRanges(ownership.update(node.namespace(), listeners, isServing, now));
-      node.state().preload();
-      hitIf(ownership.keptRanges() > 0, Probe.RANGES_KEPT);
-      isRevising = node.isLeading() && planner.step(node.namespace(), listeners, now);
-    }
+    long now = node.machine().clock().nanos();
+    List<NodeInfo> listeners = node.servingListeners();
+    boolean isServing = replica.status().self().getServing();
+    replica.onRanges(ownership.update(node.namespace(), listeners, isServing, now));
+    node.state().preload();
+    hitIf(ownership.keptRanges() > 0, Probe.RANGES_KEPT);
+    boolean isRevising = node.isLeading() && planner.step(node.namespace(), listeners, now);
     node.process().after(isRevising ? 5 * World.MILLIS : PERIOD_NANOS, this::update);
   }
 

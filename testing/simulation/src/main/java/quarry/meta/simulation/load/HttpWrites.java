@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.Feature;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -30,7 +30,7 @@ public final class HttpWrites {
     this.cluster = cluster;
     this.timeoutNanos = timeoutNanos;
     this.holdChance = holdChance;
-    this.takesRetries = Feature.REMEMBERED_ANSWERS.isOnAt(cluster.requiredLevel());
+    this.takesRetries = cluster.requiredLevel() >= FormatLevel.OLDEST_SERVED;
   }
 
   /** Whether the cluster has honoured idempotency keys from its start. */
