@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,7 +22,7 @@ final class UpgradeCommand extends ClientCommand {
   boolean refuseOldCallers;
 
   @Override
-  int run(QuarryClient client) {
+  int run(QuarryClient client) throws IOException {
     ClusterReport report = new Survey(client.admin()).take(cluster.seeds());
     if (report.authority().getFormatLevel() < FormatLevel.NEWEST) {
       List<String> unmet = unmetPreconditions(report);
@@ -62,7 +63,8 @@ final class UpgradeCommand extends ClientCommand {
     return Stream.of(
             Stream.of("Format level " + FormatLevel.NEWEST + " will refuse these callers:"),
             secondsAgo.entrySet().stream()
-                .map(seen -> "  %s (last seen %,d s ago)".formatted(seen.getKey(), seen.getValue())),
+                .map(
+                    seen -> "  %s (last seen %,d s ago)".formatted(seen.getKey(), seen.getValue())),
             Stream.of("Once they are mended or may fail, run this with --refuse-old-callers."))
         .flatMap(lines -> lines)
         .toList();

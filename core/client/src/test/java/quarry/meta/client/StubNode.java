@@ -1,6 +1,5 @@
 package quarry.meta.client;
 
-import quarry.meta.protocol.Release;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Release;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.NodeAddress;
@@ -96,8 +96,8 @@ final class StubNode implements AutoCloseable {
             out,
             Welcome.newBuilder()
                 .setProtocolVersion(Frames.PROTOCOL_VERSION)
-                .setNewestLevel(isOfOldRelease ? FormatLevel.THIRD : FormatLevel.NEWEST).setRelease(isOfOldRelease ? "0.4.0" : Release.CURRENT)
-                
+                .setNewestLevel(isOfOldRelease ? FormatLevel.THIRD : FormatLevel.NEWEST)
+                .setRelease(isOfOldRelease ? "0.4.0" : Release.CURRENT)
                 .setClusterId(CLUSTER)
                 .build());
         return;

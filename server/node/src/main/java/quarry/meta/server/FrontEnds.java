@@ -170,7 +170,14 @@ final class FrontEnds {
     openParts.keep(() -> forwarder.stop().join());
     Credentials credentials = access.httpCredentials();
     NativePort nativePort =
-        new NativePort(config.clusterId(), config.id(), requests, host.peers, host.replica, access, host.outdatedCallers);
+        new NativePort(
+            config.clusterId(),
+            config.id(),
+            requests,
+            host.peers,
+            host.replica,
+            access,
+            host.outdatedCallers);
     ports.open(
         Ports.HTTP, http(access, new JsonApi(forwarder, credentials, metrics.registry())::install));
     ports.open(

@@ -15,7 +15,6 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.consensus.wire.RangeInfo;
 import quarry.meta.namespace.store.StoreException;
-import quarry.meta.protocol.Feature;
 import quarry.meta.requests.ranges.RangeOwnership;
 import quarry.meta.requests.ranges.RangePlanner;
 import quarry.meta.server.loop.Periodic;

@@ -1,6 +1,5 @@
 package quarry.meta.server;
 
-import quarry.meta.requests.OutdatedCallers;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +23,7 @@ import quarry.meta.consensus.replica.Replica;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.requests.Leadership;
+import quarry.meta.requests.OutdatedCallers;
 import quarry.meta.requests.VoterLeadership;
 import quarry.meta.requests.WritePath;
 import quarry.meta.server.access.Access;

@@ -1,6 +1,5 @@
 package quarry.meta.server;
 
-import quarry.meta.protocol.wire.NodeStatus;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.consensus.Peer;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Release;
+import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Welcome;
 import quarry.meta.server.access.Access;
 import quarry.meta.server.net.NodeProbe;

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.consensus.ReplicaStatus;
-import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.cluster.Machine;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.world.Probe;
@@ -21,10 +20,9 @@ import quarry.meta.simulation.world.Probe;
 /** Chains of listeners, conversions on voters, and disks that hold only one store. */
 class FillTest {
   @ParameterizedTest
-  @CsvSource({"3, 4, true", "3, 1, false", "2, 4, false"})
-  void aFollowerConvertsOnlyForSmallerListenersThatCanAllReadItsRuns(
-      int level, int cores, boolean converts) {
-    Story story = story(1, 6, level);
+  @CsvSource({"4, true", "1, false"})
+  void aFollowerConvertsOnlyForSmallerListeners(int cores, boolean converts) {
+    Story story = story(1, 6);
     story.cluster.voters().forEach(voter -> node(voter).checkpoints().setCores(cores));
     List<Machine> crowd = new Tree(story).listeners();
     comeBackEmpty(story, crowd);
@@ -35,7 +33,7 @@ class FillTest {
 
   @OnManySeeds
   void aChainGoesOnWithTheSameCheckpointWhenAMemberDies(long seed) {
-    Story story = story(seed, 16, FormatLevel.NEWEST);
+    Story story = story(seed, 16);
     List<Machine> crowd = new Tree(story).listeners();
     comeBackEmpty(story, crowd);
     Machine follower = awaitFollower(story, crowd);
@@ -50,7 +48,7 @@ class FillTest {
   @OnManySeeds
   @Tag("slow")
   void aMemberWhoseDiskHangsLeavesItsChain(long seed) {
-    Story story = story(seed, 16, FormatLevel.NEWEST);
+    Story story = story(seed, 16);
     List<Machine> crowd = new Tree(story).listeners();
     comeBackEmpty(story, crowd);
     Machine follower = awaitFollower(story, crowd);
@@ -65,7 +63,7 @@ class FillTest {
 
   @OnManySeeds
   void aListenerWithRoomForOneStoreDropsItsOwnAndComesBack(long seed) {
-    Story story = story(seed, 1, FormatLevel.NEWEST);
+    Story story = story(seed, 1);
     Machine listener = leaveBehind(story);
     listener.start();
     node(listener).fitOnlyOneStore();
@@ -76,7 +74,7 @@ class FillTest {
 
   @OnManySeeds
   void itKeepsItsStoreWhileNoMajorityOfTheVotersAnswers(long seed) {
-    Story story = story(seed, 2, FormatLevel.NEWEST);
+    Story story = story(seed, 2);
     Machine listener = leaveBehind(story);
     List<Machine> majority = List.of(story.followers().getFirst(), story.leader());
     majority.forEach(Machine::kill);
@@ -118,8 +116,8 @@ class FillTest {
     return Optional.ofNullable(Tree.statusOf(machine).transfer());
   }
 
-  private static Story story(long seed, int listeners, int level) {
-    Story story = new Story(seed, Setup.plain(3, listeners).withCatchUp(200, 64, 200), level);
+  private static Story story(long seed, int listeners) {
+    Story story = new Story(seed, Setup.plain(3, listeners).withCatchUp(200, 64, 200));
     keepWriting(story);
     return story;
   }

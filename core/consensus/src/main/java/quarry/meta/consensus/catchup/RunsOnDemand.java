@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.wire.CheckpointManifest;
 import quarry.meta.consensus.wire.CheckpointRequest;
-import quarry.meta.protocol.Feature;
 
 /**
  * Decides when a voter converts its tables itself. One conversion on its spare cores then replaces

@@ -23,7 +23,6 @@ import quarry.meta.consensus.wire.CheckRequest;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
-import quarry.meta.protocol.Feature;
 
 /**
  * A replica's checks, from start to confirmation. A check is <em>answered</em> when the entry that
@@ -227,10 +226,7 @@ public final class ReadChecks {
             || (route == CheckRoute.PARENT_THEN_VOTERS && !idle && isParentLate(now));
     boolean quorumOnly =
         pacer.isBusy() && (unanswered.isEmpty() || !pacer.isLate(unanswered.getFirst(), now));
-    boolean wantsHold =
-        pacer.isTicking()
-            && pacer.isBusy()
-            && !asksVoters;
+    boolean wantsHold = pacer.isTicking() && pacer.isBusy() && !asksVoters;
     CheckStart check = gate.startCheck();
     pacer.started(check);
     if (!idle) {

@@ -1,6 +1,5 @@
 package quarry.meta.consensus.raft;
 
-import quarry.meta.protocol.FormatLevel;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -20,6 +19,7 @@ import quarry.meta.consensus.wire.RaftMessage;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.consensus.wire.Vote;
 import quarry.meta.consensus.wire.VoteRequest;
+import quarry.meta.protocol.FormatLevel;
 
 /**
  * One voter's part in electing leaders and committing entries. It calls nobody back: its owner

@@ -20,7 +20,6 @@ import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RangeInfo;
 import quarry.meta.consensus.wire.StateMetadata;
-import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.FormatLevel;
 
 /**

@@ -12,7 +12,6 @@ import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.FourthLevelFields;
-import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;

@@ -1,7 +1,5 @@
 package quarry.meta.server.net;
 
-import java.net.InetSocketAddress;
-import quarry.meta.requests.OutdatedCallers;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
@@ -15,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
@@ -27,16 +26,14 @@ import quarry.meta.consensus.replica.Replica;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.Release;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.ConnectionBudget;
-import quarry.meta.protocol.wire.CallerAge;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.protocol.wire.Welcome;
+import quarry.meta.requests.OutdatedCallers;
 import quarry.meta.security.Holder;
 import quarry.meta.server.access.Access;
 
@@ -51,7 +48,11 @@ public final class NativePort {
   static final int HELLO_BYTES = 2048;
 
   private static final String TOO_OLD =
-      "release " + Release.CURRENT + " works only with " + Release.OLDEST_SUPPORTED + " and later; upgrade this node";
+      "release "
+          + Release.CURRENT
+          + " works only with "
+          + Release.OLDEST_SUPPORTED
+          + " and later; upgrade this node";
 
   private final Welcome welcome;
   private final RequestHandler requests;
@@ -233,11 +234,7 @@ public final class NativePort {
             welcome.toBuilder().setMayBeRetired(peers.retiredMachines().mayBeRetired()).build());
         channel.pipeline().addLast(Frames.decoder(Limits.FRAME_BYTES));
         peers.adopt(
-            channel,
-            caller,
-            peer.getListener(),
-            hello.getNewestLevel(),
-            LANES.get(peer.getLane()));
+            channel, caller, peer.getListener(), hello.getNewestLevel(), LANES.get(peer.getLane()));
       } else {
         int known = hello.hasKnownRevocations() ? hello.getKnownRevocations() : Integer.MAX_VALUE;
         RevocationNews news = new RevocationNews(access, known, handlerFor(channel, hello));

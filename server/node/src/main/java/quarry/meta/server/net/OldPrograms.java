@@ -4,11 +4,11 @@ import java.util.function.IntSupplier;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Release;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.OutdatedCallers;
-import quarry.meta.protocol.RequestHandler;
 
 /**
  * Limits the native clients of unsupported releases. Their stats and lists are always served, since

@@ -1,6 +1,5 @@
 package quarry.meta.server.net;
 
-import quarry.meta.protocol.Release;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
@@ -24,6 +23,7 @@ import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Frames;
+import quarry.meta.protocol.Release;
 import quarry.meta.protocol.wire.Welcome;
 
 /**

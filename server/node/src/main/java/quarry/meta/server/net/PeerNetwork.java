@@ -155,7 +155,8 @@ public final class PeerNetwork implements Transport {
   @Override
   public void flush() {
     if (replica != null) {
-      // Only the raise to the oldest level that is served is logged before the links are told of it.
+      // Only the raise to the oldest level that is served is logged before the links are told of
+      // it.
       requireLevel(replica.formatLevel());
     }
     for (PeerLink link : unflushed) {

@@ -1,11 +1,7 @@
 package quarry.meta.simulation.check;
 
-import java.util.List;
-import java.util.Set;
 import quarry.meta.namespace.codec.Payload;
-import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.protocol.FormatLevel;
-import quarry.meta.protocol.TimeReset;
 import quarry.meta.simulation.world.Violation;
 
 /** An entry holds no kind of row that the releases of its format level do not know. */

@@ -155,8 +155,9 @@ public final class Cluster {
   }
 
   /**
-   * Stops every node of a cluster below the oldest level that is served. Until now they stood in for an old release, in
-   * that they logged its memberships and kept only its eras. Their next leader raises the level.
+   * Stops every node of a cluster below the oldest level that is served. Until now they stood in
+   * for an old release, in that they logged its memberships and kept only its eras. Their next
+   * leader raises the level.
    */
   public void stopForUpgrade() {
     machines.forEach(Machine::kill);

@@ -5,7 +5,6 @@ import java.util.random.RandomGenerator;
 import quarry.meta.consensus.replica.Replica;
 import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.namespace.write.SettingsEdit;
-import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ErrorCode;
