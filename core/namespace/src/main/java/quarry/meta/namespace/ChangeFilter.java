@@ -14,7 +14,6 @@ import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.ScanPosition;
-import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Request;
 
@@ -24,8 +23,7 @@ import quarry.meta.protocol.wire.Request;
  * prefix and no other.
  */
 public final class ChangeFilter {
-  public static final ChangeFilter NONE =
-      new ChangeFilter(List.of(), ByteString.EMPTY, true, false);
+  public static final ChangeFilter NONE = new ChangeFilter(List.of(), ByteString.EMPTY, true);
 
   /** The {@link BucketPatterns} that limit the reader's credential, if any. */
   private final List<String> patterns;
@@ -34,18 +32,15 @@ public final class ChangeFilter {
   private final byte[] wanted;
 
   private final boolean objectModel;
-  private final boolean isOld;
 
-  private ChangeFilter(
-      List<String> patterns, ByteString wanted, boolean objectModel, boolean isOld) {
-    this.isOld = isOld;
+  private ChangeFilter(List<String> patterns, ByteString wanted, boolean objectModel) {
     this.objectModel = objectModel;
     this.patterns = patterns;
     this.wanted = wanted.toByteArray();
   }
 
   public static ChangeFilter limitedTo(List<String> patterns) {
-    return new ChangeFilter(patterns, ByteString.EMPTY, false, false);
+    return new ChangeFilter(patterns, ByteString.EMPTY, false);
   }
 
   public static ChangeFilter of(Request request) {
@@ -53,8 +48,7 @@ public final class ChangeFilter {
     return new ChangeFilter(
         request.getCallerBucketsList(),
         read.hasBucket() ? ScanPosition.of(read.getBucket(), read.getPrefix()) : ByteString.EMPTY,
-        read.getObjectModel(),
-        request.getCallerAge() == CallerAge.BEFORE_LEVEL_THREE);
+        read.getObjectModel());
   }
 
   /** Returns the place of a row, or null if the stream leaves out its kind. */
@@ -79,11 +73,6 @@ public final class ChangeFilter {
 
   boolean knowsObjectModel() {
     return objectModel;
-  }
-
-  /** Whether the reader is of a release before format level 3. */
-  boolean isOld() {
-    return isOld;
   }
 
   boolean namesBucket() {

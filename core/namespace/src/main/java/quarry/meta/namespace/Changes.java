@@ -11,21 +11,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.PayloadExtension;
-import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
@@ -90,9 +87,6 @@ public final class Changes {
     if (!filter.knowsObjectModel()) {
       refuseShares(payload);
     }
-    if (filter.isOld() && payload.effects().stream().anyMatch(this::misleadsOldReader)) {
-      throw new Refusal(NewData.REFUSAL);
-    }
     boolean changes = hasChanges(payload);
     if (changes || filter.passesEverything() || hasAbsentDeletes(payload)) {
       int start =
@@ -142,28 +136,6 @@ public final class Changes {
         throw new Refusal(Replies.needsObjectModel(Keys.bucketOf(key.bytes()).toStringUtf8()));
       }
     }
-  }
-
-  /**
-   * Any reader may be adding up a bucket's bytes, so no counted row, such as an upload, may be
-   * hidden from it. One that takes full entries is making an exact copy.
-   */
-  private boolean misleadsOldReader(Effect effect) {
-    RowKey key = effect.key();
-    if (!fullEntries) {
-      return key.kind().codec() instanceof RowCodec.Counted
-          && !filter.allows(key)
-          && filter.isPermitted(key);
-    }
-    return key.bytes()[0] == Keys.OBJECT
-        ? hasNewData(effect.before()) || hasNewData(effect.after())
-        : OtherRows.include(key.bytes());
-  }
-
-  private static boolean hasNewData(byte @Nullable [] record) {
-    return record != null
-        && Records.hasFlaggedFields(record)
-        && NewData.isIn(Records.decode(record));
   }
 
   private static int movedKeyBytes(Payload payload) {

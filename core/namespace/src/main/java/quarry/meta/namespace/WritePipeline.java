@@ -2,6 +2,7 @@ package quarry.meta.namespace;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.upgrade.OldDataSurveys;
 import quarry.meta.namespace.write.Epoch;
 import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.PipelineHost;
@@ -39,7 +40,15 @@ public final class WritePipeline {
    */
   public void lead(long epochNumber) {
     stepDown();
-    epoch = new Epoch(epochNumber, namespace.state(), host, limits, namespace.random(), gaps);
+    epoch =
+        new Epoch(
+            epochNumber,
+            namespace.state(),
+            host,
+            limits,
+            namespace.random(),
+            gaps,
+            (start, submit) -> new OldDataSurveys(namespace.state(), start, host, submit));
   }
 
   /** Answers every waiting write with OUTCOME_UNKNOWN if it was proposed, and else NOT_LEADER. */
@@ -70,8 +79,8 @@ public final class WritePipeline {
   }
 
   /**
-   * Has the next poll log the time, unless the log has an entry in this second. Needs format level
-   * 2. Returns the milliseconds after which to call it again.
+   * Has the next poll log the time, unless the log has an entry in this second. Returns the
+   * milliseconds after which to call it again.
    */
   public long tick() {
     return epoch == null ? 0 : epoch.tick();

@@ -24,15 +24,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.codec.BucketConfigs;
+import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.OtherRows;
+import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.read.Reads;
 import quarry.meta.namespace.read.Tokens;
 import quarry.meta.namespace.state.UsageJournal;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.namespace.write.WriteLimits;
-import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BucketConfig;
@@ -247,26 +249,11 @@ class BucketUsageTest {
     assertThat(totals()).isEqualTo("1 objects, 9 bytes");
   }
 
-  @Test
-  void aLeaderBelowTheThirdLevelMakesNoBucketWithoutTheOwnerThatWasAskedFor() {
-    node = new TestNode(WriteLimits.DEFAULT, 1 << 20);
-    node.formatLevel = FormatLevel.SECOND;
-    Write.Builder create = createBucket();
-    create.getCreateBucketBuilder().getInitialBuilder().setOwner("ann");
-    assertThat(node.write(create).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
-
-    node.formatLevel = FormatLevel.THIRD;
-    assertThat(node.write(create).getError()).isEqualTo(ErrorCode.OK);
-    assertThat(details().getConfig().getOwner()).isEqualTo("ann");
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void anUpgradedBucketIsCountedExactlyAmongWritesAndChangesOfLeader(int seed) {
     int keys = 200_000;
     node = new TestNode(WriteLimits.DEFAULT, 1 << 20);
-    node.formatLevel = FormatLevel.SECOND;
-    node.flushAndRestart();
     node.write(createBucket());
     for (int from = 0; from < keys; from += Limits.BATCH_KEYS) {
       Batch.Builder batch = Batch.newBuilder();
@@ -274,8 +261,8 @@ class BucketUsageTest {
           .forEach(i -> batch.addOpsBuilder().setPut(sized("k" + i, i).getPut()));
       node.write(Requests.write().setBatch(batch));
     }
+    dropTheRowThatOldReleasesLack();
     node.submit(request(sized("k7", 1)));
-    node.formatLevel = FormatLevel.THIRD;
     assertThat(update(UpdateBucket.newBuilder().setQuotaBytes(1)).getError())
         .isEqualTo(ErrorCode.UNAVAILABLE);
     Random random = new Random(seed);
@@ -300,6 +287,18 @@ class BucketUsageTest {
     node.settle();
     assertThat(details().getId()).isPositive();
     assertThat(totals()).isEqualTo(summed());
+  }
+
+  private void dropTheRowThatOldReleasesLack() {
+    RowKey usage = BucketUsage.key(utf8(BUCKET));
+    node.run(
+        txn -> {
+          txn.load(List.of(usage));
+          txn.delete(usage);
+          return new Outcome(ErrorCode.OK, 0, 0);
+        });
+    node.flushAndRestart();
+    assertThat(details().hasTotals()).isFalse();
   }
 
   private String summed() {

@@ -11,12 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import quarry.meta.namespace.codec.Payload;
-import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.state.Settings;
-import quarry.meta.namespace.write.WriteLimits;
-import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -222,34 +218,6 @@ class DeleteTrackingTest {
     node.restore(loader -> loader.add(BucketRecord.newBuilder().setName(Requests.BUCKET).build()));
 
     assertThat(state(node)).isEqualTo(State.UNTRACKED);
-  }
-
-  @Test
-  void nothingOfThisIsLoggedBelowTheThirdLevel() {
-    TestNode old = new TestNode(WriteLimits.DEFAULT, 1 << 20);
-    old.formatLevel = FormatLevel.SECOND;
-    old.write(Requests.createBucket());
-    old.write(Requests.delete("a"));
-    old.write(Requests.deleteBucket());
-    old.write(Requests.createBucket());
-
-    assertThat(old.log)
-        .flatMap(logged -> Payload.decode(logged.bytes()).effects())
-        .allMatch(effect -> effect.key().kind() == RowKind.BUCKET);
-    assertThat(old.namespace.settings().under("removed-buckets/")).isEmpty();
-    old.formatLevel = FormatLevel.THIRD;
-    assertThat(state(old)).isEqualTo(State.UNTRACKED);
-  }
-
-  @Test
-  void anEntryBelowTheThirdLevelEndsTheClaimToKnowEveryRemoval() {
-    assertThat(RemovedBuckets.sinceMs(node.namespace.settings())).hasValue(0);
-    node.formatLevel = FormatLevel.SECOND;
-    node.write(Requests.delete("stored"));
-    node.formatLevel = FormatLevel.THIRD;
-    node.write(Requests.deleteBucket());
-
-    assertThat(RemovedBuckets.sinceMs(node.namespace.settings()).orElseThrow()).isPositive();
   }
 
   @Test

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.Payload;
-import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Cause;
@@ -55,25 +54,11 @@ class LostAnswersTest {
     assertThat(send("new call", write, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
   }
 
-  @ParameterizedTest
-  @MethodSource("writes")
-  void anSdksRetryAfterTheLevelWasRaisedSparesALaterPut(Write.Builder write) {
-    node.formatLevel = FormatLevel.SECOND;
-    send("id", write, FIRST_ATTEMPT);
-    node.formatLevel = FormatLevel.THIRD;
-    node.write(put("k", "later"));
-
-    assertThat(send("id", write, LATER_ATTEMPT).getCause()).isEqualTo(Cause.REPEATED);
-    assertThat(node.stat("k").getEtag()).isEqualTo("later");
-  }
-
   @Test
-  void anSdksRetryAfterTheLevelWasRaisedSparesALaterBucket() {
-    node.formatLevel = FormatLevel.SECOND;
+  void anSdksRetryAfterARestoreSparesALaterBucket() {
+    restore();
     node.write(delete("k"));
-    send("id", Requests.deleteBucket(), FIRST_ATTEMPT);
-    node.formatLevel = FormatLevel.THIRD;
-    node.write(Requests.createBucket());
+    node.write(delete("other"));
 
     assertThat(send("id", Requests.deleteBucket(), LATER_ATTEMPT).getCause())
         .isEqualTo(Cause.REPEATED);

@@ -1,8 +1,6 @@
 package quarry.meta.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static quarry.meta.namespace.Requests.BUCKET;
 import static quarry.meta.namespace.Requests.utf8;
 import static quarry.meta.protocol.wire.CallerAge.BEFORE_LEVEL_THREE;
 import static quarry.meta.protocol.wire.CallerAge.CURRENT_CALLER;
@@ -14,15 +12,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Reply;
-import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
 
 /** A program of release 0.3.0 keeps each field that format level 3 added, or is refused. */
@@ -36,31 +31,6 @@ class OldProgramsTest {
         .filter(
             field -> field.getNumber() != ObjectRecord.BODY_OMITTED_FIELD_NUMBER) // Never stored.
         .filter(field -> field.getNumber() > LAST_OLD_FIELD);
-  }
-
-  @ParameterizedTest
-  @MethodSource("newFields")
-  void aScanOfFullRecordsIsRefused(FieldDescriptor field) {
-    store(plain("plain"));
-    assertThat(scan(BEFORE_LEVEL_THREE, true).getError()).isEqualTo(ErrorCode.OK);
-
-    storeWith(field);
-
-    assertThat(scan(BEFORE_LEVEL_THREE, true)).isEqualTo(NewData.REFUSAL);
-    assertThat(scan(BEFORE_LEVEL_THREE, false).getError()).isEqualTo(ErrorCode.OK);
-    assertThat(scan(CURRENT_CALLER, true).getError()).isEqualTo(ErrorCode.OK);
-  }
-
-  @ParameterizedTest
-  @MethodSource("newFields")
-  void anArchiverStopsAtAnEntryThatWritesOrDeletesIt(FieldDescriptor field) {
-    store(plain("plain"));
-    readLastEntry(BEFORE_LEVEL_THREE, true);
-
-    storeWith(field);
-    assertLastEntryIsRefused(true);
-    node.write(Requests.delete("k"));
-    assertLastEntryIsRefused(true);
   }
 
   @ParameterizedTest
@@ -106,20 +76,6 @@ class OldProgramsTest {
     assertThat(write(BEFORE_LEVEL_THREE, Requests.write().setPut(again)).getError())
         .isEqualTo(ErrorCode.OK);
     assertThat(node.stat("k").getAttributes()).isEmpty();
-  }
-
-  @Test
-  void aMirrorStopsAtTheFirstUploadAndAnArchiverAtTheFirstOwner() {
-    node.write(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setOwner("ann")));
-    readLastEntry(BEFORE_LEVEL_THREE, false);
-    assertLastEntryIsRefused(true);
-
-    Write.Builder begin = Requests.write();
-    begin.getBeginUploadBuilder().getRecordBuilder().setKey(utf8("talk"));
-    assertThat(node.write(begin).getError()).isEqualTo(ErrorCode.OK);
-
-    assertLastEntryIsRefused(false);
-    readLastEntry(CURRENT_CALLER, false);
   }
 
   @Test
@@ -173,21 +129,5 @@ class OldProgramsTest {
 
   private Reply write(CallerAge age, Write.Builder write) {
     return node.write(Requests.request(write).toBuilder().setCallerAge(age).build());
-  }
-
-  private Reply scan(CallerAge age, boolean fullRecords) {
-    Request.Builder scan = Request.newBuilder().setCallerAge(age).addCallerBuckets(BUCKET);
-    scan.getScanBuilder().setFullRecords(fullRecords);
-    return node.read(scan.build());
-  }
-
-  private void readLastEntry(CallerAge age, boolean fullEntries) {
-    ChangeFilter filter = ChangeFilter.of(Request.newBuilder().setCallerAge(age).build());
-    new Changes(0, filter, fullEntries).add(1, 0, node.log.getLast().bytes());
-  }
-
-  private void assertLastEntryIsRefused(boolean fullEntries) {
-    assertThatThrownBy(() -> readLastEntry(BEFORE_LEVEL_THREE, fullEntries))
-        .isInstanceOf(Changes.Refusal.class);
   }
 }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Delete;
@@ -114,8 +113,6 @@ class RecordOperationsTest {
     move.getBatchBuilder().addOpsBuilder().setBucket(OTHER).setPut(putOf("a", "moved"));
     move.getBatchBuilder().addOpsBuilder().getCheckBuilder().setKey(utf8("b")).setIfAbsent(true);
     assertThat(Validation.check(request(move))).isNull();
-    assertThat(requireNonNull(NewFields.refusalOf(request(move))).getError())
-        .isEqualTo(ErrorCode.UPGRADE_REQUIRED);
 
     assertThat(node.write(move).getMessage()).isEqualTo("ops[1]: the bucket does not exist");
     Write.Builder create = createBucket().setBucket(OTHER);

@@ -15,13 +15,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.store.StoreCursor;
-import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.IdempotencyKeys;
-import quarry.meta.protocol.NewFields;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Cause;
@@ -29,7 +26,6 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.SdkAttempt;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
 
@@ -184,26 +180,6 @@ class RememberedAnswersTest {
             .isEqualTo(Cause.IDEMPOTENCY_KEY_REUSED);
       }
     }
-  }
-
-  @Test
-  void belowTheThirdLevelAChosenKeyIsRefusedAndAnSdksIdIsNotLogged() {
-    node.formatLevel = FormatLevel.SECOND;
-    Request ofSdk =
-        LOCK.toBuilder()
-            .setIdempotency(
-                IdempotencyKeys.ofInvocation(
-                    "id", SdkAttempt.LATER_ATTEMPT, 1, LOCK.getWrite(), ""))
-            .build();
-
-    assertThat(node.write(LOCK))
-        .isEqualTo(NewFields.refusalOf(LOCK))
-        .returns(ErrorCode.UPGRADE_REQUIRED, Reply::getError);
-    assertThat(NewFields.refusalOf(ofSdk)).isNull();
-    assertThat(node.write(ofSdk).getError()).isEqualTo(ErrorCode.OK);
-    assertThat(node.write(ofSdk).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
-    assertThat(node.log)
-        .allMatch(entry -> Payload.decode(entry.bytes()).extension().answers().isEmpty());
   }
 
   private static Write.Builder batchWithMetadata(String names) {

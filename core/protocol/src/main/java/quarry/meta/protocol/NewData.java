@@ -3,23 +3,13 @@ package quarry.meta.protocol;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Reply;
 
 /**
  * Finds the data that format level 2 lacks, and that a program of release 0.3.0 would drop from its
- * copy. Such a program gets all of a record, entry or file, or is refused: nodes refuse its scans
- * and entries, and exports and archives take a version that it does not read.
+ * copy. Exports and archives that hold any take a version that such a program does not read.
  */
 public final class NewData {
-  /** Answers such a program's read. */
-  public static final Reply REFUSAL =
-      Replies.error(
-          ErrorCode.INVALID_ARGUMENT,
-          "the cluster holds data of format level 3, such as attributes or uploads, which this"
-              + " program would leave out; use the cluster's own release of it");
-
   private NewData() {}
 
   public static boolean isIn(ObjectRecord record) {

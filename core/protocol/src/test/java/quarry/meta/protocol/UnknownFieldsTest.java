@@ -10,10 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -34,18 +32,6 @@ class UnknownFieldsTest {
   void anUnknownFieldIsRefusedWhereverItIs(Request request) {
     Reply refusal = Objects.requireNonNull(Validation.check(request));
     assertThat(refusal.getMessage()).contains("unknown fields, numbered [999]");
-  }
-
-  @Test
-  void aFieldThatTheSecondLevelLacksIsFoundWithoutBeingListed() {
-    Request.Builder request = Request.newBuilder().setSeenEra(0);
-    request.getScanBuilder().setPinId(1);
-    assertThat(NewFields.refusalOf(request.build())).isNull();
-
-    request.getScanBuilder().setOtherRows(true);
-    Reply refusal = Objects.requireNonNull(NewFields.refusalOf(request.build()));
-    assertThat(refusal.getError()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
-    assertThat(refusal.getMessage()).startsWith("otherRows needs format level 3");
   }
 
   private static List<Message> withUnknownField(Message empty) {

@@ -7,7 +7,7 @@ import java.net.http.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import quarry.meta.protocol.NewFields;
+import quarry.meta.protocol.FourthLevelFields;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -88,10 +88,10 @@ scan | {'pin':'0000000000000007','fullRecords':true}
 close-pin | {'pin':'0000000000000007'}
 changes | {'afterIndex':0}
 """)
-  void whatTheSecondLevelServedNeedsNoUpgrade(String operation, String json) {
+  void whatTheThirdLevelServedNeedsNoUpgrade(String operation, String json) {
     node.refuse(ErrorCode.UNAVAILABLE);
     assertError(post(operation, json), 503, "Unavailable");
-    assertThat(NewFields.refusalOf(node.requests.getFirst())).isNull();
+    assertThat(FourthLevelFields.refusalOf(node.requests.getFirst())).isNull();
   }
 
   @Test

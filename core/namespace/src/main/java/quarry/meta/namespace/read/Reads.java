@@ -9,11 +9,9 @@ import quarry.meta.namespace.codec.Amount;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
-import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.Operations;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.BirthToken;
-import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ReadIndex;
@@ -160,10 +158,6 @@ public final class Reads {
         request.getScan().getOtherRows()
             ? OtherRowScans.page(view.rows(), request.getScan(), maxBytes)
             : Scans.objects(view, request.getScan(), request.getCallerBucketsList(), maxBytes);
-    return request.getCallerAge() == CallerAge.BEFORE_LEVEL_THREE
-            && request.getScan().getFullRecords()
-            && Scans.hasNewData(page)
-        ? NewData.REFUSAL
-        : ReadReplies.ok(view.index(), page);
+    return ReadReplies.ok(view.index(), page);
   }
 }

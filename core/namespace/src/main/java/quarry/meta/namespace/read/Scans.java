@@ -1,7 +1,6 @@
 package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.UsageWriter;
 import quarry.meta.protocol.rows.RecordHead;
 import quarry.meta.protocol.wire.BucketObjects;
@@ -106,15 +104,6 @@ final class Scans {
             patterns,
             limit,
             part -> onlyObjects(view, part, patterns, limit));
-  }
-
-  /** Takes an encoded {@link ScanPage}. */
-  static boolean hasNewData(ByteString page) {
-    try {
-      return ScanPage.parseFrom(page).getBucketsList().stream().anyMatch(NewData::isIn);
-    } catch (InvalidProtocolBufferException e) {
-      throw new MalformedException("a stored record is invalid: " + e.getMessage());
-    }
   }
 
   private static ByteString onlyObjects(

@@ -49,10 +49,6 @@ public final class RemovedBuckets {
     return settings.with(SINCE, ByteString.copyFromUtf8(Long.toString(timeMs)));
   }
 
-  public static Settings withoutSince(Settings settings) {
-    return settings.without(SINCE);
-  }
-
   /** Returns what a new bucket of this name can claim of the deletes under that name. */
   public static DeleteTracking trackingOfNew(Settings settings, ByteString bucket) {
     OptionalLong since = sinceMs(settings);

@@ -19,7 +19,6 @@ import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.protocol.Feature;
 
 /**
  * Keeps each bucket's totals in step with the decided writes, and holds those to its quotas. One
@@ -33,32 +32,16 @@ final class BucketAccounts {
    */
   private static final int MAX_ACCOUNTS = 131_072;
 
-  private final PipelineHost host;
   private final TotalsLog log;
-  private final UncountedChanges uncounted;
+  private final Surveys surveys;
   private final Map<ByteString, BucketAccount> accounts = new HashMap<>();
 
   /** Spares a write's later rows the lookup. */
   private @Nullable BucketAccount latest;
 
-  /** Whether totals are kept. It changes only between decisions. */
-  private boolean isOn;
-
-  BucketAccounts(
-      PipelineHost host,
-      AppliedState state,
-      WriteLimits limits,
-      PendingRows pending,
-      UncountedChanges uncounted) {
-    this.host = host;
+  BucketAccounts(AppliedState state, WriteLimits limits, PendingRows pending, Surveys surveys) {
     this.log = new TotalsLog(state, pending, limits.unloggedChanges(), MAX_ACCOUNTS / 2);
-    this.uncounted = uncounted;
-  }
-
-  /** Must not be called between a write's {@link #admit} and its effects. */
-  boolean turnOnIfDue() {
-    isOn = isOn || Feature.BUCKET_USAGE.isOnAt(host.formatLevel());
-    return isOn;
+    this.surveys = surveys;
   }
 
   /** See {@link Transaction#usage}. */
@@ -74,9 +57,6 @@ final class BucketAccounts {
    * The rows that its entry must log for them are added to the footprint.
    */
   boolean admit(List<Effect> changes, Transaction txn, Footprint footprint) {
-    if (!turnOnIfDue()) {
-      return true;
-    }
     Map<BucketAccount, Amount> limited = null;
     BucketAccount previous = null;
     for (int i = 0; i < changes.size(); i++) {
@@ -116,9 +96,6 @@ final class BucketAccounts {
 
   /** Must see every effect that is decided, after {@link #admit} has seen its write. */
   void onDecided(Effect effect, Draft draft) {
-    if (!isOn) {
-      return;
-    }
     RowKind kind = effect.key().kind();
     if (kind.codec() instanceof RowCodec.Counted codec) {
       count(codec, effect, draft);
@@ -140,9 +117,7 @@ final class BucketAccounts {
 
   /** See {@link TotalsLog#settleInherited}. */
   void poll(Consumer<PendingWrite> pipeline) {
-    if (turnOnIfDue()) {
-      log.settleInherited(pipeline);
-    }
+    log.settleInherited(pipeline);
   }
 
   private void count(RowCodec.Counted codec, Effect effect, Draft draft) {
@@ -152,7 +127,7 @@ final class BucketAccounts {
       account.usage.totals().add(codec.objectsGained(effect), codec.bytesGained(effect));
       log.onChanged(account, draft);
     } else {
-      uncounted.add(draft.number(), codec, effect);
+      surveys.onUncounted(draft.number(), codec, effect);
     }
   }
 

@@ -105,11 +105,6 @@ final class Drafts {
     return draft;
   }
 
-  /** Returns the number of the newest payload, even if it is still open. */
-  long lastNumber() {
-    return open != null ? open.number() : totals.payloads();
-  }
-
   /**
    * Starts an entry, which may stay empty, unless the log has one in this second. So its readers
    * see time pass while nobody writes. While the log's time is stuck, they still get an entry a

@@ -6,8 +6,6 @@ import java.util.function.LongSupplier;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.EpochStart;
-import quarry.meta.protocol.Feature;
-import quarry.meta.protocol.IdempotencyKeys;
 
 /**
  * One spell of leadership, on the pipeline's thread. A write is read, decided in the order of
@@ -24,8 +22,8 @@ public final class Epoch {
   private final LeaderAnswers answers;
   private final Drafts drafts;
   private final Decider decider;
-  private final ClassSurvey survey;
-  private final UsageSurvey usageSurvey;
+  private final LeaderSettings settings;
+  private final Surveys surveys;
   private final PartRemover parts;
   private final WithheldBlobs withheld;
   private final BucketAccounts accounts;
@@ -48,23 +46,22 @@ public final class Epoch {
       PipelineHost host,
       WriteLimits limits,
       LongSupplier random,
-      VersionGaps gaps) {
+      VersionGaps gaps,
+      Surveys.Factory newSurveys) {
     this.state = state;
     this.host = host;
     this.limits = limits;
     EpochStart start = state.epochStart();
     Totals totals = gaps.skip(start.totals(), host.logMillis(start.totals().timeMs()), random);
     LeaderSessions sessions = new LeaderSessions(start.sessions(), limits, random, host.nanoTime());
-    LeaderSettings settings = new LeaderSettings(start.settings());
+    this.settings = new LeaderSettings(start.settings());
     this.scans = new RangeScans(state, host, pending, limits.oldRecordBytes());
     DeadlineClock deadlines = new DeadlineClock(number, host);
     this.answers = new LeaderAnswers(host, settings, pending);
     this.old = new OldRecordBytes(limits.oldRecordBytes());
-    this.survey = new ClassSurvey(state, settings, totals.objects(), host, this::submit);
-    RemovalHorizon removals = new RemovalHorizon(host, settings, start.totals());
-    VersionGaps.Recorder gap = new VersionGaps.Recorder(host, settings, start.totals(), totals);
-    UncountedChanges uncounted = new UncountedChanges();
-    this.accounts = new BucketAccounts(host, state, limits, pending, uncounted);
+    this.surveys = newSurveys.start(start, this::submit);
+    VersionGaps.Recorder gap = new VersionGaps.Recorder(settings, start.totals(), totals);
+    this.accounts = new BucketAccounts(state, limits, pending, surveys);
     this.drafts =
         new Drafts(
             number,
@@ -75,13 +72,11 @@ public final class Epoch {
             deadlines,
             draft -> {
               sessions.startEntry(draft, host.nanoTime());
-              survey.startEntry(draft);
+              settings.set(surveys.startEntry(settings.decided(), draft.timeMs()), draft);
               answers.startEntry(draft);
-              removals.startEntry(draft);
               gap.startEntry(draft);
             },
             accounts::closeEntry);
-    this.usageSurvey = new UsageSurvey(state, host, drafts, accounts, uncounted, this::submit);
     this.withheld = new WithheldBlobs(state, host, limits, accounts);
     this.parts = new PartRemover(state, host, withheld, this::submit);
     this.decider =
@@ -94,7 +89,7 @@ public final class Epoch {
               buckets.onChanged(effect.key());
               scans.onDecided(effect);
               accounts.onDecided(effect, drafts.open());
-              survey.onDecided(effect, drafts.open());
+              settings.set(surveys.onDecided(effect, settings.decided()), drafts.open());
               parts.onDecided(effect, drafts.open());
               withheld.onDecided(effect, drafts.open());
               answers.onDecided(effect, drafts.open());
@@ -110,13 +105,6 @@ public final class Epoch {
       attempt.done().accept(WriteReplies.OVERLOADED);
       return;
     }
-    if (attempt.answerRead != null && !Feature.REMEMBERED_ANSWERS.isOnAt(host.formatLevel())) {
-      if (!IdempotencyKeys.isOfSdk(attempt.request)) {
-        attempt.done().accept(IdempotencyKeys.NEEDS_UPGRADE);
-        return;
-      }
-      attempt.answerRead = null;
-    }
     heldKeys += attempt.weight();
     heldBytes += attempt.cost();
     gathered.add(attempt);
@@ -128,8 +116,7 @@ public final class Epoch {
 
   /** Decides what it can, and proposes only the entries that are full. */
   public void decideReady() {
-    survey.poll();
-    usageSurvey.poll();
+    surveys.poll(settings.decided());
     parts.poll();
     accounts.poll(this::submit);
     startGathered();

@@ -9,7 +9,7 @@ public record KeyRange(RowKey from, RowKey to) {
     return new KeyRange(new RowKey(prefix), new RowKey(Keys.afterPrefix(prefix, prefix.length)));
   }
 
-  boolean contains(RowKey key) {
+  public boolean contains(RowKey key) {
     return from.compareTo(key) <= 0 && key.compareTo(to) < 0;
   }
 }

@@ -15,8 +15,8 @@ import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
- * The storage classes that puts may name: S3's, those that an admin added, and those that a {@link
- * ClassSurvey} found stored. They are kept in the cluster's settings.
+ * The storage classes that puts may name: S3's, those that an admin added, and those that a survey
+ * found stored. They are kept in the cluster's settings.
  */
 public final class KnownClasses {
   private static final String PREFIX = "storage-class/";
@@ -76,7 +76,7 @@ public final class KnownClasses {
   }
 
   /** Adds as many stored classes as leaves room for an admin to add any that matter. */
-  static Settings withStored(Settings settings, Set<String> names) {
+  public static Settings withStored(Settings settings, Set<String> names) {
     return with(settings, names, Limits.SURVEYED_CLASSES);
   }
 
@@ -91,16 +91,16 @@ public final class KnownClasses {
   }
 
   /** Until it has, a class may be stored without being known, so none is refused. */
-  static boolean hasSurveyEnded(Settings settings) {
+  public static boolean hasSurveyEnded(Settings settings) {
     return ByteString.EMPTY.equals(settings.get(SURVEY));
   }
 
-  static ByteString surveyedBelow(Settings settings) {
+  public static ByteString surveyedBelow(Settings settings) {
     return requireNonNullElse(settings.get(SURVEY), ByteString.copyFrom(Keys.first(Keys.OBJECT)));
   }
 
   /** Records progress; with an empty key, the end. An ended survey stays so. */
-  static Settings withSurveyAt(Settings settings, ByteString next) {
+  public static Settings withSurveyAt(Settings settings, ByteString next) {
     return hasSurveyEnded(settings) ? settings : settings.with(SURVEY, next);
   }
 }

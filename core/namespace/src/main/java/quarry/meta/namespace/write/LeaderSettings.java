@@ -15,7 +15,9 @@ final class LeaderSettings {
   }
 
   void set(Settings next, Draft draft) {
-    decided.changesTo(next).forEach(draft::add);
-    decided = next;
+    if (!next.equals(decided)) {
+      decided.changesTo(next).forEach(draft::add);
+      decided = next;
+    }
   }
 }

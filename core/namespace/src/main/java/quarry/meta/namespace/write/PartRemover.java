@@ -16,7 +16,6 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
 
@@ -53,10 +52,7 @@ final class PartRemover {
     this.search = new RemovalSearch(state, host);
     this.withheld = withheld;
     this.pipeline = pipeline;
-    boolean mayHaveAny =
-        Feature.UPLOADS.isOnAt(host.formatLevel())
-            && state.views().position().totals().digest() != 0;
-    if (mayHaveAny) {
+    if (state.views().position().totals().digest() != 0) {
       search.wantPassAt(0);
     }
   }

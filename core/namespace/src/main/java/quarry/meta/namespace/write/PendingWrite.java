@@ -25,7 +25,7 @@ public final class PendingWrite {
   private Consumer<Reply> done;
 
   /** Null unless its answer is to be remembered under an idempotency key. */
-  @Nullable AnswerRead answerRead;
+  final @Nullable AnswerRead answerRead;
 
   /** How many bytes have been counted for it in {@link OldRecordBytes}. */
   long oldBytes;
@@ -36,9 +36,7 @@ public final class PendingWrite {
     this.op = op;
     this.done = done;
     this.bytes = op.bytes(request);
-    if (request.hasIdempotency()) {
-      answerRead = new AnswerRead(request);
-    }
+    this.answerRead = request.hasIdempotency() ? new AnswerRead(request) : null;
     op.declare(reads);
     int changed = 0;
     for (RowRead row : reads.rows()) {

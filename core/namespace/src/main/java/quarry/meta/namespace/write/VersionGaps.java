@@ -5,7 +5,6 @@ import java.util.function.LongSupplier;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.state.SkippedVersions;
-import quarry.meta.protocol.Feature;
 
 /**
  * How many versions a new leader skips. It cannot tell whether another log once went on from the
@@ -58,23 +57,21 @@ public final class VersionGaps {
     return new Totals(last.payloads(), last.timeMs(), serial, last.objects(), last.digest());
   }
 
-  /** Logs a leader's gap, in its first entry of format level 3. */
+  /** Logs a leader's gap, in its first entry. */
   static final class Recorder {
-    private final PipelineHost host;
     private final LeaderSettings settings;
     private final long lastUsed;
     private final long lastSkipped;
     private boolean isLogged;
 
-    Recorder(PipelineHost host, LeaderSettings settings, Totals last, Totals skipped) {
-      this.host = host;
+    Recorder(LeaderSettings settings, Totals last, Totals skipped) {
       this.settings = settings;
       this.lastUsed = last.serial();
       this.lastSkipped = skipped.serial();
     }
 
     void startEntry(Draft draft) {
-      if (!isLogged && Feature.DELETE_TRACKING.isOnAt(host.formatLevel())) {
+      if (!isLogged) {
         isLogged = true;
         Settings decided = settings.decided();
         SkippedVersions gaps =

@@ -14,7 +14,6 @@ import quarry.meta.namespace.write.KeyRange;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
-import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -59,15 +58,11 @@ final class BucketAttachments {
   }
 
   void create(Transaction txn, UpdateBucket initial) throws WriteRefusal {
-    if (Feature.BUCKET_USAGE.isOnAt(txn.formatLevel())) {
-      long id = txn.newVersion();
-      txn.put(usage, BucketUsage.ofNewBucket(id).encode());
-      sharing.onBucketCreated(txn);
-      write(txn, id, initial);
-      completeness.write(txn, initial, /* isNew= */ true);
-    } else if (!initial.equals(UpdateBucket.getDefaultInstance())) {
-      throw new WriteRefusal(ErrorCode.UNAVAILABLE, "the leader has yet to apply format level 3");
-    }
+    long id = txn.newVersion();
+    txn.put(usage, BucketUsage.ofNewBucket(id).encode());
+    sharing.onBucketCreated(txn);
+    write(txn, id, initial);
+    completeness.write(txn, initial, /* isNew= */ true);
   }
 
   ErrorCode update(Transaction txn, UpdateBucket update) throws WriteRefusal {
@@ -95,9 +90,6 @@ final class BucketAttachments {
                 .isEmpty());
   }
 
-  /**
-   * They were read, so none is deleted that is absent: below format level 3 that may not be logged.
-   */
   void delete(Transaction txn) {
     sharing.onBucketDeleted(txn);
     all().forEach(txn::delete);

@@ -1,4 +1,4 @@
-package quarry.meta.namespace.write;
+package quarry.meta.namespace.upgrade;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,9 +19,14 @@ import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.StoreCursor;
+import quarry.meta.namespace.write.KeyRange;
+import quarry.meta.namespace.write.PendingWrite;
+import quarry.meta.namespace.write.PipelineHost;
+import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -50,17 +55,9 @@ final class UsageSurvey {
 
   private final AppliedState state;
   private final PipelineHost host;
-  private final Drafts drafts;
-  private final BucketAccounts accounts;
   private final UncountedChanges uncounted;
   private final Consumer<PendingWrite> pipeline;
-  private @Nullable RowKey next = new RowKey(RowKind.BUCKET.first());
-
-  /**
-   * A step's view must have this payload, since the earlier ones may have changes of which no
-   * account was kept. It is -1 until accounts are kept.
-   */
-  private long neededPayload = -1;
+  private @Nullable RowKey next;
 
   private boolean busy;
 
@@ -69,22 +66,16 @@ final class UsageSurvey {
 
   UsageSurvey(
       AppliedState state,
+      Totals start,
       PipelineHost host,
-      Drafts drafts,
-      BucketAccounts accounts,
       UncountedChanges uncounted,
       Consumer<PendingWrite> pipeline) {
     this.state = state;
     this.host = host;
-    this.drafts = drafts;
-    this.accounts = accounts;
     this.uncounted = uncounted;
     this.pipeline = pipeline;
-    if (accounts.turnOnIfDue()) {
-      neededPayload = drafts.lastNumber();
-      // Without any data there is no bucket to count.
-      next = state.views().position().totals().digest() == 0 ? null : next;
-    }
+    // Without any data there is no bucket to count.
+    this.next = start.digest() == 0 ? null : new RowKey(RowKind.BUCKET.first());
   }
 
   /** Logs the step that has been read, or starts the next unless one is under way. */
@@ -95,13 +86,8 @@ final class UsageSurvey {
       submit(read);
     }
     RowKey from = next;
-    if (from == null || busy || !accounts.turnOnIfDue()) {
-      return;
-    }
-    neededPayload = neededPayload < 0 ? drafts.lastNumber() : neededPayload;
-    long applied = state.views().position().totals().payloads();
-    uncounted.forgetThrough(applied);
-    if (applied >= neededPayload) {
+    if (from != null && !busy) {
+      uncounted.forgetThrough(state.views().position().totals().payloads());
       busy = true;
       host.runScan(() -> read(from));
     }

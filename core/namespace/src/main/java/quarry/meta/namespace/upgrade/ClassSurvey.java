@@ -1,4 +1,4 @@
-package quarry.meta.namespace.write;
+package quarry.meta.namespace.upgrade;
 
 import com.google.protobuf.ByteString;
 import java.util.Set;
@@ -9,9 +9,13 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.namespace.state.EpochStart;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.store.StoreCursor;
+import quarry.meta.namespace.write.KnownClasses;
+import quarry.meta.namespace.write.PendingWrite;
+import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -29,7 +33,6 @@ final class ClassSurvey {
   private static final int STEPS_PER_ENTRY = 256;
 
   private final AppliedState state;
-  private final LeaderSettings settings;
   private final boolean hasObjects;
   private final PipelineHost host;
   private final Consumer<PendingWrite> submit;
@@ -43,40 +46,32 @@ final class ClassSurvey {
   private boolean hasEnded;
 
   ClassSurvey(
-      AppliedState state,
-      LeaderSettings settings,
-      long objects,
-      PipelineHost host,
-      Consumer<PendingWrite> submit) {
-    this.next = KnownClasses.surveyedBelow(settings.decided());
+      AppliedState state, EpochStart start, PipelineHost host, Consumer<PendingWrite> submit) {
+    this.next = KnownClasses.surveyedBelow(start.settings());
     this.state = state;
-    this.settings = settings;
-    this.hasObjects = objects > 0;
+    this.hasObjects = start.totals().objects() > 0;
     this.host = host;
     this.submit = submit;
   }
 
   /** With no object to look at, the survey ends in the leader's first entry. */
-  void startEntry(Draft draft) {
-    if (!hasObjects && !hasEnded()) {
-      settings.set(KnownClasses.withSurveyAt(settings.decided(), ByteString.EMPTY), draft);
-    }
+  Settings startEntry(Settings decided) {
+    return hasObjects || hasEnded(decided)
+        ? decided
+        : KnownClasses.withSurveyAt(decided, ByteString.EMPTY);
   }
 
   /** Makes the class of a new record known, while the survey could miss it. */
-  void onDecided(Effect effect, Draft draft) {
+  Settings onDecided(Effect effect, Settings decided) {
     byte[] record = effect.after();
-    if (!hasEnded() && record != null && effect.key().bytes()[0] == Keys.OBJECT) {
-      String name = Records.storageClass(record, record.length);
-      if (!KnownClasses.has(settings.decided(), name)) {
-        settings.set(KnownClasses.withStored(settings.decided(), Set.of(name)), draft);
-      }
-    }
+    return hasEnded(decided) || record == null || effect.key().bytes()[0] != Keys.OBJECT
+        ? decided
+        : KnownClasses.withStored(decided, Set.of(Records.storageClass(record, record.length)));
   }
 
   /** Starts the next step, or logs those so far, unless one of the two is under way. */
-  void poll() {
-    if (busy || !hasObjects || hasEnded()) {
+  void poll(Settings decided) {
+    if (busy || !hasObjects || hasEnded(decided)) {
       return;
     }
     busy = true;
@@ -91,8 +86,8 @@ final class ClassSurvey {
     }
   }
 
-  private boolean hasEnded() {
-    hasEnded = hasEnded || KnownClasses.hasSurveyEnded(settings.decided());
+  private boolean hasEnded(Settings decided) {
+    hasEnded = hasEnded || KnownClasses.hasSurveyEnded(decided);
     return hasEnded;
   }
 

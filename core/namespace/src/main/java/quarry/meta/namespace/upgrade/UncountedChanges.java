@@ -1,4 +1,4 @@
-package quarry.meta.namespace.write;
+package quarry.meta.namespace.upgrade;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
