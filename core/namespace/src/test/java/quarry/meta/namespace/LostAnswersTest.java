@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Cause;
@@ -66,19 +65,19 @@ class LostAnswersTest {
   }
 
   @Test
-  void anUnknownOutcomeIsStoredWithACodeThatOldNodesDoNotRetry() {
+  void anSdksRetryAfterARestoreNeitherRevivesAKeyNorFailsItsOwnCondition() {
     restore();
-    send("id", delete("k"), LATER_ATTEMPT);
 
-    var answers = Payload.decode(node.log.getLast().bytes()).extension().answers();
-    assertThat(answers.getFirst().outcome().error()).isEqualTo(ErrorCode.INTERNAL);
+    assertThat(send("id", put("deleted", "e"), LATER_ATTEMPT).getCause()).isEqualTo(Cause.REPEATED);
+    assertThat(send("id", Requests.putIfAbsent("k", "etag"), LATER_ATTEMPT).getCause())
+        .isEqualTo(Cause.REPEATED);
   }
 
   @Test
-  void anUnknownRetryIsAppliedIfItDisplacesNothingOrNoAnswerCanBeMissing() {
+  void anUnknownRetryIsAppliedIfItsDataIsInPlaceOrNoAnswerCanBeMissing() {
     assertThat(send("a", put("k", "a"), LATER_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
     restore();
-    assertThat(send("b", put("free", "b"), LATER_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(send("a", put("k", "a"), LATER_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
     pass(Duration.ofMinutes(15));
     assertThat(send("c", put("k", "c"), LATER_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
   }
@@ -107,7 +106,7 @@ class LostAnswersTest {
   private Reply send(String id, Write.Builder write, SdkAttempt number) {
     return node.write(
         Requests.request(write).toBuilder()
-            .setIdempotency(IdempotencyKeys.ofInvocation(id, number, 1, write.build(), ""))
+            .setIdempotency(IdempotencyKeys.ofInvocation(id, number, write.build(), ""))
             .build());
   }
 

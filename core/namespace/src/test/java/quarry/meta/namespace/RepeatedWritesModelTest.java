@@ -14,36 +14,26 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
-import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.SdkAttempt;
 import quarry.meta.protocol.wire.Write;
 
 /**
- * Repeats HTTP writes as a fault run does, but on so few keys that objects often come back. All the
- * attempts at a call that are answered get one answer, and none after the first changes anything.
+ * Repeats keyed JSON writes as a fault run does, but on so few keys that objects often come back.
+ * All the attempts at a call that are answered get one answer, and none after the first changes
+ * anything.
  */
 class RepeatedWritesModelTest {
   private static final List<String> KEYS = List.of("a", "b", "c");
 
-  private record Call(Write write, String id, int style, List<CompletableFuture<Reply>> replies) {
+  private record Call(Write write, String id, List<CompletableFuture<Reply>> replies) {
     Request nextAttempt() {
-      SdkAttempt number =
-          switch (style) {
-            case 1 -> SdkAttempt.UNNUMBERED_ATTEMPT;
-            case 2 -> SdkAttempt.FIRST_ATTEMPT; // A proxy resends it.
-            default -> replies.isEmpty() ? SdkAttempt.FIRST_ATTEMPT : SdkAttempt.LATER_ATTEMPT;
-          };
       return Requests.request(write.toBuilder()).toBuilder()
-          .setIdempotency(
-              style == 0
-                  ? IdempotencyKeys.chosen(utf8(id), write)
-                  : IdempotencyKeys.ofInvocation(id, number, 1, write, ""))
+          .setIdempotency(IdempotencyKeys.chosen(utf8(id), write))
           .build();
     }
 
@@ -67,7 +57,7 @@ class RepeatedWritesModelTest {
   private static boolean isAnswer(Reply reply) {
     return switch (reply.getError()) {
       case UNAVAILABLE, NOT_LEADER, OUTCOME_UNKNOWN -> false;
-      default -> reply.getCause() != Cause.REPEATED;
+      default -> true;
     };
   }
 
@@ -84,9 +74,7 @@ class RepeatedWritesModelTest {
 
     int countRepeatedAnswers() {
       for (int step = 0; step < 150; step++) {
-        Call call =
-            new Call(
-                anyWrite("e" + step).build(), "c" + step, random.nextInt(4), new ArrayList<>());
+        Call call = new Call(anyWrite("e" + step).build(), "c" + step, new ArrayList<>());
         calls.add(call);
         send(call);
         advance();

@@ -11,17 +11,13 @@ import static quarry.meta.protocol.wire.SdkAttempt.FIRST_ATTEMPT;
 import static quarry.meta.protocol.wire.SdkAttempt.LATER_ATTEMPT;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.Batch;
@@ -31,7 +27,6 @@ import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.RecordTest;
-import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.SdkAttempt;
@@ -40,12 +35,12 @@ import quarry.meta.protocol.wire.WriteResult;
 
 /**
  * Forked processes give different calls one id. A write with such an id succeeds only if it is
- * applied now or its effect is in place, and no call takes effect twice.
+ * applied now, and the id changes data only once.
  */
 class SharedSdkIdsTest {
   private final TestNode node = TestNode.with("k", "source");
 
-  /** Each attempt is signed a second after the last. */
+  /** Each attempt is signed a second after the last, as a node of 0.5.0 reports. */
   private long now;
 
   static Stream<Write.Builder> unconditionalWrites() {
@@ -56,27 +51,28 @@ class SharedSdkIdsTest {
 
   @ParameterizedTest
   @MethodSource("unconditionalWrites")
-  void everyFirstAttemptIsApplied(Write.Builder write) {
-    for (int worker = 0; worker < 3; worker++) {
-      node.write(put("k", "between"));
+  void noDateOrNumberLetsAKnownIdUndoALaterPut(Write.Builder write) {
+    send(write, FIRST_ATTEMPT);
+    node.write(put("k", "later"));
 
-      assertThat(send(write, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
-      assertThat(held()).isNotEqualTo("between");
-    }
+    assertUnknown(send(write, FIRST_ATTEMPT));
+    assertUnknown(send(write, LATER_ATTEMPT));
+    assertUnknown(send(write, SdkAttempt.UNNUMBERED_ATTEMPT));
+    assertThat(held()).isEqualTo("later");
   }
 
   @ParameterizedTest
   @MethodSource("unconditionalWrites")
-  void aRetryGetsTheAnswerOnlyWhileItsEffectIsInPlace(Write.Builder write) {
-    Reply first = send(write, FIRST_ATTEMPT);
-    assertThat(send(write, LATER_ATTEMPT)).isEqualTo(first);
-    assertThat(send(write, LATER_ATTEMPT)).isEqualTo(first);
+  void anAttemptWhoseDataIsInPlaceGetsAnIndexOfItsOwn(Write.Builder write) {
+    send(write, FIRST_ATTEMPT);
+    node.write(put("k", "between"));
+    long back = node.write(write).getIndex();
+    node.flushAndRestart();
 
-    node.write(put("k", "later"));
+    Reply again = send(write, LATER_ATTEMPT);
 
-    assertUnknown(send(write, LATER_ATTEMPT));
-    assertUnknown(send(write, SdkAttempt.UNNUMBERED_ATTEMPT));
-    assertThat(held()).isEqualTo("later");
+    assertThat(again.getError()).isEqualTo(ErrorCode.OK);
+    assertThat(again.getIndex()).isGreaterThan(back);
   }
 
   @ParameterizedTest
@@ -90,107 +86,41 @@ class SharedSdkIdsTest {
     assertThat(held()).isEqualTo("later");
   }
 
-  @ParameterizedTest
-  @MethodSource("unconditionalWrites")
-  void aProxysResendChangesNothingAndHoldsUpNoLaterCall(Write.Builder write) {
-    Request resent = attempt(write, FIRST_ATTEMPT);
-    Reply first = node.write(resent);
-    assertThat(node.write(resent)).isEqualTo(first);
-
-    for (int worker = 0; worker < 2; worker++) {
-      node.write(put("k", "later"));
-      node.flushAndRestart();
-
-      assertUnknown(node.write(resent));
-      assertThat(held()).isEqualTo("later");
-      assertThat(send(write, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
-    }
-  }
-
-  /** The workers of a pool all write one marker, each under the ids that the others use too. */
+  /** Otherwise a cleaner that had read the version could delete the second worker's marker. */
   @Test
-  void anEqualWriteByAnotherCallLeavesTheEffectInPlace() {
-    for (Write.Builder write : List.of(put("k", "marker"), copy())) {
-      Request twin = attempt(write, FIRST_ATTEMPT);
-      Reply first = node.write(twin);
-      node.write(write);
-      long version = node.stat("k").getVersion();
-
-      for (Reply again : List.of(node.write(twin), send(write, LATER_ATTEMPT))) {
-        assertThat(again.getError()).isEqualTo(ErrorCode.OK);
-        assertThat(again).isEqualTo(first);
-      }
-      assertThat(node.stat("k").getVersion()).isEqualTo(version);
-    }
-  }
-
-  @Test
-  void noAttemptRestampsAnObjectThatWasReplacedAndMadeAgain() {
+  void aTwinsAcknowledgedPutHasANewVersion() {
     for (Write.Builder write : List.of(put("k", "marker"), copy())) {
       Request twin = attempt(write, FIRST_ATTEMPT);
       node.write(twin);
-      node.write(put("k", "between"));
-      node.write(write);
       long version = node.stat("k").getVersion();
 
-      assertUnknown(node.write(twin));
-      assertUnknown(send(write, LATER_ATTEMPT));
-      assertThat(node.stat("k").getVersion()).isEqualTo(version);
+      long told = Requests.body(node.write(twin), WriteResult.parser()).getVersion();
+
+      assertThat(node.stat("k").getVersion()).isEqualTo(told).isGreaterThan(version);
     }
   }
 
   @Test
-  void aRetryIsUnknownAfterItsObjectWasRenamedAwayAndBack() {
-    send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT);
-    node.write(Requests.write().setRename(Rename.newBuilder().setKey(utf8("k")).setTo(utf8("j"))));
-    node.write(Requests.write().setRename(Rename.newBuilder().setKey(utf8("j")).setTo(utf8("k"))));
-
-    assertUnknown(send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT));
+  void twoWorkersNeverBothWinAConditionThatTheirWriteLeavesTrue() {
+    node.write(put("k", "same"));
+    List<Write.Builder> writes = List.of(put("k", "same"), put("k", "same"), put("k", "same"));
+    writes.get(0).getPutBuilder().setIfMatch("same");
+    writes.get(1).getPutBuilder().setIfExists(true);
+    writes.get(2).getTestBuilder().getEtagInBuilder().addEtags("same");
+    for (Write.Builder write : writes) {
+      assertThat(send(write, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
+      assertUnknown(send(write, FIRST_ATTEMPT));
+    }
   }
 
-  /** A read at the first answer's index or later could show what lay between. */
-  @ParameterizedTest
-  @MethodSource("unconditionalWrites")
-  void anEffectThatWasUndoneAndMadeAgainIsNotInPlace(Write.Builder write) {
-    Request twin = attempt(write, FIRST_ATTEMPT);
-    node.write(twin);
-    node.write(put("k", "between"));
+  @Test
+  void aRefusedWriteIsNotAppliedEvenOverItsOwnData() {
+    Write.Builder write = put("k", "same").setBucket("late");
+    assertThat(send(write, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.NO_SUCH_BUCKET);
+    node.write(createBucket().setBucket("late"));
     node.write(write);
 
-    assertUnknown(node.write(twin));
-
-    Reply ofLaterCall = send(write, FIRST_ATTEMPT);
-    assertThat(send(write, LATER_ATTEMPT))
-        .isEqualTo(ofLaterCall)
-        .returns(ErrorCode.OK, Reply::getError);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/forked-workers-equal-write-is-skipped.md",
-      withExceptions = AssertionError.class)
-  void aNewLeaderKnowsThatAnEffectWasUndoneAndMadeAgain() {
-    Request twin = attempt(put("k", "marker"), FIRST_ATTEMPT);
-    node.write(twin);
-    node.write(put("k", "between"));
-    node.write(put("k", "marker"));
-    node.flushAndRestart();
-
-    assertUnknown(node.write(twin));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/forked-workers-equal-write-is-skipped.md",
-      withExceptions = AssertionError.class)
-  void aTwinsAcknowledgedPutHasANewVersion() {
-    Request twin = attempt(put("k", "marker"), FIRST_ATTEMPT);
-    node.write(twin);
-    long version = node.stat("k").getVersion();
-
-    boolean succeeded = node.write(twin).getError() == ErrorCode.OK;
-
-    assertThat(node.stat("k").getVersion() > version).isEqualTo(succeeded);
+    assertUnknown(send(write, FIRST_ATTEMPT));
   }
 
   @ParameterizedTest
@@ -199,43 +129,23 @@ class SharedSdkIdsTest {
     send(write, FIRST_ATTEMPT);
     passMinutes(27);
     Request held = attempt(write, FIRST_ATTEMPT);
-    Reply answer = send(write, LATER_ATTEMPT);
+    send(write, LATER_ATTEMPT);
     passMinutes(15);
     node.flushAndRestart();
 
-    assertThat(send(write, LATER_ATTEMPT)).isEqualTo(answer);
     node.write(put("k", "later"));
     assertUnknown(node.write(held));
     assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
   }
 
   @Test
-  void firstAttemptsDoNotProlongWhatARetryHoldsUp() {
-    send(put("k", "mine"), LATER_ATTEMPT);
+  void anIdIsNewAgainAfterThirtySilentMinutes() {
+    send(put("k", "mine"), FIRST_ATTEMPT);
     node.write(put("k", "later"));
-    for (int minute = 0; minute < 30; minute += 5) {
-      assertUnknown(send(put("k", "mine"), FIRST_ATTEMPT));
-      passMinutes(5);
-    }
+    assertUnknown(send(put("k", "mine"), FIRST_ATTEMPT));
+    passMinutes(30);
 
     assertThat(send(put("k", "mine"), FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/retries-hold-up-a-write-for-good.md",
-      withExceptions = AssertionError.class)
-  void workersThatRetryDoNotProlongWhatARetryHoldsUp() {
-    send(put("k", "mine"), LATER_ATTEMPT);
-    for (int minute = 0; minute < 60; minute += 10) {
-      node.write(put("k", "later"));
-      if (send(put("k", "mine"), FIRST_ATTEMPT).getError() != ErrorCode.OK) {
-        send(put("k", "mine"), LATER_ATTEMPT);
-      }
-      passMinutes(10);
-    }
-
-    assertThat(held()).isEqualTo("mine");
   }
 
   /** Calls with one id come for hours. None takes effect within 15 minutes after a reply to it. */
@@ -265,56 +175,20 @@ class SharedSdkIdsTest {
   }
 
   @Test
-  void aResendIsNeitherDeniedItsWinNorWinsAfterItsRefusal() {
-    Request winner = attempt(putIfAbsent("lock", "same"), FIRST_ATTEMPT);
-    Request loser = attempt(putIfAbsent("lock", "same"), FIRST_ATTEMPT);
-    node.write(winner);
-    assertThat(node.write(loser).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
-    assertUnknown(node.write(winner));
-
-    node.write(delete("lock"));
-
-    assertUnknown(node.write(loser));
-  }
-
-  /** Calls share seconds, and their attempts come in any order, any number of times. */
-  @Test
-  void noCallTakesEffectTwiceOrSucceedsWithoutAnEffect() {
-    for (int seed = 0; seed < 100; seed++) {
-      Random random = new Random(seed);
-      String etag = "seed" + seed;
-      long[] signedAt = random.longs(4, 1, 4).toArray();
-      Set<Integer> applied = new HashSet<>();
-      for (int step = 0; step < 8; step++) {
-        int call = random.nextInt(signedAt.length);
-        boolean isRetry = random.nextInt(5) == 0;
-        Request.Builder sent =
-            attempt(put("k", etag), isRetry ? LATER_ATTEMPT : FIRST_ATTEMPT).toBuilder();
-        sent.getIdempotencyBuilder().setSignedAt(isRetry ? random.nextLong(1, 6) : signedAt[call]);
-        node.write(put("k", "between"));
-
-        boolean succeeded = node.write(sent.build()).getError() == ErrorCode.OK;
-
-        assertThat(held()).as(etag).isEqualTo(succeeded ? etag : "between");
-        assertThat(!succeeded || applied.add(call)).as(etag).isTrue();
-      }
-    }
-  }
-
-  @Test
   void nobodyWinsALockThroughAnotherCallsAnswerOrIsDeniedItsOwnWin() {
     Write.Builder lock = putIfAbsent("lock", "same");
 
     assertThat(send(lock, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
-    assertThat(send(lock, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertUnknown(send(lock, FIRST_ATTEMPT));
+    node.write(delete("lock"));
     assertUnknown(send(lock, LATER_ATTEMPT));
   }
 
   @Test
-  void aRefusalIsRepeatedOnlyWhileItIsTrue() {
+  void aRefusalNeverBecomesAWin() {
     Write.Builder lock = putIfAbsent("k", "mine");
-    Reply first = send(lock, FIRST_ATTEMPT);
-    assertThat(send(lock, LATER_ATTEMPT)).isEqualTo(first);
+    assertThat(send(lock, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertUnknown(send(lock, LATER_ATTEMPT));
 
     node.write(delete("k"));
 
@@ -345,44 +219,15 @@ class SharedSdkIdsTest {
   }
 
   @Test
-  void workersMakeAndDeleteABucketInTurn() {
+  void aBucketIsMadeAndRemovedOnceUnderOneId() {
     Write.Builder create = createBucket().setBucket("passing");
     Write.Builder remove = deleteBucket().setBucket("passing");
-    long index = 0;
-    for (Write.Builder write : List.of(create, remove, create, remove)) {
-      Reply reply = send(write, FIRST_ATTEMPT);
-      assertThat(reply.getError()).isEqualTo(ErrorCode.OK);
-      assertThat(reply.getIndex()).isGreaterThan(index);
-      index = reply.getIndex();
-    }
+    assertThat(send(create, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(send(remove, FIRST_ATTEMPT).getError()).isEqualTo(ErrorCode.OK);
 
-    assertUnknown(send(create, LATER_ATTEMPT));
-  }
-
-  @Test
-  void anAnswerOutlastsTheEntryOfTheOneThatItReplaced() {
-    Write.Builder write = put("k", "mine");
-    CompletableFuture<Reply> first = node.submit(attempt(write, FIRST_ATTEMPT));
-    node.finishReads();
-    node.commitOne();
-    CompletableFuture<Reply> second = node.submit(attempt(write, FIRST_ATTEMPT));
-    node.finishReads();
-    node.apply(1);
-    node.pipeline.poll();
-    CompletableFuture<Reply> retry = node.submit(attempt(write, LATER_ATTEMPT));
-    node.finishReads();
-    node.settle();
-
-    assertThat(retry.join()).isEqualTo(second.join()).isNotEqualTo(first.join());
-  }
-
-  @Test
-  void aLateOriginalChangesNothingAfterARetryThroughTheFourthRelease() {
-    send(put("k", "mine"), SdkAttempt.UNNUMBERED_ATTEMPT);
-    node.write(put("k", "between"));
-
-    assertUnknown(send(put("k", "mine"), FIRST_ATTEMPT));
-    assertThat(held()).isEqualTo("between");
+    assertUnknown(send(create, FIRST_ATTEMPT));
+    node.write(create);
+    assertUnknown(send(remove, FIRST_ATTEMPT));
   }
 
   @Test
@@ -413,11 +258,12 @@ class SharedSdkIdsTest {
         .setTest(RecordTest.getDefaultInstance());
   }
 
-  private Request attempt(Write.Builder write, SdkAttempt attempt) {
-    return Requests.request(write).toBuilder()
-        .setIdempotency(
-            IdempotencyKeys.ofInvocation("inherited", attempt, ++now, write.build(), ""))
-        .build();
+  private Request attempt(Write.Builder write, SdkAttempt number) {
+    Request.Builder request =
+        Requests.request(write).toBuilder()
+            .setIdempotency(IdempotencyKeys.ofInvocation("inherited", number, write.build(), ""));
+    request.getIdempotencyBuilder().setSignedAt(++now);
+    return request.build();
   }
 
   private Reply send(Write.Builder write, SdkAttempt attempt) {
@@ -437,7 +283,7 @@ class SharedSdkIdsTest {
 
   private static void assertUnknown(Reply reply) {
     assertThat(reply)
-        .returns(ErrorCode.INTERNAL, Reply::getError)
+        .returns(ErrorCode.OUTCOME_UNKNOWN, Reply::getError)
         .returns(Cause.REPEATED, Reply::getCause);
   }
 }

@@ -73,14 +73,10 @@ public final class IdempotencyKeys {
    * content is simply another write, and with the same content it may be.
    */
   public static Idempotency ofInvocation(
-      String id, SdkAttempt attempt, long signedAt, Write write, String condition) {
+      String id, SdkAttempt attempt, Write write, String condition) {
     ByteBuffer key =
         hash(ByteString.copyFromUtf8(id), write.toByteString(), ByteString.copyFromUtf8(condition));
-    return Idempotency.newBuilder()
-        .setKey(ByteString.copyFrom(key))
-        .setAttempt(attempt)
-        .setSignedAt(signedAt)
-        .build();
+    return Idempotency.newBuilder().setKey(ByteString.copyFrom(key)).setAttempt(attempt).build();
   }
 
   /** Whether the request has a key from {@link #ofInvocation}. */

@@ -101,6 +101,7 @@ public final class Forwarder implements RequestHandler {
           call::hasCallerGone,
           reply -> {
             try {
+              // A leader of 0.5.0 gives this cause with the code INTERNAL.
               call.finish(reply.getCause() == Cause.REPEATED ? Replies.AMBIGUOUS_RETRY : reply);
             } finally {
               onAnswered();

@@ -99,7 +99,7 @@ class HiddenRetriesTest {
         s3 -> s3.putObject(r -> r.bucket(BUCKET).key("kept"), RequestBody.fromString("data")),
         () -> version.set(client.stat(BUCKET, "kept").object().orElseThrow().version()));
     assertThat(client.stat(BUCKET, "kept").object().orElseThrow().version())
-        .isEqualTo(version.get());
+        .isGreaterThan(version.get());
 
     losingTheFirstAnswer(
         s3 -> assertThat(copy(s3, "kept", "kept-too")).contains(etagOf("kept")), () -> {});
@@ -140,14 +140,13 @@ class HiddenRetriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"missing, *, 404", "other, '\"x\", \"later\"', 412"})
-  void aRefusalIsRepeatedWhileItIsTrueAndNeverBecomesAWrite(
-      String key, String ifMatch, int status) {
+  @CsvSource({"missing, *", "other, '\"x\", \"later\"'"})
+  void aRefusalNeverBecomesAWrite(String key, String ifMatch) {
     put("other", "old");
     Consumer<S3Client> delete =
         s3 -> s3.deleteObject(r -> r.bucket(BUCKET).key(key).ifMatch(ifMatch));
 
-    assertRetryGets(status, delete, () -> {});
+    assertRetryGets(504, delete, () -> {});
     assertRetryGets(504, delete, () -> put(key, "later"));
 
     assertThat(etagOf(key)).isEqualTo("later");

@@ -6,7 +6,6 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteReader;
 import quarry.meta.namespace.codec.ByteWriter;
-import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RememberedAnswer;
 import quarry.meta.namespace.codec.RowKey;
@@ -52,12 +51,6 @@ public final class StoredAnswers {
     ByteWriter value = new ByteWriter(64).varint(answer.contentHash());
     answer.outcome().write(value, 0);
     return new Row(key(answer.generation(), answer.id()), value.varint(index).toArray());
-  }
-
-  /** Logs an answer again. Unlike an entry's own answers, it keeps the index that it had. */
-  public static Effect renewal(RememberedAnswer answer, long index) {
-    Row row = toRow(answer, index);
-    return new Effect(new RowKey(row.key()), null, row.value());
   }
 
   /** Drops the generations that have expired between two versions of the settings. */

@@ -15,31 +15,21 @@ import quarry.meta.protocol.wire.Request;
 final class AnswerRead {
   final UUID id;
 
-  /**
-   * A second row holds what an answer's own has no room for. Under an SDK's id it has the time at
-   * which the newest call was signed. Under a chosen key it has the hash of the sorted content, if
-   * that is another.
-   */
+  /** Under a chosen key, a second row has the hash of the sorted content, if that is another. */
   final UUID noteId;
-
-  /** A third row exists while a retry has lately come under an SDK's id. */
-  final UUID retryId;
 
   boolean isRead;
   StoredAnswers.@Nullable Earlier stored;
   StoredAnswers.@Nullable Earlier storedNote;
-  StoredAnswers.@Nullable Earlier storedRetry;
 
   AnswerRead(Request request) {
     this.id = RememberedAnswer.idOf(request);
     this.noteId = new UUID(id.getMostSignificantBits(), ~id.getLeastSignificantBits());
-    this.retryId = new UUID(~id.getMostSignificantBits(), id.getLeastSignificantBits());
   }
 
   void load(NamespaceView view) {
     stored = StoredAnswers.find(view, id);
     storedNote = stored == null ? null : StoredAnswers.find(view, noteId);
-    storedRetry = stored == null ? null : StoredAnswers.find(view, retryId);
     isRead = true;
   }
 }

@@ -104,10 +104,6 @@ final class BufferedTransaction implements Transaction {
     }
   }
 
-  List<Effect> changes() {
-    return changes;
-  }
-
   /** Whether it would only give new versions and times to records. */
   boolean onlyRepeats() {
     return changes.stream()
@@ -119,7 +115,7 @@ final class BufferedTransaction implements Transaction {
   }
 
   /** Takes a change with its whole old value. */
-  static boolean onlyRestamps(Effect change) {
+  private static boolean onlyRestamps(Effect change) {
     byte[] before = change.before();
     byte[] after = change.after();
     return before != null
@@ -127,17 +123,6 @@ final class BufferedTransaction implements Transaction {
         && change.key().kind() == RowKind.OBJECT
         && Arrays.equals(
             before, Records.restamp(after, Records.version(before), Records.modifiedMs(before)));
-  }
-
-  /** Whether it would remove an object or a bucket, or replace an object with other data. */
-  boolean destroysData() {
-    return !onlyRepeats()
-        && changes.stream()
-            .filter(change -> change.before() != null)
-            .anyMatch(
-                change ->
-                    change.key().kind() == RowKind.OBJECT
-                        || (change.key().kind() == RowKind.BUCKET && change.after() == null));
   }
 
   /**

@@ -11,10 +11,9 @@ import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.WriteConditions;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Idempotency;
-import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.WriteId;
 
@@ -23,13 +22,6 @@ import quarry.meta.protocol.wire.WriteId;
  * the checks that all kinds of write share, and leaves the rest to the {@link WriteOp}.
  */
 final class Decider {
-  /**
-   * A node of 0.4.0 takes this code for a final unknown outcome. After OUTCOME_UNKNOWN it would
-   * retry, and hold up its other writes. Later releases go by the cause.
-   */
-  private static final Reply AMBIGUOUS_RETRY =
-      Replies.AMBIGUOUS_RETRY.toBuilder().setError(ErrorCode.INTERNAL).build();
-
   private final PipelineHost host;
   private final DeadlineClock deadlines;
   private final Drafts drafts;
@@ -39,7 +31,6 @@ final class Decider {
   private final OldRecordBytes old;
   private final Consumer<Effect> onDecided;
   private final DecidedState decided;
-  private final WatchedKeys watched = new WatchedKeys();
 
   Decider(
       PipelineHost host,
@@ -83,15 +74,9 @@ final class Decider {
       return repeat(attempt, earlier);
     }
     AnswerRead read = attempt.answerRead;
-    Idempotency key = request.getIdempotency();
-    LoggedOutcome remembered = read == null ? null : answers.find(read, key);
-    if (read != null && remembered != null) {
-      if (!IdempotencyKeys.isOfSdk(request)) {
-        return repeat(attempt, remembered);
-      } else if (!answers.isNewCall(read, key)) {
-        answers.renew(read, key, remembered, drafts.open());
-        return repeatIfStillTrue(attempt, remembered);
-      }
+    LoggedOutcome remembered = read == null ? null : answers.find(read, request.getIdempotency());
+    if (remembered != null && !IdempotencyKeys.isOfSdk(request)) {
+      return repeat(attempt, remembered);
     }
     if (isRevoked(request)) {
       throw new WriteRefusal(
@@ -101,29 +86,30 @@ final class Decider {
       throw new WriteRefusal(
           ErrorCode.UNAVAILABLE, Cause.TOO_LATE, "the write reached the leader too late");
     }
-    return decideNew(attempt, remembered);
+    Decision decision = judge(attempt);
+    if (read != null && !mayApply(request, decision, remembered)) {
+      answers.keepKnown(read, drafts.open());
+      return WriteReplies.of(Replies.AMBIGUOUS_RETRY);
+    }
+    return apply(attempt, decision);
   }
 
   /**
-   * The attempt may be a retry, or the call of a forked process that drew the same id. It changes
-   * nothing, and gets only an answer that is right for both: the earlier one, if deciding it now
-   * would come to the same outcome and the same data, and no other data is known to have come
-   * between. So no condition is won twice.
+   * An attempt under an SDK's known id may be a retry, or the call of a forked process that drew
+   * the same id. Nothing in the request tells which. So the leader applies it only if that is right
+   * for both: it has no condition to win twice, and leaves the data that is already there. Once an
+   * id has been refused, it never takes effect.
+   *
+   * @param earlier the outcome that is remembered under the id, if any
    */
-  private Draft.Result repeatIfStillTrue(PendingWrite attempt, LoggedOutcome earlier)
-      throws WriteRefusal {
-    Decision now = judge(attempt);
-    Outcome then = earlier.outcome();
-    boolean isStillTrue =
-        then.error() == ErrorCode.OK
-            ? now.succeeds()
-                && now.txn().onlyRepeats()
-                && !watched.alteredAfter(attempt.reads, then.number())
-            : then.equals(now.outcome());
-    if (!isStillTrue) {
-      return WriteReplies.of(AMBIGUOUS_RETRY);
+  private boolean mayApply(Request request, Decision now, @Nullable LoggedOutcome earlier) {
+    if (earlier == null && !answers.mayHaveLostAnswer(request.getIdempotency(), drafts.open())) {
+      return true;
     }
-    return now.reply(attempt, earlier);
+    return (earlier == null || earlier.outcome().error() == ErrorCode.OK)
+        && now.succeeds()
+        && now.txn().onlyRepeats()
+        && !WriteConditions.areIn(request.getWrite());
   }
 
   private Draft.Result repeat(PendingWrite attempt, LoggedOutcome earlier) throws WriteRefusal {
@@ -160,33 +146,15 @@ final class Decider {
     return sessions.screen(request.getWriteId(), request.getSender());
   }
 
-  /** Takes the answer that another call with the same id of an SDK has left, if any. */
-  private Draft.Result decideNew(PendingWrite attempt, @Nullable LoggedOutcome ofTwin)
-      throws WriteRefusal {
+  /** Logs the decision, and remembers its outcome under the write's ids. */
+  private Draft.Result apply(PendingWrite attempt, Decision decision) throws WriteRefusal {
     Request request = attempt.request;
     WriteId id = request.getWriteId();
-    Decision decision = judge(attempt);
     AnswerRead read = attempt.answerRead;
-    if (read != null
-        && decision.succeeds()
-        && answers.mayHaveLostAnswer(request.getIdempotency(), drafts.open())
-        && decision.txn().destroysData()) {
-      answers.rememberUnknown(read, request.getIdempotency(), drafts.open());
-      return WriteReplies.of(AMBIGUOUS_RETRY);
-    }
     requireResources(attempt, decision);
     BufferedTransaction txn = decision.txn();
     Outcome outcome = decision.outcome();
-    AnswerRead toRemember = read;
-    if (read != null
-        && !decision.succeeds()
-        && ofTwin != null
-        && ofTwin.outcome().error() == ErrorCode.OK) {
-      // The twin may yet retry, and must not be told that its write was refused.
-      answers.renew(read, request.getIdempotency(), ofTwin, drafts.open());
-      toRemember = null;
-    }
-    if (toRemember != null && (outcome.error() != ErrorCode.OK || !txn.footprint().freesData())) {
+    if (read != null && (outcome.error() != ErrorCode.OK || !txn.footprint().freesData())) {
       answers.requireRoom();
     }
     int firstEffect = commit(attempt, txn, outcome);
@@ -195,11 +163,8 @@ final class Decider {
     if (request.hasWriteId()) {
       sessions.remember(id, request.getSender(), answer, draft);
     }
-    if (toRemember != null) {
-      answers.remember(toRemember, request.getIdempotency(), answer, draft);
-      if (decision.succeeds() && IdempotencyKeys.isOfSdk(request)) {
-        watched.watch(attempt.reads);
-      }
+    if (read != null) {
+      answers.remember(read, request.getIdempotency(), answer, draft);
     }
     Draft.Result result = decision.reply(attempt, answer);
     if (!request.getWrite().getReturnPrevious() || outcome.error() != ErrorCode.OK) {
@@ -267,9 +232,6 @@ final class Decider {
   /** Returns where the write's effects begin in the open draft. They run to its end. */
   private int commit(PendingWrite attempt, BufferedTransaction txn, Outcome outcome) {
     int count = outcome.error() == ErrorCode.OK ? txn.commit(attempt.request) : 0;
-    if (count > 0) {
-      watched.onCommitted(txn.changes(), drafts.open().serial());
-    }
     List<Effect> effects = drafts.open().effects();
     for (int i = effects.size() - count; i < effects.size(); i++) {
       onDecided.accept(effects.get(i));

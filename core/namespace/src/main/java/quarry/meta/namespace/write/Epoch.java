@@ -57,7 +57,7 @@ public final class Epoch {
     this.settings = new LeaderSettings(start.settings());
     this.scans = new RangeScans(state, host, pending, limits.oldRecordBytes());
     DeadlineClock deadlines = new DeadlineClock(number, host);
-    this.answers = new LeaderAnswers(host, settings, pending);
+    this.answers = new LeaderAnswers(host, settings);
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.surveys = newSurveys.start(start, this::submit);
     VersionGaps.Recorder gap = new VersionGaps.Recorder(settings, start.totals(), totals);

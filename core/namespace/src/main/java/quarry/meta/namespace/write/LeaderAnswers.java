@@ -14,7 +14,6 @@ import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.namespace.state.RemovedBuckets;
-import quarry.meta.namespace.state.StoredAnswers;
 import quarry.meta.namespace.state.StoredAnswers.Earlier;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -38,7 +37,6 @@ final class LeaderAnswers {
 
   private final PipelineHost host;
   private final LeaderSettings settings;
-  private final PendingRows rows;
 
   /** In the order of their drafts. */
   private final SequencedMap<UUID, Pending> pending = new LinkedHashMap<>();
@@ -48,11 +46,10 @@ final class LeaderAnswers {
   private long countEveryMs = FIRST_COUNT_MS;
   private int spareAnswers = SPARE_ANSWERS_PER_GENERATION;
 
-  LeaderAnswers(PipelineHost host, LeaderSettings settings, PendingRows rows) {
+  LeaderAnswers(PipelineHost host, LeaderSettings settings) {
     this.host = host;
     this.settings = settings;
     this.clock = AnswerClock.of(settings.decided());
-    this.rows = rows;
     this.lastCountNanos = host.nanoTime();
   }
 
@@ -89,35 +86,15 @@ final class LeaderAnswers {
   }
 
   /**
-   * Whether no answer under this SDK's id can belong to the attempt's own call. A first attempt may
-   * be a proxy's resend, unless it was signed later than all before it. Once a retry has come, it
-   * may be that retry's late original.
+   * For an SDK's attempt that was not applied. It may be the first of its call, whose other
+   * attempts must not pass for a new write, so the id now lasts as long as a new one would.
    */
-  boolean isNewCall(AnswerRead read, Idempotency key) {
-    return !mayHaveBeenRetried(read) && dateOfCall(key) > newestCall(read);
-  }
-
-  /**
-   * For an SDK's attempt that leaves no answer of its own. It may be the first of its call, so the
-   * earlier answer must from now on last as long as a new one would.
-   */
-  void renew(AnswerRead read, Idempotency key, LoggedOutcome found, Draft draft)
-      throws WriteRefusal {
-    Earlier own = newest(read.id, read.stored);
-    if (own != null && noteOf(read) == null && retryOf(read) == null) {
+  void keepKnown(AnswerRead read, Draft draft) throws WriteRefusal {
+    Earlier earlier = newest(read.id, read.stored);
+    if (earlier == null || earlier.generation() != clock.generation()) {
       requireRoom();
-      addNote(read.retryId, 0, draft);
-    }
-    if (!isNoted(read, key)) {
-      requireRoom();
-      noteAttempt(read, key, draft);
-    }
-    LoggedOutcome answer = own == null ? found : own.answer();
-    // One that has no index yet was decided only a moment ago.
-    if (!isCurrent(own) && answer.index() != 0) {
-      requireRoom();
-      RememberedAnswer again = hold(read.id, 0, answer, draft);
-      rows.add(draft.add(StoredAnswers.renewal(again, answer.index())));
+      Outcome outcome = earlier == null ? NO_OUTCOME : earlier.answer().outcome();
+      draft.add(hold(read.id, 0, new LoggedOutcome(0, outcome, 0), draft));
     }
   }
 
@@ -134,15 +111,6 @@ final class LeaderAnswers {
     return sinceMs != 0 && ageMs >= 0 && ageMs < AnswerClock.KEPT.toMillis();
   }
 
-  /**
-   * Keeps every later attempt under this id from taking effect. A leader of 0.4.0 repeats the
-   * stored code, and its nodes take only INTERNAL for a final unknown outcome.
-   */
-  void rememberUnknown(AnswerRead read, Idempotency key, Draft draft) throws WriteRefusal {
-    requireRoom();
-    remember(read, key, new LoggedOutcome(0, Outcome.refused(ErrorCode.INTERNAL), 0), draft);
-  }
-
   /** For a write that frees no room for its answer. */
   void requireRoom() throws WriteRefusal {
     String noSpace = host.spaceProblem();
@@ -157,9 +125,7 @@ final class LeaderAnswers {
   void remember(AnswerRead read, Idempotency key, LoggedOutcome answer, Draft draft) {
     draft.add(hold(read.id, key.getContentHash(), answer, draft));
     if (key.getSortedHash() != 0) {
-      addNote(read.noteId, key.getSortedHash(), draft);
-    } else if (key.getContentHash() == 0) {
-      noteAttempt(read, key, draft);
+      draft.add(hold(read.noteId, key.getSortedHash(), new LoggedOutcome(0, NO_OUTCOME, 0), draft));
     }
   }
 
@@ -180,43 +146,6 @@ final class LeaderAnswers {
     }
   }
 
-  /** Returns 0 for what may be a retry. A node of 0.4.0 numbers no attempt. */
-  private static long dateOfCall(Idempotency key) {
-    return key.getAttempt() == SdkAttempt.FIRST_ATTEMPT ? key.getSignedAt() : 0;
-  }
-
-  /** A leader of 0.4.0 left no notes, so its answers may be retries'. */
-  private boolean mayHaveBeenRetried(AnswerRead read) {
-    return retryOf(read) != null || noteOf(read) == null;
-  }
-
-  private long newestCall(AnswerRead read) {
-    Earlier note = noteOf(read);
-    return note == null ? 0 : note.contentHash();
-  }
-
-  private boolean isNoted(AnswerRead read, Idempotency key) {
-    return dateOfCall(key) == 0
-        ? isCurrent(retryOf(read))
-        : isCurrent(noteOf(read)) && dateOfCall(key) <= newestCall(read);
-  }
-
-  private void noteAttempt(AnswerRead read, Idempotency key, Draft draft) {
-    if (dateOfCall(key) == 0) {
-      addNote(read.retryId, 0, draft);
-    } else {
-      addNote(read.noteId, Math.max(dateOfCall(key), newestCall(read)), draft);
-    }
-  }
-
-  private boolean isCurrent(@Nullable Earlier row) {
-    return row != null && row.generation() == clock.generation();
-  }
-
-  private @Nullable Earlier retryOf(AnswerRead read) {
-    return newest(read.retryId, read.storedRetry);
-  }
-
   private @Nullable Earlier noteOf(AnswerRead read) {
     return newest(read.noteId, read.storedNote);
   }
@@ -224,10 +153,6 @@ final class LeaderAnswers {
   private @Nullable Earlier newest(UUID id, @Nullable Earlier stored) {
     Pending unretired = pending.get(id);
     return unretired == null ? stored : unretired.row();
-  }
-
-  private void addNote(UUID id, long value, Draft draft) {
-    draft.add(hold(id, value, new LoggedOutcome(0, NO_OUTCOME, 0), draft));
   }
 
   /** Returns the row for the caller to log. */

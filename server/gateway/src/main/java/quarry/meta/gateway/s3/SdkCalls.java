@@ -16,8 +16,9 @@ final class SdkCalls {
   private SdkCalls() {}
 
   /**
-   * Derives a key from what is asked, since each attempt has a signature and date of its own.
-   * Returns null if the request has no id.
+   * Derives a key from what is asked, since each attempt has a signature and date of its own. The
+   * attempt's number can show that it is a retry, but never that it is none. Returns null if the
+   * request has no id.
    */
   static @Nullable Idempotency identify(S3Call call, Write write, String condition) {
     S3Request request = call.request();
@@ -25,11 +26,7 @@ final class SdkCalls {
     return id.isEmpty()
         ? null
         : IdempotencyKeys.ofInvocation(
-            id,
-            attempt(request.getOrEmpty(RequestField.SDK_REQUEST)),
-            call.signedAt(),
-            write,
-            condition);
+            id, attempt(request.getOrEmpty(RequestField.SDK_REQUEST)), write, condition);
   }
 
   static SdkAttempt attempt(String header) {

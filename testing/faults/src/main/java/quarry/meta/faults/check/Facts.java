@@ -12,6 +12,7 @@ import quarry.meta.faults.history.History;
 final class Facts {
   final Frontier frontier = new Frontier();
   final List<Event.Write> writes = new ArrayList<>();
+  final List<Event.Resend> resends = new ArrayList<>();
   final List<Event.Fault> faults = new ArrayList<>();
 
   private final Set<Class<?>> kinds = new HashSet<>();
@@ -48,6 +49,7 @@ final class Facts {
         lagLimitUs = start.lagLimitMs() * 1000;
       }
       case Event.Write write -> writes.add(write);
+      case Event.Resend resend -> resends.add(resend);
       case Event.Changes page when page.call().answered() -> log.extend(page);
       case Event.Fault fault -> faults.add(fault);
       default -> {}

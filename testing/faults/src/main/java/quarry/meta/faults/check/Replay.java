@@ -11,8 +11,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Change;
 import quarry.meta.faults.history.Event;
+import quarry.meta.faults.history.Item;
+import quarry.meta.faults.history.Step;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -55,7 +58,23 @@ final class Replay {
         unknown.computeIfAbsent(Folder.of(write), _ -> new ArrayList<>()).add(write);
       }
     }
+    facts.resends.forEach(this::allowNewVersion);
     answered.headMap(facts.log.end(), true).forEach(this::replayEntry);
+  }
+
+  /** A resent put may give its own data a new version. A resent delete must change nothing. */
+  private void allowNewVersion(Event.Resend resend) {
+    Step step = resend.steps().getFirst();
+    Item item = step.item();
+    if (item != null) {
+      Call sent = resend.call();
+      Call call =
+          new Call(sent.client(), "", sent.startUs(), sent.endUs(), ErrorCode.OUTCOME_UNKNOWN, 0);
+      List<Step> overItself = List.of(step.onlyIfMatch(item.etag()));
+      Event.Write write =
+          new Event.Write(call, resend.bucket(), overItself, 0, null, false, resend.by());
+      unknown.computeIfAbsent(Folder.of(write), _ -> new ArrayList<>()).add(write);
+    }
   }
 
   private void replayEntry(long index, List<Event.Write> answered) {

@@ -14,6 +14,7 @@ import quarry.meta.protocol.wire.ErrorCode;
   @JsonSubTypes.Type(Event.Start.class),
   @JsonSubTypes.Type(Event.Write.class),
   @JsonSubTypes.Type(Event.Retry.class),
+  @JsonSubTypes.Type(Event.Resend.class),
   @JsonSubTypes.Type(Event.Stat.class),
   @JsonSubTypes.Type(Event.Page.class),
   @JsonSubTypes.Type(Event.Changes.class),
@@ -79,6 +80,14 @@ public sealed interface Event {
     public record Answer(
         ErrorCode outcome, long index, long version, @Nullable List<Item> displaced) {}
   }
+
+  /**
+   * A further attempt at an S3 write with an id and no condition, which succeeded or may have. The
+   * call's one change of data is a {@link Write}.
+   *
+   * @param by as in {@link Write}
+   */
+  record Resend(Call call, String bucket, List<Step> steps, @Nullable String by) implements Event {}
 
   /** A stat of one or many keys. With none it is a read that gives only an index. */
   record Stat(Call call, Freshness freshness, String bucket, List<String> keys, List<Item> found)

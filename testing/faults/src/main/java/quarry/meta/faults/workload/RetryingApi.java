@@ -1,12 +1,17 @@
 package quarry.meta.faults.workload;
 
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
+import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Event.Retry.Answer;
 import quarry.meta.faults.history.Freshness;
@@ -14,12 +19,12 @@ import quarry.meta.faults.history.Item;
 import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Recorder;
 import quarry.meta.faults.history.Step;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * Gives each HTTP write an id, and sends it through two nodes at once until it is answered. It also
- * sends old writes again, which by then meet other leaders and refilled disks. Needs format level
- * 3.
+ * sends old writes again, which by then meet other leaders and refilled disks.
  */
 final class RetryingApi implements Api {
   private static final int ROUNDS = 4;
@@ -29,16 +34,43 @@ final class RetryingApi implements Api {
   /** Well within the 15 minutes for which answers are kept. */
   private static final long KEPT_US = 600_000_000;
 
-  private record Answered(String id, HttpApi.Prepared write, long startUs, Answer answer) {}
+  /**
+   * One call.
+   *
+   * @param mayRepeat whether the cluster may apply it again while its data is in place
+   */
+  private record Sent(
+      String id,
+      String bucket,
+      List<Step> steps,
+      HttpApi.Prepared write,
+      long startUs,
+      boolean mayRepeat) {}
+
+  private record Answered(Sent call, Answer answer) {}
+
+  /**
+   * How one attempt ended.
+   *
+   * @param mayHaveWritten false if it was refused, even as ambiguous
+   */
+  private record Attempt(long startUs, long endUs, Answer reply, boolean mayHaveWritten) {}
 
   final HttpApi api;
+  private final String author;
   private final List<Target.Node> nodes;
   private final Recorder recorder;
   private final RandomGenerator random;
   private final List<Answered> kept = new ArrayList<>();
 
-  RetryingApi(HttpApi api, List<Target.Node> nodes, Recorder recorder, RandomGenerator random) {
+  RetryingApi(
+      HttpApi api,
+      String author,
+      List<Target.Node> nodes,
+      Recorder recorder,
+      RandomGenerator random) {
     this.api = api;
+    this.author = author;
     this.nodes = nodes;
     this.recorder = recorder;
     this.random = random;
@@ -50,31 +82,49 @@ final class RetryingApi implements Api {
     String id = UUID.randomUUID().toString();
     long startUs = recorder.nowUs();
     HttpApi.Prepared write = api.prepare(bucket, steps, returnPrevious, id);
-    ErrorCode failure = ErrorCode.UNAVAILABLE;
-    for (int round = 0; round < ROUNDS; round++) {
-      List<Answer> replies = sendAtOnce(write);
-      List<Answer> answers = replies.stream().filter(RetryingApi::isAnswer).toList();
-      if (!answers.isEmpty()) {
-        Answered first = new Answered(id, write, startUs, answers.getFirst());
-        answers.stream().skip(1).forEach(again -> record(first, again));
-        keep(first);
-        return result(first.answer);
-      }
-      if (replies.stream().anyMatch(reply -> reply.outcome() == ErrorCode.OUTCOME_UNKNOWN)) {
-        failure = ErrorCode.OUTCOME_UNKNOWN;
-      }
+    boolean mayRepeat =
+        api instanceof S3Api && steps.stream().noneMatch(s -> s.ifAbsent() || s.namesStored());
+    Sent call = new Sent(id, bucket, steps, write, startUs, mayRepeat);
+    List<Attempt> attempts = new ArrayList<>();
+    for (int round = 0;
+        round < ROUNDS && attempts.stream().noneMatch(RetryingApi::isAnswer);
+        round++) {
+      attempts.addAll(sendAtOnce(write));
     }
-    throw JsonTransport.failure(failure, 0);
+    Attempt first = firstOf(call, attempts);
+    Answered answered = new Answered(call, first.reply);
+    // An unknown first attempt only stands for whichever came first, so it may be a resend too.
+    if (isAnswer(first)) {
+      attempts.remove(first);
+    }
+    attempts.forEach(again -> record(answered, again));
+    if (isAnswer(first)) {
+      keep(answered);
+    }
+    return result(first.reply);
+  }
+
+  /** Returns the attempt that tells how the call ended. */
+  private static Attempt firstOf(Sent call, List<Attempt> attempts) {
+    Optional<Attempt> answered =
+        attempts.stream().filter(RetryingApi::isAnswer).min(comparingLong(a -> a.reply.index()));
+    Optional<Attempt> unknown =
+        attempts.stream()
+            .filter(each -> each.reply.outcome() == ErrorCode.OUTCOME_UNKNOWN)
+            .max(comparing(Attempt::mayHaveWritten));
+    // A success may have repeated an attempt whose answer was lost, at an index that nobody knows.
+    boolean mayBeRepeat =
+        call.mayRepeat
+            && answered.filter(Attempt::mayHaveWritten).isPresent()
+            && unknown.filter(Attempt::mayHaveWritten).isPresent();
+    return (mayBeRepeat ? unknown : answered.or(() -> unknown)).orElse(attempts.getFirst());
   }
 
   private void repeatOldWrite() {
-    kept.removeIf(old -> recorder.nowUs() - old.startUs > KEPT_US);
+    kept.removeIf(old -> recorder.nowUs() - old.call.startUs > KEPT_US);
     if (!kept.isEmpty()) {
       Answered old = Keyspace.any(kept, random);
-      Answer again = send(old.write, anyNode());
-      if (isAnswer(again)) {
-        record(old, again);
-      }
+      record(old, send(old.call.write, anyNode()));
     }
   }
 
@@ -85,13 +135,23 @@ final class RetryingApi implements Api {
     kept.add(write);
   }
 
-  private void record(Answered first, Answer again) {
-    recorder.record(
-        new Event.Retry(first.id, first.startUs, recorder.nowUs(), first.answer, again));
+  private void record(Answered first, Attempt again) {
+    Sent call = first.call;
+    ErrorCode outcome = first.answer.outcome();
+    boolean mayHaveSucceeded = outcome == ErrorCode.OK || outcome == ErrorCode.OUTCOME_UNKNOWN;
+    if (call.mayRepeat && mayHaveSucceeded && again.mayHaveWritten) {
+      Answer reply = again.reply;
+      Call attempt =
+          new Call(Call.S3, "", again.startUs, again.endUs, reply.outcome(), reply.index());
+      recorder.record(new Event.Resend(attempt, call.bucket, call.steps, author));
+    } else if (isAnswer(again)) {
+      recorder.record(
+          new Event.Retry(call.id, call.startUs, again.endUs, first.answer, again.reply));
+    }
   }
 
-  private List<Answer> sendAtOnce(HttpApi.Prepared write) {
-    List<CompletableFuture<Answer>> attempts = new ArrayList<>();
+  private List<Attempt> sendAtOnce(HttpApi.Prepared write) {
+    List<CompletableFuture<Attempt>> attempts = new ArrayList<>();
     for (int each = 0; each < ATTEMPTS_AT_ONCE; each++) {
       String node = anyNode();
       attempts.add(
@@ -104,18 +164,25 @@ final class RetryingApi implements Api {
     return Keyspace.any(nodes, random).address();
   }
 
-  private static Answer send(HttpApi.Prepared write, String node) {
+  private Attempt send(HttpApi.Prepared write, String node) {
+    long startUs = recorder.nowUs();
     try {
       Indexed<Written> done = write.sendTo(node);
-      return new Answer(
-          ErrorCode.OK, done.index(), done.value().version(), done.value().displaced());
+      Answer reply =
+          new Answer(ErrorCode.OK, done.index(), done.value().version(), done.value().displaced());
+      return new Attempt(startUs, recorder.nowUs(), reply, true);
     } catch (QuarryException e) {
-      return new Answer(e.code(), e.index(), 0, null);
+      boolean mayHaveWritten =
+          e.code() == ErrorCode.OUTCOME_UNKNOWN
+              && !Replies.AMBIGUOUS_RETRY.getMessage().equals(e.getMessage());
+      return new Attempt(
+          startUs, recorder.nowUs(), new Answer(e.code(), e.index(), 0, null), mayHaveWritten);
     }
   }
 
-  private static boolean isAnswer(Answer reply) {
-    return reply.outcome() != ErrorCode.UNAVAILABLE && reply.outcome() != ErrorCode.OUTCOME_UNKNOWN;
+  private static boolean isAnswer(Attempt attempt) {
+    ErrorCode outcome = attempt.reply.outcome();
+    return outcome != ErrorCode.UNAVAILABLE && outcome != ErrorCode.OUTCOME_UNKNOWN;
   }
 
   private static Indexed<Written> result(Answer answer) {

@@ -85,7 +85,6 @@ final class S3Api implements HttpApi {
       headers.put("amz-sdk-invocation-id", id);
     }
     if (step.ifMatch() != null) {
-      // A node judges a list by a stat and several rounds, which must all count as one write.
       String others = id != null && id.hashCode() % 2 == 0 ? ", \"never\"" : "";
       headers.put("if-match", '"' + step.ifMatch() + '"' + others);
     }

@@ -13,9 +13,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.ClusterFile.S3Credentials;
 import quarry.meta.launcher.RequestSigner;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -68,7 +70,9 @@ record S3Transport(Wire wire, S3Credentials keys) {
     if (response.statusCode() < 300) {
       return response;
     } else if (response.statusCode() == 504) {
-      throw JsonTransport.gatewayTimeout();
+      throw response.body().contains(Replies.AMBIGUOUS_RETRY.getMessage())
+          ? QuarryException.of(Replies.AMBIGUOUS_RETRY)
+          : JsonTransport.gatewayTimeout();
     }
     ErrorCode code =
         switch (response.statusCode()) {

@@ -9,8 +9,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Event.Retry.Answer;
+import quarry.meta.faults.history.Step;
 
 class SameAnswersTest {
   private static final Answer FIRST = new Answer(OK, 5, 2, List.of(Story.item("f/a", "e", 1)));
@@ -30,6 +32,35 @@ class SameAnswersTest {
     story.add(new Event.Retry("id", 1, 2, FIRST, FIRST));
     story.add(new Event.Retry("id", 1, 3, FIRST, new Answer(OK, 5, 2, null)));
     assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void aResentPutMayGiveItsOwnDataANewVersion() throws IOException {
+    story.put(5, Story.item("f/a", "mine", 1));
+    resend(Step.put(Story.item("f/a", "mine", 0)), 6);
+    story.logged(6, "f/a", Story.item("f/a", "mine", 2));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aResendMayNotUndoALaterPut(boolean isPut) throws IOException {
+    story.put(5, Story.item("f/a", "later", 1));
+    resend(isPut ? Step.put(Story.item("f/a", "mine", 0)) : Step.delete("f/a"), 6);
+    story.logged(6, "f/a", isPut ? Story.item("f/a", "mine", 2) : null);
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aResendMayNotSucceedWhileOtherDataStays(boolean isPut) throws IOException {
+    story.put(5, Story.item("f/a", "later", 1));
+    resend(isPut ? Step.put(Story.item("f/a", "mine", 0)) : Step.delete("f/a"), 6);
+    assertThat(story.broken()).containsExactly("retries");
+  }
+
+  private void resend(Step step, long index) {
+    story.add(new Event.Resend(story.call(OK, index), Story.BUCKET, List.of(step), story.by));
   }
 
   @ParameterizedTest

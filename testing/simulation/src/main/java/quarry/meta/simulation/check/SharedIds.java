@@ -16,7 +16,8 @@ import quarry.meta.simulation.world.Violation;
 
 /**
  * P1 and P7 for calls that make one put or delete under one id of an SDK. Each call is judged by
- * itself: its answer was true at some time since it began, and it has one effect at most.
+ * itself: its answer was true at some time since it began, and a success is a write of its own. All
+ * the calls together change the data at most once, and win a condition at most once.
  */
 public final class SharedIds {
   private static final String NAME = "P7 shared ids";
@@ -32,8 +33,7 @@ public final class SharedIds {
   private final Map<Integer, Long> indexBeforeCall = new HashMap<>();
   private final Set<Integer> refused = new HashSet<>();
 
-  /** By the reply's body, which holds the version. */
-  private final Map<ByteString, Integer> winners = new HashMap<>();
+  private final Set<Integer> winners = new HashSet<>();
 
   public SharedIds(History history, Write write) {
     this.history = history;
@@ -52,11 +52,15 @@ public final class SharedIds {
     if (reply.getError() == ErrorCode.OK) {
       Violation.unless(
           heldDuring(call, etag::equals), NAME, () -> "acknowledged and dropped: " + write);
+      winners.add(call);
       Violation.unless(
-          !write.getPut().getIfAbsent()
-              || winners.computeIfAbsent(reply.getBody(), _ -> call) == call,
+          !write.getPut().getIfAbsent() || winners.size() == 1,
           NAME,
           () -> "two calls won " + write);
+      Violation.unless(
+          reply.getIndex() > indexBeforeCall.getOrDefault(call, firstIndex),
+          NAME,
+          () -> "given an earlier call's index: " + write);
     } else if (reply.getError() == ErrorCode.PRECONDITION_FAILED) {
       refused.add(call);
       Violation.unless(
@@ -69,11 +73,15 @@ public final class SharedIds {
                 change ->
                     change.hasAfter()
                         && change.getKey().equals(key)
-                        && change.getAfter().getEtag().equals(etag))
+                        && change.getAfter().getEtag().equals(etag)
+                        && (write.getPut().getIfAbsent()
+                            || !change.getBefore().getEtag().equals(etag)))
             .count();
-    int possible = indexBeforeCall.size() - refused.size();
+    int possible = refused.isEmpty() ? 1 : 0;
     Violation.unless(
-        effects <= possible, NAME, () -> possible + " calls had " + effects + " effects: " + write);
+        effects <= possible,
+        NAME,
+        () -> effects + " effects, where " + possible + " could be: " + write);
   }
 
   private boolean heldDuring(int call, Predicate<String> wantedEtag) {

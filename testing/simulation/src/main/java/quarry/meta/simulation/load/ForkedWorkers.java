@@ -3,6 +3,7 @@ package quarry.meta.simulation.load;
 import com.google.protobuf.ByteString;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.SdkAttempt;
@@ -52,7 +53,7 @@ final class ForkedWorkers {
   }
 
   void start() {
-    // By whole seconds, most groups would share one date, and few later calls would count as new.
+    // Some groups share one date, and in others each call has its own.
     long tick = dice.chance(0.7) ? 1 : World.SECONDS;
     for (int worker = 0; worker < WORKERS; worker++) {
       int call = worker;
@@ -78,10 +79,12 @@ final class ForkedWorkers {
   private void attempt(int call, SdkAttempt number, long signedAt) {
     Node node = http.anyFront();
     if (node != null) {
+      // Nodes of 0.5.0 send the date too.
+      Idempotency key = IdempotencyKeys.ofInvocation(id, number, write, "");
       Request.Builder request =
           Request.newBuilder()
               .setWrite(write)
-              .setIdempotency(IdempotencyKeys.ofInvocation(id, number, signedAt, write, ""));
+              .setIdempotency(key.toBuilder().setSignedAt(signedAt));
       http.forward(node, request.build(), reply -> onReply(call, reply));
     }
   }
