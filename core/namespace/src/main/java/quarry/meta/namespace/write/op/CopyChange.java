@@ -1,6 +1,8 @@
 package quarry.meta.namespace.write.op;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.regex.Pattern;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
@@ -13,11 +15,21 @@ import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Rename;
 
 /** Stores a second record for an object's data, in any bucket. The pipeline counts its holders. */
 final class CopyChange implements ObjectChange {
+  /**
+   * The user metadata in which a store records the state of one object, and the entry by which it
+   * says that no header is missing. Other recorded headers describe the data, which a copy shares.
+   */
+  private static final Pattern OF_ONE_OBJECT =
+      Pattern.compile(
+          ":(headers|x-amz-(object-lock-.*|version-id|replication-status|restore|archive-status"
+              + "|expiration|tagging-count|website-redirect-location))");
+
   private final Copy copy;
   private final Rename conditions;
   private final RowKey sourceBucket;
@@ -63,8 +75,9 @@ final class CopyChange implements ObjectChange {
     if (stored == null || error != ErrorCode.OK) {
       return error;
     }
+    ObjectRecord original = Records.decode(stored).toBuilder().clearPlacedMs().build();
     ObjectRecord record =
-        Writes.copied(copy, Records.decode(stored).toBuilder().clearPlacedMs().build());
+        Writes.copied(copy, source.equals(target) ? original : asNewObject(original));
     if (!sharesBlob && !source.equals(target)) {
       record = record.toBuilder().clearLocation().build();
     }
@@ -79,6 +92,14 @@ final class CopyChange implements ObjectChange {
     }
     txn.put(target, Records.encode(record, version, txn.timeMs()));
     return ErrorCode.OK;
+  }
+
+  private static ObjectRecord asNewObject(ObjectRecord source) {
+    List<MetadataEntry> kept =
+        source.getUserMetadataList().stream()
+            .filter(entry -> !OF_ONE_OBJECT.matcher(entry.getName()).matches())
+            .toList();
+    return source.toBuilder().clearUserMetadata().addAllUserMetadata(kept).build();
   }
 
   private void share(Transaction txn) throws WriteRefusal {
