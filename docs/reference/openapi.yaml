@@ -624,7 +624,7 @@ paths:
       tags: [administration]
       summary: Add a running, empty voter
       parameters:
-        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/RequiredDeadline"
       requestBody:
         required: true
         content:
@@ -647,7 +647,7 @@ paths:
       tags: [administration]
       summary: Remove a voter
       parameters:
-        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/RequiredDeadline"
       requestBody:
         required: true
         content:
@@ -668,7 +668,7 @@ paths:
       tags: [administration]
       summary: Begin a handover to a voter, or to the best follower
       parameters:
-        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/RequiredDeadline"
       requestBody:
         required: true
         content:
@@ -688,7 +688,7 @@ paths:
       tags: [administration]
       summary: Let puts name a storage class
       parameters:
-        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/RequiredDeadline"
       requestBody:
         required: true
         content:
@@ -709,7 +709,7 @@ paths:
       tags: [administration]
       summary: Refuse later puts that name a storage class
       parameters:
-        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/RequiredDeadline"
       requestBody:
         required: true
         content:
@@ -730,7 +730,7 @@ paths:
       tags: [administration]
       summary: Set the log's time to the voters' clocks
       parameters:
-        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/RequiredDeadline"
       requestBody:
         required: true
         content:
@@ -767,6 +767,12 @@ components:
       name: x-quarry-deadline
       in: header
       description: The request is not decided after this time, in milliseconds since 1970
+      schema: {$ref: "#/components/schemas/Count"}
+    RequiredDeadline:
+      name: x-quarry-deadline
+      in: header
+      required: true
+      description: As for a write, but required
       schema: {$ref: "#/components/schemas/Count"}
   responses:
     Error:

@@ -61,8 +61,17 @@ transfer-leader | {} | admin {transfer_leader:''}
 """)
   void eachOperationBecomesItsNativeRequest(String operation, String json, String expected) {
     node.refuse(ErrorCode.UNAVAILABLE);
-    assertError(post(operation, json), 503, "Unavailable");
+    assertError(
+        send(operation(operation, json).header("x-quarry-deadline", "9999999999999")),
+        503,
+        "Unavailable");
     assertThat(node.requests).containsExactly(request(expected));
+  }
+
+  @Test
+  void anAdministrativeRequestNeedsADeadline() {
+    assertError(post("remove-voter", "{'id':'v'}"), 400, "InvalidArgument");
+    assertThat(node.requests).isEmpty();
   }
 
   @ParameterizedTest

@@ -54,7 +54,7 @@ class AbandonedAdminTest {
         String head =
             "POST /v1/remove-storage-class HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n"
                     .formatted(listener.getAuthority(), body.length())
-                + "Content-Type: application/json\r\n\r\n";
+                + "Content-Type: application/json\r\nx-quarry-deadline: 9999999999999\r\n\r\n";
         caller.getOutputStream().write((head + body).getBytes(UTF_8));
         Thread.sleep(1000);
         caller.shutdownOutput();

@@ -1,7 +1,6 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.net.URI;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterFile.Node;
@@ -34,7 +32,7 @@ import quarry.meta.protocol.wire.Request;
 /** An operator's request that the network delayed must not undo a later one. */
 @Tag("slow")
 class DelayedAdminTest {
-  private static final String JOURNAL = "journal/bugs/delayed-admin-request-undoes-a-later-one.md";
+  private static final String NEVER = "9999999999999";
 
   @TempDir Path dir;
   private LocalCluster cluster;
@@ -118,13 +116,12 @@ class DelayedAdminTest {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void aJsonRequestWithNoDeadlineThatWasHeldOnTheWayIsRefused() throws Exception {
     HttpRequest held = json("remove-storage-class").build();
-    assumeThat(statusOf(json("add-storage-class").build())).isEqualTo(200);
+    assertThat(statusOf(json("add-storage-class").header("x-quarry-deadline", NEVER).build()))
+        .isEqualTo(200);
 
-    statusOf(held);
-
+    assertThat(statusOf(held)).isEqualTo(400);
     assertThat(admin.storageClasses()).contains("GOLD");
   }
 
@@ -132,7 +129,8 @@ class DelayedAdminTest {
   void aJsonRequestThatWasHeldPastItsDeadlineIsRefused() throws Exception {
     String now = Long.toString(System.currentTimeMillis());
     HttpRequest held = json("remove-storage-class").header("x-quarry-deadline", now).build();
-    assertThat(statusOf(json("add-storage-class").build())).isEqualTo(200);
+    assertThat(statusOf(json("add-storage-class").header("x-quarry-deadline", NEVER).build()))
+        .isEqualTo(200);
 
     assertThat(statusOf(held)).isEqualTo(503);
     assertThat(admin.storageClasses()).contains("GOLD");

@@ -140,6 +140,7 @@ class VoterChangesTest {
   private int removeByJson(String at, String id) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(cluster.describe().node(at).http() + "/v1/remove-voter"))
+            .header("x-quarry-deadline", "9999999999999")
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofString("{\"id\": \"" + id + "\"}"))
             .build();

@@ -24,8 +24,8 @@ import quarry.meta.protocol.Limits;
  *
  * <p>It comes before TLS in one connection's pipeline. Event loop only.
  */
-final class WriteAge extends ChannelInboundHandlerAdapter {
-  private static final String DEADLINE_HEADER = "x-quarry-deadline";
+public final class WriteAge extends ChannelInboundHandlerAdapter {
+  public static final String DEADLINE_HEADER = "x-quarry-deadline";
   private static final long ALL_NANOS = Limits.HTTP_WRITE_TIME.toNanos();
 
   /** Less than all, since the caller sees a longer wait than the node does. */

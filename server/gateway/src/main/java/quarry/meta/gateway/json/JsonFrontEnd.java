@@ -22,6 +22,7 @@ import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.FrontEnd;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.gateway.http.WriteAge;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Request;
@@ -59,12 +60,28 @@ public final class JsonFrontEnd implements FrontEnd {
     if (!uri.rawQuery().isEmpty()) {
       throw Refusal.invalidArgument("fields belong in the body, not in the URL");
     }
-    exchange.grant(BearerAuth.rights(exchange, credentials));
+    Credentials.Rights rights = BearerAuth.rights(exchange, credentials);
+    exchange.grant(rights);
     requireJson(exchange.head());
     return new Admission(
         Limits.REQUEST_BYTES,
         () -> tooLarge(Limits.REQUEST_BYTES),
-        body -> call(exchange, Fields.read(Json.parse(body), reader)));
+        body -> {
+          Request request = Fields.read(Json.parse(body), reader);
+          if (request.hasAdmin() && rights.test(request)) {
+            requireDeadline(exchange.head());
+          }
+          call(exchange, request);
+        });
+  }
+
+  /** Without one, a request that was held on its way looks new, and could undo a later request. */
+  private static void requireDeadline(HttpRequest head) {
+    if (!head.headers().contains(WriteAge.DEADLINE_HEADER)) {
+      throw Refusal.invalidArgument(
+          "an administrative request needs the header %s: a time about 5 s ahead, in milliseconds since 1970"
+              .formatted(WriteAge.DEADLINE_HEADER));
+    }
   }
 
   @Override

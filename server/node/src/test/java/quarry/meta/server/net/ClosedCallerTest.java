@@ -31,6 +31,7 @@ class ClosedCallerTest {
       POST /v1/add-storage-class HTTP/1.1\r
       Host: localhost\r
       Content-Type: application/json\r
+      x-quarry-deadline: 9999999999999\r
       Content-Length: 15\r
       \r
       {"name":"GOLD"}\
