@@ -9,10 +9,8 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.MetadataEntry;
-import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.SdkAttempt;
 import quarry.meta.protocol.wire.Write;
@@ -23,12 +21,6 @@ import quarry.meta.protocol.wire.Write;
  */
 public final class IdempotencyKeys {
   public static final int MAX_BYTES = 255;
-
-  /** For a chosen key that would not be remembered. An SDK sends its id unasked, and is served. */
-  public static final Reply NEEDS_UPGRADE =
-      Replies.error(
-          ErrorCode.UPGRADE_REQUIRED,
-          "Idempotency-Key needs format level 3; run 'quarry-meta upgrade'");
 
   private IdempotencyKeys() {}
 
