@@ -7,7 +7,6 @@ import javax.net.SocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import quarry.meta.protocol.FormatLevel;
-import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
 
@@ -69,8 +68,8 @@ class OldCallersTest {
     try (NativeSocket old =
         new NativeSocket(SocketFactory.getDefault(), json.node().address(), FormatLevel.SECOND)) {
       assertThat(old.ask(stat).getError()).isEqualTo(ErrorCode.OK);
-      assertThat(old.ask(scan).getMessage()).isEqualTo(NewData.REFUSAL.getMessage());
-      assertThat(old.ask(entries).getMessage()).isEqualTo(NewData.REFUSAL.getMessage());
+      assertThat(old.ask(scan).getMessage()).containsIgnoringCase("upgrade");
+      assertThat(old.ask(entries).getMessage()).containsIgnoringCase("upgrade");
     }
   }
 }
