@@ -17,7 +17,6 @@ public final class Epoch {
   private static final int MAX_GATHERED_KEYS = 128;
 
   private final AppliedState state;
-  private final PipelineHost host;
   private final WriteLimits limits;
   private final LeaderAnswers answers;
   private final Drafts drafts;
@@ -49,7 +48,6 @@ public final class Epoch {
       VersionGaps gaps,
       Surveys.Factory newSurveys) {
     this.state = state;
-    this.host = host;
     this.limits = limits;
     EpochStart start = state.epochStart();
     Totals totals = gaps.skip(start.totals(), host.logMillis(start.totals().timeMs()), random);
