@@ -64,7 +64,7 @@ class MadeUpWritesTest {
         var threads =
             new WriteThreads(state, UnusedLog.INSTANCE, Runnable::run, CLOCK, failure::complete)) {
       WritePath path = threads.path();
-      lead(path, 1, new Applying());
+      lead(threads, 1, new Applying());
       Write.Builder inBucket = Write.newBuilder().setBucket("bucket");
       write(path, inBucket.setCreateBucket(CreateBucket.getDefaultInstance()).build());
       write(
@@ -77,7 +77,7 @@ class MadeUpWritesTest {
           Request.newBuilder().setStat(Stat.newBuilder().setBucket("bucket").setKey(KEY)).build();
 
       lead(
-          path,
+          threads,
           2,
           VoterLeadership.pretence(() -> FormatLevel.NEWEST, () -> "", state::appliedIndex, CLOCK));
       Reply before = state.read(stat);
@@ -99,16 +99,18 @@ class MadeUpWritesTest {
     }
   }
 
-  private void lead(WritePath path, long epoch, Leadership leadership) throws Exception {
-    path.lead(epoch, leadership);
-    openSession(path);
+  /** Waits for the epoch to start. The previous one could take a write, and then abandon it. */
+  private void lead(WriteThreads threads, long epoch, Leadership leadership) throws Exception {
+    threads.path().lead(epoch, leadership);
+    CompletableFuture.runAsync(() -> {}, threads::decide).get(1, TimeUnit.MINUTES);
+    openSession(threads.path());
   }
 
   private void openSession(WritePath path) throws Exception {
     Write.Builder open = Write.newBuilder().setOpenSession(OpenSession.getDefaultInstance());
-    session =
-        WriteResult.parseFrom(send(path, Request.newBuilder().setWrite(open)).getBody())
-            .getSession();
+    Reply reply = send(path, Request.newBuilder().setWrite(open));
+    assertThat(reply.getError()).isEqualTo(ErrorCode.OK);
+    session = WriteResult.parseFrom(reply.getBody()).getSession();
   }
 
   private Reply write(WritePath path, Write write) throws Exception {
