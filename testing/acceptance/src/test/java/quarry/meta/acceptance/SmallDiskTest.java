@@ -59,8 +59,7 @@ class SmallDiskTest {
       int batches = fill(client, 0, PAUSE);
 
       assertThat(bytesOf(batches)).as("the log gave way").isGreaterThan(SMALL_BYTES / 3);
-      assertThat(cluster.as("admin", "status").out()).contains("New keys are refused");
-      free(cluster, client, batches);
+      free(cluster, client, fillUntilStatusSaysSo(cluster, client, batches));
       assertThat(cluster.logs()).doesNotContain("Stopped acknowledging");
     }
   }
@@ -78,16 +77,7 @@ class SmallDiskTest {
       int atFirstRefusal;
       try {
         atFirstRefusal = fill(client, 0, Duration.ZERO);
-        AtomicInteger batches = new AtomicInteger(atFirstRefusal);
-        // An early refusal ends once the log is trimmed.
-        await()
-            .atMost(MixedCluster.PATIENCE)
-            .until(
-                () -> {
-                  batches.set(fill(client, batches.get(), PAUSE));
-                  return cluster.as("admin", "status").out().contains("New keys are refused");
-                });
-        free(cluster, client, batches.get());
+        free(cluster, client, fillUntilStatusSaysSo(cluster, client, atFirstRefusal));
       } catch (QuarryException | ConditionTimeoutException e) {
         skipIfADiskFilled(cluster);
         throw e;
@@ -97,6 +87,22 @@ class SmallDiskTest {
       assertThat(cluster.logs()).doesNotContain("Stopped acknowledging");
       assumeThat(bytesOf(atFirstRefusal)).as(FULL_SPEED_BUG).isGreaterThan(SMALL_BYTES * 2 / 5);
     }
+  }
+
+  /**
+   * A first refusal may not last: the log is trimmed, or a voter with more room takes the lead. Nor
+   * does {@code status} report one during an election. Returns how many batches were taken in all.
+   */
+  private int fillUntilStatusSaysSo(SecureCluster cluster, QuarryClient client, int from) {
+    AtomicInteger batches = new AtomicInteger(from);
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .until(
+            () -> {
+              batches.set(fill(client, batches.get(), PAUSE));
+              return cluster.as("admin", "status").out().contains("New keys are refused");
+            });
+    return batches.get();
   }
 
   private static void skipIfADiskFilled(SecureCluster cluster) throws IOException {
