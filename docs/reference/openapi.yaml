@@ -265,17 +265,7 @@ paths:
                 - $ref: "#/components/schemas/Read"
             example: {}
       responses:
-        "200":
-          description: The token, which lasts at least 14 minutes
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [index, birthToken]
-                properties:
-                  index: {$ref: "#/components/schemas/Count"}
-                  session: {$ref: "#/components/schemas/Token"}
-                  birthToken: {type: string}
+        "200": {$ref: "#/components/responses/BirthToken"}
         default: {$ref: "#/components/responses/Error"}
   /v1/open-pin:
     post:
@@ -797,6 +787,17 @@ components:
             properties:
               index: {$ref: "#/components/schemas/Count"}
               session: {$ref: "#/components/schemas/Token"}
+    BirthToken:
+      description: The token, which lasts at least 14 minutes
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [index, birthToken]
+            properties:
+              index: {$ref: "#/components/schemas/Count"}
+              session: {$ref: "#/components/schemas/Token"}
+              birthToken: {type: string}
     Written:
       description: The stored version and time, and on request the record that was displaced
       content:

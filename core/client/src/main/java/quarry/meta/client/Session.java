@@ -82,8 +82,8 @@ public sealed class Session permits QuarryClient {
    * A view for a program that knows that records may share blobs, and so frees only what a change's
    * {@code frees} names. In a bucket that {@linkplain BucketDetails#usesObjectModel needs it},
    * other views are refused changes, whole records of a snapshot, and displaced records. They are
-   * also refused a write that removes the last holder of a counted blob or of parts, so this view
-   * must move an object only by a rename or a copy.
+   * also refused a write that removes or replaces a record with parts or a counted blob, so this
+   * view must move an object only by a rename or a copy.
    */
   public Session withObjectModel() {
     return new Session(scope.withObjectModel());

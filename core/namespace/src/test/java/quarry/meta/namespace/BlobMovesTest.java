@@ -107,7 +107,7 @@ class BlobMovesTest {
 
   @Property
   void aBatchMaySpanManyBuckets(@ForAll boolean counts, @ForAll boolean inParts) {
-    TestNode node = TestNode.with();
+    TestNode node = TestNode.with().callingAsStore();
     List<String> buckets = IntStream.range(0, 40).mapToObj(i -> "bucket-" + i).toList();
     Batch.Builder moves = Batch.newBuilder();
     for (int i = 0; i < buckets.size(); i++) {
@@ -142,7 +142,7 @@ class BlobMovesTest {
   }
 
   private static TestNode nodeWith(Bucket bucket, BatchOp.Builder put) {
-    TestNode node = TestNode.with();
+    TestNode node = TestNode.with().callingAsStore();
     for (Bucket each : Bucket.values()) {
       create(node, each.id(), each.counts());
     }

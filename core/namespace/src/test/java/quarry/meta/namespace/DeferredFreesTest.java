@@ -27,7 +27,7 @@ import quarry.meta.protocol.wire.WriteSource;
 
 /** A blob that is announced later than its last delete is announced once, and never too early. */
 class DeferredFreesTest {
-  private final TestNode node = TestNode.with();
+  private final TestNode node = TestNode.with().callingAsStore();
 
   DeferredFreesTest() {
     ok(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setCountBlobs(true)));

@@ -14,7 +14,7 @@ import quarry.meta.protocol.wire.WriteResult;
 
 /** An import's put takes the parts of an open upload. */
 class OpenUploadPutTest {
-  private final TestNode node = TestNode.with();
+  private final TestNode node = TestNode.with().callingAsStore();
   private long id;
 
   @BeforeEach

@@ -7,6 +7,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.stream.Stream;
+import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.DeleteBucket;
@@ -25,6 +27,9 @@ import quarry.meta.protocol.wire.WriteId;
 /** Short ways to build requests for one bucket, and to read replies. */
 final class Requests {
   static final String BUCKET = "bucket";
+
+  /** What a new {@link TestNode} honours until its answers begin to expire. */
+  static final BirthToken FIRST_TOKEN = BirthToken.newBuilder().setHistoryId(1).build();
 
   private Requests() {}
 
@@ -77,6 +82,22 @@ final class Requests {
             .setSequence(sequence)
             .setSettledBelow(settledBelow);
     return Request.newBuilder().setWrite(write).setWriteId(id).build();
+  }
+
+  /** Calls every location new, and declares the object model unless the write shows a record. */
+  static Request fromStore(Request request, BirthToken birth) {
+    Write.Builder write = request.getWrite().toBuilder();
+    if (write.hasPut()) {
+      write.getPutBuilder().setBirth(birth);
+    } else if (write.hasPutPart()) {
+      write.getPutPartBuilder().setBirth(birth);
+    } else if (write.hasBatch()) {
+      write.getBatchBuilder().getOpsBuilderList().stream()
+          .filter(BatchOp.Builder::hasPut)
+          .forEach(op -> op.getPutBuilder().setBirth(birth));
+    }
+    write.setObjectModel(write.getObjectModel() || !write.getReturnPrevious());
+    return request.toBuilder().setWrite(write).build();
   }
 
   static Request stat(String key) {

@@ -42,7 +42,7 @@ class SharedBlobsTest {
   private static final String OTHER = "other";
   private static final String PLAIN = "plain";
 
-  private final TestNode node = TestNode.with();
+  private final TestNode node = TestNode.with().callingAsStore();
 
   SharedBlobsTest() {
     node.write(Requests.createBucket().setBucket(OTHER));

@@ -33,7 +33,8 @@ class TenantsBlobsTest {
   private static final String PLAIN = "plain";
 
   /** A pass looks for 2,048 locations. */
-  private final TestNode node = new TestNode(WriteLimits.DEFAULT.within(64 << 20), 1 << 20);
+  private final TestNode node =
+      new TestNode(WriteLimits.DEFAULT.within(64 << 20), 1 << 20).callingAsStore();
 
   TenantsBlobsTest() {
     node.write(Requests.createBucket());

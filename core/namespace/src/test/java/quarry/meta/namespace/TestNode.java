@@ -25,10 +25,12 @@ import quarry.meta.namespace.write.WriteOp;
 import quarry.meta.namespace.write.op.ChangeSettingsOp;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.ObjectPages;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.PageForm;
+import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
@@ -43,6 +45,8 @@ final class TestNode implements PipelineHost {
   final List<Runnable> completions = new ArrayList<>();
   final List<LoggedPayload> log = new ArrayList<>();
   int formatLevel = FormatLevel.NEWEST;
+  long historyId = Requests.FIRST_TOKEN.getHistoryId();
+  final List<String> outdated = new ArrayList<>();
   String spaceProblem = "";
   boolean clocksAgree = true;
   long nanos;
@@ -56,6 +60,7 @@ final class TestNode implements PipelineHost {
   private final WriteLimits limits;
   private NamespaceOptions options;
   private long epoch;
+  private boolean isCalledByStore;
 
   TestNode(WriteLimits limits, long cacheBytes) {
     this(limits, cacheBytes, new Random(1)::nextLong);
@@ -79,7 +84,14 @@ final class TestNode implements PipelineHost {
     return node;
   }
 
-  CompletableFuture<Reply> submit(Request request) {
+  /** From now on, each write is sent {@linkplain Requests#fromStore as a store's}. */
+  TestNode callingAsStore() {
+    isCalledByStore = true;
+    return this;
+  }
+
+  CompletableFuture<Reply> submit(Request asked) {
+    Request request = isCalledByStore ? Requests.fromStore(asked, birthToken()) : asked;
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     pipeline.submit(request, answer -> assertThat(reply.complete(answer)).as("once").isTrue());
     pipeline.poll();
@@ -119,6 +131,7 @@ final class TestNode implements PipelineHost {
   void restore(Consumer<Loader> load) {
     pipeline.stepDown();
     log.clear();
+    historyId++;
     store = new MemoryStore();
     Loader loader = new Loader(store);
     load.accept(loader);
@@ -152,6 +165,26 @@ final class TestNode implements PipelineHost {
       finishReads();
     } while (commitOne() || !reads.isEmpty());
     apply(log.size());
+  }
+
+  /** Settles, and lets the leader finish all work of its own, such as removing parts. */
+  void drain() {
+    int entries;
+    do {
+      entries = log.size();
+      if (!scans.isEmpty()) {
+        scans.removeFirst().run();
+      }
+      settle();
+    } while (log.size() > entries || !scans.isEmpty());
+  }
+
+  BirthToken birthToken() {
+    Request read =
+        Request.newBuilder().setReadIndex(ReadIndex.newBuilder().setBirthToken(true)).build();
+    return Requests.body(read(read), BirthToken.parser()).toBuilder()
+        .setHistoryId(historyId)
+        .build();
   }
 
   /** Runs the reads that have started, and returns the tasks that would tell the pipeline. */
@@ -261,6 +294,16 @@ final class TestNode implements PipelineHost {
   @Override
   public int formatLevel() {
     return formatLevel;
+  }
+
+  @Override
+  public long historyId() {
+    return historyId;
+  }
+
+  @Override
+  public void noteOutdated(String caller, String reason) {
+    outdated.add(caller + " " + reason);
   }
 
   @Override

@@ -43,7 +43,7 @@ import quarry.meta.protocol.wire.WriteResult;
 
 /** Multipart uploads: their parts, their bytes, and the removal of parts that nothing holds. */
 class UploadsTest {
-  private final TestNode node = TestNode.with();
+  private final TestNode node = TestNode.with().callingAsStore();
 
   UploadsTest() {
     node.write(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setCountBlobs(true)));

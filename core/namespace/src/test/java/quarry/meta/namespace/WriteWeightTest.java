@@ -43,7 +43,7 @@ class WriteWeightTest {
 
   @Test
   void aBatchThatIsTooHeavyChangesNothingAndItsHalvesAreAccepted() {
-    TestNode node = TestNode.with();
+    TestNode node = TestNode.with().callingAsStore();
     node.write(batch(0, 600, i -> put("a", i)));
     long session = node.openSession();
     Request renames = request(batch(0, 600, i -> rename("a", "b", i)), session, 1, 1);
@@ -63,7 +63,7 @@ class WriteWeightTest {
 
   @Test
   void aThousandDeletesOfTheLargestRecordsAreAcceptedAndReturnThem() {
-    TestNode node = TestNode.with();
+    TestNode node = TestNode.with().callingAsStore();
     assertOk(node.write(batch(0, 500, i -> put("a", i))));
     assertOk(node.write(batch(500, 1000, i -> put("a", i))));
     ObjectRecord stored = node.stat(key("a", 999).toStringUtf8());
@@ -89,7 +89,7 @@ class WriteWeightTest {
   }
 
   private static Reply deleteTheHeaviest(boolean migrating) {
-    TestNode node = TestNode.with();
+    TestNode node = TestNode.with().callingAsStore();
     node.write(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setCountBlobs(true)));
     for (int from = 0; from < 1000; from += 100) {
       assertOk(node.write(batch(from, from + 100, WriteWeightTest::heaviest)));
@@ -166,7 +166,7 @@ class WriteWeightTest {
 
   @Test
   void deletingABucketLooksPastAnyNumberOfPendingDeletes() {
-    TestNode node = TestNode.with();
+    TestNode node = TestNode.with().callingAsStore();
     node.write(batch(0, 1000, i -> small("a", i)));
 
     node.submit(request(batch(0, 999, i -> delete("a", i))));

@@ -38,6 +38,9 @@ public enum Feature {
   BUCKET_USAGE(FormatLevel.THIRD),
   /** The rows of multipart uploads, which a leader must look for. */
   UPLOADS(FormatLevel.THIRD),
+
+  /** The leader requires birth tokens, and the object model of a write that drops a blob. */
+  BLOB_GUARD(FormatLevel.FOURTH),
   ;
 
   private final int level;

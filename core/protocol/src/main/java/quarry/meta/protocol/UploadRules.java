@@ -30,10 +30,10 @@ final class UploadRules {
 
   static void putPart(PutPart put) throws InvalidRequest {
     FieldRules.key("key", known(put).getKey());
-    part(put.getPart());
     if (put.hasBirth()) {
-      WriteRules.birth(put.getBirth(), put.getPart().getLocation());
+      WriteRules.birth(put.getBirth(), !put.getPart().getLocation().isEmpty());
     }
+    part(put.getPart());
   }
 
   static void complete(CompleteUpload complete) throws InvalidRequest {

@@ -83,7 +83,8 @@ final class WriteRules {
   static void put(Put put) throws InvalidRequest {
     known(put.getIfDeletes());
     if (put.hasBirth()) {
-      birth(put.getBirth(), put.getRecord().getLocation());
+      ObjectRecord record = put.getRecord();
+      birth(put.getBirth(), !record.getLocation().isEmpty() || record.getPartListCount() > 0);
     }
     FieldRules.record(known(put).getRecord());
     if (put.getIfAbsent()) {
@@ -96,9 +97,9 @@ final class WriteRules {
     }
   }
 
-  static void birth(BirthToken token, ByteString location) throws InvalidRequest {
+  static void birth(BirthToken token, boolean hasLocation) throws InvalidRequest {
     known(token);
-    require(!location.isEmpty(), "A birth token needs a location");
+    require(hasLocation, "A birth token needs a location");
   }
 
   private static void delete(Delete delete) throws InvalidRequest {

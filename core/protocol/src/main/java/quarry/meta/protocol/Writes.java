@@ -1,15 +1,18 @@
 package quarry.meta.protocol;
 
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.CompleteUpload;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.PutPart;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
@@ -19,6 +22,10 @@ import quarry.meta.protocol.wire.WriteSource;
 public final class Writes {
   /** The time of placing that an import stores if it knows none. */
   private static final long PLACED_BY_IMPORT = 1;
+
+  /** A location that a write gives to a key's record or part, and any token that calls it new. */
+  public record NamedLocation(
+      ByteString bucket, ByteString key, ByteString location, @Nullable BirthToken birth) {}
 
   private Writes() {}
 
@@ -59,35 +66,39 @@ public final class Writes {
     };
   }
 
-  /** The import of release 0.4.0 is known for certain only by its delete markers. */
+  /** Only an import sends delete markers. */
   public static boolean isOfImport(Request request) {
     return request.getWriteSource() == WriteSource.FROM_IMPORT
         || operations(request.getWrite()).stream().anyMatch(op -> op.getDelete().hasMarkerMs());
   }
 
-  /** Whether the write has a put in the form that an import gives it. */
+  /** Whether a leader of 0.5.0 would take the write for an import's, unless told its source. */
   public static boolean looksLikeImport(Write write) {
     return mayBeImports(write.getPut())
         || write.getBatch().getOpsList().stream().anyMatch(op -> mayBeImports(op.getPut()));
   }
 
-  /** Maps each location that a write names to its key, unless an import vouches for it. */
-  public static Map<ByteString, ByteString> unvouchedLocations(Request request) {
-    Map<ByteString, ByteString> keys = new LinkedHashMap<>();
-    Write write = request.getWrite();
-    if (request.getWriteSource() == WriteSource.FROM_IMPORT) {
-      return keys;
-    }
-    keys.put(write.getPutPart().getPart().getLocation(), write.getPutPart().getKey());
+  /** Returns the locations that a write gives to records and parts. */
+  public static List<NamedLocation> locations(Write write) {
+    List<NamedLocation> named = new ArrayList<>();
+    PutPart part = write.getPutPart();
+    named.add(
+        new NamedLocation(
+            write.getBucketBytes(),
+            part.getKey(),
+            part.getPart().getLocation(),
+            part.hasBirth() ? part.getBirth() : null));
     for (BatchOp op : operations(write)) {
-      if (request.getWriteSource() == WriteSource.FROM_CLIENT || !mayBeImports(op.getPut())) {
-        ObjectRecord record = op.getPut().getRecord();
-        keys.put(record.getLocation(), record.getKey());
-        record.getPartListList().forEach(part -> keys.put(part.getLocation(), record.getKey()));
+      ByteString bucket = op.hasBucket() ? op.getBucketBytes() : write.getBucketBytes();
+      ObjectRecord record = op.getPut().getRecord();
+      BirthToken birth = op.getPut().hasBirth() ? op.getPut().getBirth() : null;
+      named.add(new NamedLocation(bucket, record.getKey(), record.getLocation(), birth));
+      for (Part listed : record.getPartListList()) {
+        named.add(new NamedLocation(bucket, record.getKey(), listed.getLocation(), birth));
       }
     }
-    keys.remove(ByteString.EMPTY);
-    return keys;
+    named.removeIf(each -> each.location().isEmpty());
+    return named;
   }
 
   private static boolean mayBeImports(Put put) {

@@ -71,6 +71,16 @@ final class LeaderPipelineHost implements PipelineHost {
   }
 
   @Override
+  public long historyId() {
+    return leadership.historyId();
+  }
+
+  @Override
+  public void noteOutdated(String caller, String reason) {
+    leadership.noteOutdated(caller, reason);
+  }
+
+  @Override
   public String spaceProblem() {
     return leadership.spaceProblem();
   }

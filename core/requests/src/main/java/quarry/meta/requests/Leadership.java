@@ -2,6 +2,7 @@ package quarry.meta.requests;
 
 import com.google.protobuf.ByteString;
 import java.util.function.LongConsumer;
+import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.consensus.time.VoterClocks;
 
@@ -12,6 +13,12 @@ public interface Leadership {
 
   /** As of the last entry applied. Any thread. */
   int formatLevel();
+
+  /** See {@link ReadGate#historyId}. Any thread. */
+  long historyId();
+
+  /** See {@link OutdatedCallers#note}. Any thread. */
+  default void noteOutdated(String caller, String reason) {}
 
   VoterClocks clocks();
 

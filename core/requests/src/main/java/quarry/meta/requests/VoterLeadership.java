@@ -1,6 +1,7 @@
 package quarry.meta.requests;
 
 import com.google.protobuf.ByteString;
+import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -20,20 +21,33 @@ public final class VoterLeadership implements Leadership {
 
   private final Proposer proposer;
   private final IntSupplier formatLevel;
+  private final LongSupplier historyId;
+  private final BiConsumer<String, String> outdated;
   private final VoterClocks clocks;
   private final Supplier<String> spaceProblem;
 
-  public VoterLeadership(VoterReplica voter, Supplier<String> spaceProblem) {
-    this(voter::propose, voter::formatLevel, voter.clocks(), spaceProblem);
+  public VoterLeadership(
+      VoterReplica voter, BiConsumer<String, String> outdated, Supplier<String> spaceProblem) {
+    this(
+        voter::propose,
+        voter::formatLevel,
+        () -> voter.gate().historyId(),
+        outdated,
+        voter.clocks(),
+        spaceProblem);
   }
 
   private VoterLeadership(
       Proposer proposer,
       IntSupplier formatLevel,
+      LongSupplier historyId,
+      BiConsumer<String, String> outdated,
       VoterClocks clocks,
       Supplier<String> spaceProblem) {
     this.proposer = proposer;
     this.formatLevel = formatLevel;
+    this.historyId = historyId;
+    this.outdated = outdated;
     this.clocks = clocks;
     this.spaceProblem = spaceProblem;
   }
@@ -49,6 +63,8 @@ public final class VoterLeadership implements Leadership {
     return new VoterLeadership(
         (_, _, onCommitted) -> onCommitted.accept(index.getAsLong()),
         formatLevel,
+        () -> 0,
+        (_, _) -> {},
         new VoterClocks("", clock),
         spaceProblem);
   }
@@ -61,6 +77,16 @@ public final class VoterLeadership implements Leadership {
   @Override
   public int formatLevel() {
     return formatLevel.getAsInt();
+  }
+
+  @Override
+  public long historyId() {
+    return historyId.getAsLong();
+  }
+
+  @Override
+  public void noteOutdated(String caller, String reason) {
+    outdated.accept(caller, reason);
   }
 
   @Override

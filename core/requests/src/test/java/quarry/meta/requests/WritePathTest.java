@@ -320,6 +320,11 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   }
 
   @Override
+  public long historyId() {
+    return 1;
+  }
+
+  @Override
   public int formatLevel() {
     return FormatLevel.NEWEST;
   }

@@ -30,7 +30,9 @@ class S3HostTest extends S3Fixture {
       throws IOException {
     assertThat(delete(names, host)).startsWith("HTTP/1.1 204");
     assertThat(node.requests)
-        .containsExactly(request("write {bucket:'%s' delete {key:'%s'}}".formatted(bucket, key)));
+        .containsExactly(
+            request(
+                "write {object_model:true bucket:'%s' delete {key:'%s'}}".formatted(bucket, key)));
   }
 
   @ParameterizedTest

@@ -13,10 +13,11 @@ import software.amazon.awssdk.core.sync.RequestBody;
 /** Writes whose If-Match is not one strong etag. The leader judges the whole condition. */
 class S3IfMatchTest extends S3Fixture {
   private static final Request DELETE_IF_EXISTS =
-      request("write {bucket:'logs' delete {key:'k' if_exists:true}}");
+      request("write {object_model:true bucket:'logs' delete {key:'k' if_exists:true}}");
   private static final Request DELETE_IF_A_OR_B =
       request(
-          "write {bucket:'logs' delete {key:'k' if_exists:true} test {etag_in {etags:['a','b']}}}");
+          "write {object_model:true bucket:'logs' delete {key:'k' if_exists:true} test {etag_in"
+              + " {etags:['a','b']}}}");
 
   private void delete(String ifMatch) {
     s3.deleteObject(r -> r.bucket(BUCKET).key("k").ifMatch(ifMatch));
@@ -52,6 +53,8 @@ class S3IfMatchTest extends S3Fixture {
     assertError(() -> delete("W/\"a\""), 412, "PreconditionFailed");
     assertThat(node.requests)
         .containsExactly(
-            request("write {bucket:'logs' delete {key:'k' if_exists:true} test {etag_in {}}}"));
+            request(
+                "write {object_model:true bucket:'logs' delete {key:'k' if_exists:true} test"
+                    + " {etag_in {}}}"));
   }
 }

@@ -113,7 +113,7 @@ class S3SignatureTest extends S3Fixture {
         .containsExactly(
             request(
                 """
-                write {bucket:'logs' put {record {key:'k' size:2 body:'hi' storage_class:'GLACIER'
+                write {object_model:true bucket:'logs' put {record {key:'k' size:2 body:'hi' storage_class:'GLACIER'
                   etag:'49f68a5c8493ec2c0bf489821c21fc3b' user_metadata {name:'a' value:'é'}}}}
                 """));
   }

@@ -46,9 +46,13 @@ class S3WriteTest extends S3Fixture {
     assertThat(node.requests)
         .containsExactly(
             request(
-                "write {bucket:'logs' put {if_absent:true record {storage_class:'COLD' "
+                "write {object_model:true bucket:'logs' put {if_absent:true record"
+                    + " {storage_class:'COLD' "
                     + ("user_metadata {name:'owner' value:'a  b'} " + record + "}}}")),
-            request("write {bucket:'logs' put {if_match:'e' record {" + record + "}}}"));
+            request(
+                "write {object_model:true bucket:'logs' put {if_match:'e' record {"
+                    + record
+                    + "}}}"));
   }
 
   @ParameterizedTest
@@ -106,8 +110,8 @@ class S3WriteTest extends S3Fixture {
         .isEqualTo("null");
     assertThat(node.requests)
         .containsExactly(
-            request("write {bucket:'logs' batch {ops {delete {key:'k'}}}}"),
-            request("write {bucket:'logs' delete {key:'k'}}"));
+            request("write {object_model:true bucket:'logs' batch {ops {delete {key:'k'}}}}"),
+            request("write {object_model:true bucket:'logs' delete {key:'k'}}"));
   }
 
   @Test
@@ -146,9 +150,9 @@ class S3WriteTest extends S3Fixture {
     s3.deleteBucket(r -> r.bucket(BUCKET));
     assertThat(node.requests)
         .containsExactly(
-            request("write {bucket:'logs' create_bucket {}}"),
-            request("write {bucket:'logs' delete {key:'k' if_match:'e'}}"),
-            request("write {bucket:'logs' delete_bucket {}}"));
+            request("write {object_model:true bucket:'logs' create_bucket {}}"),
+            request("write {object_model:true bucket:'logs' delete {key:'k' if_match:'e'}}"),
+            request("write {object_model:true bucket:'logs' delete_bucket {}}"));
   }
 
   @Test
@@ -172,7 +176,8 @@ class S3WriteTest extends S3Fixture {
     assertThat(node.requests)
         .containsExactly(
             request(
-                "write {bucket:'logs' batch {ops {delete {key:' a '}} ops {delete {key:'<&\\r"
+                "write {object_model:true bucket:'logs' batch {ops {delete {key:' a '}} ops {delete"
+                    + " {key:'<&\\r"
                     + "\\n"
                     + "'}}}}"));
   }

@@ -180,7 +180,7 @@ final class ReplicaHost {
   }
 
   private VoterLeadership leadership(VoterReplica of) {
-    return new VoterLeadership(of, space::problem);
+    return new VoterLeadership(of, outdatedCallers::note, space::problem);
   }
 
   private void onLoad(double load, boolean busy) {

@@ -104,7 +104,7 @@ class ChunkedImportTest {
   void aResumedImportStoresNoFreedBlob(boolean removesBucket) throws IOException {
     client.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
     Object[] command = stoppedImportOf(",\"location\":\"YmxvYg==\"", "--overwrite", "--blobs-kept");
-    cli.ok("rm", "-r", bucket);
+    cli.ok("rm", "-r", bucket, "--object-model");
     if (removesBucket) {
       cli.ok("rb", bucket);
     }
@@ -132,7 +132,9 @@ class ChunkedImportTest {
   @Test
   void aResumedImportWritesTheRowsThatWereStillWaiting() throws IOException {
     client.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
-    client.put(bucket, PutOp.of("k0", 1, "old").location(ByteString.copyFromUtf8("blob")));
+    client.put(
+        bucket,
+        PutOp.of("k0", 1, "old").newLocation(ByteString.copyFromUtf8("blob"), client.birthToken()));
     Path file =
         Files.writeString(dir.resolve("keys.csv"), "key,size,etag\nkz,1,e\n" + chunkOf("k#,1,e\n"));
     Observer stopper =
@@ -166,11 +168,13 @@ class ChunkedImportTest {
   void aRowThatWaitedIsNotWrittenTwice() throws IOException {
     client.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
     for (String key : List.of("k0", "k1", "k2")) {
-      client.put(bucket, PutOp.of(key, 1, "old").location(ByteString.copyFromUtf8(key)));
+      client.put(
+          bucket,
+          PutOp.of(key, 1, "old").newLocation(ByteString.copyFromUtf8(key), client.birthToken()));
     }
     Object[] command = stoppedAtABadRow("");
-    client.put(bucket, PutOp.of("k0", 2, "other"));
-    client.delete(bucket, "k1");
+    client.withObjectModel().put(bucket, PutOp.of("k0", 2, "other"));
+    client.withObjectModel().delete(bucket, "k1");
     Map<String, Long> before = versions();
 
     Cli.Run run = cli.run(command);

@@ -26,6 +26,8 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.BirthTokens;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /**
  * Copies and counted blobs through JSON and the command line. The cluster is its own, since a
@@ -56,7 +58,11 @@ class CopyInterfacesTest {
     json = new JsonCaller(cluster.describe().listeners().getFirst(), from);
     json.ok("create-bucket", "'countBlobs':true");
     cli.ok("mb", to, "--count-blobs");
-    client.put(from, PutOp.of("a", 5, "e").location(from.getBytes(UTF_8)).contentType("a/b"));
+    client.put(
+        from,
+        PutOp.of("a", 5, "e")
+            .newLocation(ByteString.copyFrom(from.getBytes(UTF_8)), client.birthToken())
+            .contentType("a/b"));
     start = client.readIndex();
   }
 
@@ -72,10 +78,11 @@ class CopyInterfacesTest {
     cli.ok("cp", to + "/b", from + "/c");
     json.ok(
         "batch",
-        "'ops':[{'op':'copy','key':'c','toBucket':'%s','to':'d'},{'op':'delete','key':'a'}]"
+        "'ops':[{'op':'copy','key':'c','toBucket':'%s','to':'d'},{'op':'delete','key':'a'}],'objectModel':true"
             .formatted(to));
     for (String path : List.of(to + "/b", from + "/c", to + "/d")) {
-      cli.ok("rm", path);
+      assertThat(cli.run("rm", path).err()).contains("--object-model");
+      cli.ok("rm", path, "--object-model");
     }
 
     JsonNode page = json.postOnly("changes", "'objectModel':true," + afterStart()).body();
@@ -89,6 +96,41 @@ class CopyInterfacesTest {
     assertThat(page.findValue("frees").get(0).binaryValue()).asString(UTF_8).isEqualTo(from);
     assertThat(lines).filteredOn(line -> line.has("frees")).containsExactly(lines.getLast());
     assertThat(lines.getLast().get("frees")).isEqualTo(page.findValue("frees"));
+  }
+
+  @Test
+  void aNewLocationNeedsABirthTokenAndAFreedOneNeverComesBack() throws Exception {
+    String put = "'key':'n','size':1,'etag':'e','location':'bmV3'";
+    String token = json.postOnly("birth-token", "").body().get("birthToken").asText();
+    String asNew = put + ",'birthToken':'%s'";
+    assertThat(cli.ok("birth-token").out().strip()).isEqualTo(token);
+    assertThat(BirthTokens.parse(token).getHistoryId()).isEqualTo(client.historyId());
+
+    assertThat(json.outcome("put", put)).isEqualTo("400 UnheldLocation");
+    assertThat(json.outcome("put", asNew.formatted("junk"))).isEqualTo("400 InvalidArgument");
+    assertThat(json.outcome("put", asNew.formatted("b1:0000000000000001:0")))
+        .isEqualTo("400 ExpiredBirthToken");
+    json.ok("put", asNew.formatted(token));
+    assertThat(json.outcome("delete", "'key':'n'")).isEqualTo("400 NeedsObjectModel");
+    try (S3Client s3 = S3Clients.toFirstListener(cluster.describe()).build()) {
+      s3.deleteObject(r -> r.bucket(from).key("n"));
+    }
+
+    assertThat(json.outcome("put", asNew.formatted(token))).isEqualTo("400 UnheldLocation");
+    Cli.Run late =
+        cli.run(
+            "put",
+            from + "/n",
+            "--size",
+            1,
+            "--etag",
+            "e",
+            "--location",
+            "new",
+            "--birth-token",
+            token);
+    assertThat(late.err()).contains("announced as free");
+    assertThat(late.code()).isEqualTo(2);
   }
 
   @Test
@@ -170,12 +212,14 @@ class CopyInterfacesTest {
   @Test
   void aCopyWithNoEtagIsKnownByItsData() {
     ByteString one = ByteString.copyFromUtf8("1");
-    client.put(from, PutOp.of("d/blob", 1, "").location(one));
+    client.put(from, PutOp.of("d/blob", 1, "").newLocation(one, client.birthToken()));
     client.put(from, PutOp.of("d/body", 1, "").body(one));
     client.put(from, PutOp.of("d/empty", 0, ""));
     cli.ok("cp", "-r", from + "/d", to + "/e");
     client.put(from, PutOp.of("d/unknown", 1, ""));
-    client.put(to, PutOp.of("f/blob", 1, "").location(ByteString.copyFromUtf8("2")));
+    client.put(
+        to,
+        PutOp.of("f/blob", 1, "").newLocation(ByteString.copyFromUtf8("2"), client.birthToken()));
     client.put(to, PutOp.of("g/unknown", 1, ""));
 
     assertThat(cli.run("cp", "-r", "--if-absent", from + "/d", to + "/g").code()).isNotZero();
@@ -188,8 +232,12 @@ class CopyInterfacesTest {
   @Test
   void aTargetWithTheSourcesLocationAndAnotherBodyIsNoCopy() {
     ByteString one = ByteString.copyFromUtf8("1");
-    client.put(from, PutOp.of("d/both", 1, "").location(one).body(one));
-    client.put(to, PutOp.of("e/both", 1, "").location(one).body(ByteString.copyFromUtf8("2")));
+    client.put(from, PutOp.of("d/both", 1, "").newLocation(one, client.birthToken()).body(one));
+    client.put(
+        to,
+        PutOp.of("e/both", 1, "")
+            .newLocation(one, client.birthToken())
+            .body(ByteString.copyFromUtf8("2")));
 
     assertThat(cli.run("cp", "-r", "--if-absent", from + "/d", to + "/e").code()).isEqualTo(4);
   }
@@ -259,7 +307,7 @@ class CopyInterfacesTest {
     String inParts = "'partCount':1,'parts':[{'partNumber':1,'size':5,'etag':'e'," + located + "}]";
     String made = "{'bucket':'" + fresh + "','createdMs':1,'bucketConfig':{'countBlobs':true}}\n";
     Path file = dir.resolve("rows.jsonl");
-    client.put(from, PutOp.of("a", 1, "replaced"));
+    client.withObjectModel().put(from, PutOp.of("a", 1, "replaced"));
     JsonNode page = json.postOnly("changes", "'objectModel':true," + afterStart()).body();
     assertThat(page.findValue("frees").get(0).asText()).isEqualTo(blob);
 

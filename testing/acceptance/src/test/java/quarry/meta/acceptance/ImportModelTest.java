@@ -431,9 +431,10 @@ class ImportModelTest {
     String key = "f" + random.nextInt(OldStore.FOLDERS) + OldStore.SHARED;
     PutOp put = PutOp.of(key, 2, "client" + random.nextInt());
     switch (kind) {
-      case 0 -> client.put(bucket, put);
-      case 1 -> client.put(bucket, put.modified(Instant.parse("2020-01-01T10:00:30Z")));
-      default -> client.delete(bucket, key);
+      case 0 -> client.withObjectModel().put(bucket, put);
+      case 1 ->
+          client.withObjectModel().put(bucket, put.modified(Instant.parse("2020-01-01T10:00:30Z")));
+      default -> client.withObjectModel().delete(bucket, key);
     }
     return key;
   }
@@ -509,8 +510,11 @@ class ImportModelTest {
   private List<String> freedByTheEnd(ChangeStream stream) {
     List<String> freed = new ArrayList<>(freedWithoutDeferral(stream));
     client.updateBucket(bucketOfA, BucketUpdate.of().quotaObjects(Integer.MAX_VALUE));
-    client.put(bucketOfA, PutOp.of("~", 1, "e").location(ByteString.copyFromUtf8(bucket + "~")));
-    client.delete(bucketOfA, "~");
+    client.put(
+        bucketOfA,
+        PutOp.of("~", 1, "e")
+            .newLocation(ByteString.copyFromUtf8(bucket + "~"), client.birthToken()));
+    client.withObjectModel().delete(bucketOfA, "~");
     buckets().forEach(client.migrations()::finish);
     await()
         .atMost(Duration.ofMinutes(1))

@@ -168,7 +168,11 @@ class MigrationTest {
         QuarryClient own = QuarryClient.builder(cluster.describe().addresses()).build()) {
       cli = new Cli(dir.resolve("c"));
       own.createBucket(bucket, BucketUpdate.of().countBlobs(true));
-      own.put(bucket, PutOp.of("a", 5, "e").modified(JANUARY).location(new byte[] {1}));
+      own.put(
+          bucket,
+          PutOp.of("a", 5, "e")
+              .modified(JANUARY)
+              .newLocation(ByteString.copyFromUtf8("1"), own.birthToken()));
       Instant later = JANUARY.plusSeconds(1);
 
       assertRefused(load(csv("a,5,," + later + ",,"), "--blobs-kept"), "no etag");
@@ -342,8 +346,8 @@ class MigrationTest {
         QuarryClient source = connectPatiently(cluster)) {
       source.createBucket(bucket, BucketUpdate.of().countBlobs(true));
       source.migrations().begin(bucket);
-      source.put(bucket, PutOp.of("a", 1, "e").location(blob));
-      source.delete(bucket, "a");
+      source.put(bucket, PutOp.of("a", 1, "e").newLocation(blob, source.birthToken()));
+      source.withObjectModel().delete(bucket, "a");
       new Cli(dir.resolve("first")).ok("backup", backup);
     }
     Path home = dir.resolve("restored");

@@ -140,19 +140,25 @@ class ObjectModelCopiesTest {
                 remadeAfter.set(client.readIndex());
                 client.createBucket("remade", BucketUpdate.of().owner("acme").countBlobs(true));
                 Upload upload = client.uploads().begin("remade", PutOp.of("talk", 0, ""));
-                client.uploads().putPart(upload, PARTS.get(9).toBuilder().setNumber(2).build());
-                PARTS.subList(0, 4).forEach(part -> client.uploads().putPart(upload, part));
+                client
+                    .uploads()
+                    .putNewPart(
+                        upload, PARTS.get(9).toBuilder().setNumber(2).build(), client.birthToken());
+                PARTS
+                    .subList(0, 4)
+                    .forEach(
+                        part -> client.uploads().putNewPart(upload, part, client.birthToken()));
                 client.uploads().complete(upload, CompleteOp.of("e", PARTS.subList(1, 3)));
                 cli.ok("export", dir.resolve("before.jsonl"));
                 Instant created =
                     Instant.ofEpochMilli(
                         client.describeBucket("counted-1").value().toRecord().getCreatedMs());
                 for (String bucket : List.of("remade", "counted-1", "uncounted", "over-quota")) {
-                  cli.ok("rm", "-r", bucket);
+                  cli.ok("rm", "-r", bucket, "--object-model");
                   client.deleteBucket(bucket);
                 }
                 client.async().createBucket("counted-1", created).join();
-                cli.ok("rm", "-r", "parts");
+                cli.ok("rm", "-r", "parts", "--object-model");
               });
 
           assertThat(exportDeleted(archive, "remade")).contains("removed and made again");
@@ -188,7 +194,7 @@ class ObjectModelCopiesTest {
           client.createBucket("turned-off", BucketUpdate.of().countBlobs(true));
           client.createBucket("counted", BucketUpdate.of().countBlobs(true));
           client.createBucket("shared");
-          client.put("shared", withBlob("a", "shared/a"));
+          client.put("shared", withBlob(client, "a", "shared/a"));
           client.copy("shared", CopyOp.of("a", "copy"));
           whileArchiving(
               archive,
@@ -196,7 +202,7 @@ class ObjectModelCopiesTest {
               () -> {
                 putAndDelete(client, "turned-off", "a");
                 client.updateBucket("turned-off", BucketUpdate.of().countBlobs(false));
-                client.delete("shared", "copy");
+                client.withObjectModel().delete("shared", "copy");
                 for (String bucket : List.of("counted", "shared")) {
                   putAndDelete(client, bucket, "a");
                   client.deleteBucket(bucket);
@@ -239,12 +245,20 @@ class ObjectModelCopiesTest {
                 client.updateBucket("shared-late", BucketUpdate.of().usesObjectModel());
                 for (String bucket : buckets) {
                   Stream.of("a", "b", "c")
-                      .forEach(key -> client.put(bucket, withBlob(key, bucket + key)));
-                  client.batch(bucket, List.of(DeleteOp.of("a"), withBlob("a2", bucket + "a")));
-                  client.batch(
-                      bucket,
-                      List.of(withBlob("b2", bucket + "b"), DeleteOp.of("b"), DeleteOp.of("c")));
-                  client.delete(bucket, "b2");
+                      .forEach(key -> client.put(bucket, withBlob(client, key, bucket + key)));
+                  client
+                      .withObjectModel()
+                      .batch(
+                          bucket, List.of(DeleteOp.of("a"), withBlob(client, "a2", bucket + "a")));
+                  client
+                      .withObjectModel()
+                      .batch(
+                          bucket,
+                          List.of(
+                              withBlob(client, "b2", bucket + "b"),
+                              DeleteOp.of("b"),
+                              DeleteOp.of("c")));
+                  client.withObjectModel().delete(bucket, "b2");
                 }
               });
 
@@ -276,24 +290,25 @@ class ObjectModelCopiesTest {
           client.createBucket("other");
           for (String bucket : buckets) {
             client.createBucket(bucket);
-            client.put(bucket, withBlob("old", bucket));
-            client.put(bucket, withBlob("gone", bucket + "2"));
+            client.put(bucket, withBlob(client, "old", bucket));
+            client.put(bucket, withBlob(client, "gone", bucket + "2"));
           }
-          client.put("put-early", withBlob("new", "put-early"));
+          client.put("put-early", withBlob(client, "new", "put-early"));
           whileArchiving(
               archive,
               client,
               () -> {
-                client.put("two-writes", withBlob("new", "two-writes"));
-                client.put("other", withBlob("new", "across"));
-                client.put("both-gone", withBlob("renewed", "both-gone"));
-                client.delete("both-gone", "renewed");
+                client.put("two-writes", withBlob(client, "new", "two-writes"));
+                client.put("other", withBlob(client, "new", "across"));
+                client.put("both-gone", withBlob(client, "renewed", "both-gone"));
+                client.withObjectModel().delete("both-gone", "renewed");
                 PutOp resized =
-                    PutOp.of("new", 2, "x").location(ByteString.copyFromUtf8("resized"));
-                client.batch("resized", List.of(DeleteOp.of("old"), resized));
+                    PutOp.of("new", 2, "x")
+                        .newLocation(ByteString.copyFromUtf8("resized"), client.birthToken());
+                client.withObjectModel().batch("resized", List.of(DeleteOp.of("old"), resized));
                 for (String bucket : buckets) {
-                  client.delete(bucket, "old");
-                  client.delete(bucket, "gone");
+                  client.withObjectModel().delete(bucket, "old");
+                  client.withObjectModel().delete(bucket, "gone");
                 }
               });
         });
@@ -338,13 +353,14 @@ class ObjectModelCopiesTest {
             for (Part part : PARTS) {
               Part longer =
                   part.toBuilder().setLocation(part.getLocation().concat(padding)).build();
-              threads.execute(() -> client.uploads().putPart(upload, longer));
+              threads.execute(
+                  () -> client.uploads().putNewPart(upload, longer, client.birthToken()));
             }
           }
           client.uploads().complete(upload, CompleteOp.of("e", PARTS));
           cli.ok("export", dir.resolve("all.jsonl"));
           PartPage before = client.uploads().parts("parts", "talk");
-          client.delete("parts", "talk");
+          client.withObjectModel().delete("parts", "talk");
 
           cli.ok("import", dir.resolve("all.jsonl"), "--revive", "--blobs-kept");
 
@@ -364,16 +380,16 @@ class ObjectModelCopiesTest {
         (client, _) -> {
           Stream.of("marked", "plain", "copied", "copies").forEach(client::createBucket);
           client.updateBucket("marked", BucketUpdate.of().usesObjectModel());
-          client.put("marked", withBlob("old", "blob"));
+          client.put("marked", withBlob(client, "old", "blob"));
           whileArchiving(
               archive,
               client,
               () -> {
-                client.put("plain", withBlob("new", "blob"));
-                client.delete("marked", "old");
-                client.put("copied", withBlob("old", "another"));
+                client.put("plain", withBlob(client, "new", "blob"));
+                client.withObjectModel().delete("marked", "old");
+                client.put("copied", withBlob(client, "old", "another"));
                 client.copy("copies", CopyOp.of("old", "copy").from("copied"));
-                client.delete("copied", "old");
+                client.withObjectModel().delete("copied", "old");
               });
         });
 
@@ -430,29 +446,36 @@ class ObjectModelCopiesTest {
         "source",
         (client, _) -> {
           Stream.of("plain", "uploads").forEach(client::createBucket);
-          client.put("plain", withBlob("old", "blob"));
+          client.put("plain", withBlob(client, "old", "blob"));
           whileArchiving(
               archive,
               client,
               () -> {
                 Upload upload = client.uploads().begin("uploads", PutOp.of("new", 0, ""));
-                client.uploads().putPart(upload, part.toBuilder().setLocation(BLOB).build());
-                client.delete("plain", "old");
                 client
                     .uploads()
-                    .putPart(upload, part.toBuilder().setNumber(numberOfNextPart).build());
+                    .putNewPart(
+                        upload, part.toBuilder().setLocation(BLOB).build(), client.birthToken());
+                client.withObjectModel().delete("plain", "old");
+                client
+                    .uploads()
+                    .putNewPart(
+                        upload,
+                        part.toBuilder().setNumber(numberOfNextPart).build(),
+                        client.birthToken());
               });
         });
     return exportDeleted(archive, "plain");
   }
 
-  private static PutOp withBlob(String key, String location) {
-    return PutOp.of(key, 1, "e").location(ByteString.copyFromUtf8(location));
+  private static PutOp withBlob(QuarryClient client, String key, String location) {
+    return PutOp.of(key, 1, "e")
+        .newLocation(ByteString.copyFromUtf8(location), client.birthToken());
   }
 
   private static void putAndDelete(QuarryClient client, String bucket, String key) {
-    client.put(bucket, withBlob(key, bucket + "/" + key));
-    client.delete(bucket, key);
+    client.put(bucket, withBlob(client, key, bucket + "/" + key));
+    client.withObjectModel().delete(bucket, key);
   }
 
   /** Returns the export's text, or the refusal. */
@@ -495,11 +518,13 @@ class ObjectModelCopiesTest {
     client.createBucket("over-quota", BucketUpdate.of().owner("first").setting("policy", POLICY));
     client.put("over-quota", PutOp.of("a", 100, "e"));
     client.put("over-quota", PutOp.of("b", 100, "e").attributes(ByteString.copyFromUtf8("old")));
-    client.batch(
-        "over-quota",
-        List.of(
-            PatchOp.of("b", POLICY.substring(0, 4096)),
-            PutOp.of("c", 1, "e").attributes(ByteString.copyFromUtf8("tags")).in("plain")));
+    client
+        .withObjectModel()
+        .batch(
+            "over-quota",
+            List.of(
+                PatchOp.of("b", POLICY.substring(0, 4096)),
+                PutOp.of("c", 1, "e").attributes(ByteString.copyFromUtf8("tags")).in("plain")));
     client.updateBucket(
         "over-quota", BucketUpdate.of().owner("=sécond").quotaBytes(50).quotaObjects(0));
     client.createBucket("reused", BucketUpdate.of().owner("gone").setting("policy", POLICY));
@@ -507,25 +532,28 @@ class ObjectModelCopiesTest {
     client.createBucket("reused", BucketUpdate.of().quotaBytes(1));
     client.createBucket("counted-1", BucketUpdate.of().countBlobs(true));
     client.createBucket("counted-2", BucketUpdate.of().countBlobs(true).quotaObjects(2));
-    client.put("counted-1", PutOp.of("a", 5, "e").location(BLOB));
+    client.put("counted-1", PutOp.of("a", 5, "e").newLocation(BLOB, client.birthToken()));
     client.copy("counted-2", CopyOp.of("a", "b").from("counted-1"));
     client.copy("counted-2", CopyOp.of("b", "c"));
     client.createBucket("uncounted");
-    client.put("uncounted", PutOp.of("a", 5, "e").location(POLICY.substring(0, 9)));
+    client.put(
+        "uncounted",
+        PutOp.of("a", 5, "e").newLocation(POLICY.substring(0, 9), client.birthToken()));
     client.copy("uncounted", CopyOp.of("a", "b"));
     client.rename("uncounted", RenameOp.of("b", "c").keepModified());
     client.createBucket("parts", BucketUpdate.of().countBlobs(true));
     client.put(
         "parts",
         PutOp.of(
-            ObjectRecord.newBuilder()
-                .setKey(BLOB)
-                .setSize(Limits.PARTS)
-                .addAllPartList(PARTS)
-                .build()));
+                ObjectRecord.newBuilder()
+                    .setKey(BLOB)
+                    .setSize(Limits.PARTS)
+                    .addAllPartList(PARTS)
+                    .build())
+            .newLocation(ByteString.EMPTY, client.birthToken()));
     client.copy("parts", CopyOp.of("blob", "copy"));
     Upload open = client.uploads().begin("parts", PutOp.of("open", 0, ""));
-    client.uploads().putPart(open, PARTS.getFirst());
+    client.uploads().putNewPart(open, PARTS.getFirst(), client.birthToken());
   }
 
   private static void checkParts(QuarryClient client) {
@@ -540,9 +568,9 @@ class ObjectModelCopiesTest {
   private static void checkCounts(QuarryClient client) {
     client.readIndex();
     ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
-    client.delete("counted-2", "c");
-    client.delete("counted-1", "a");
-    long last = client.delete("counted-2", "b").index();
+    client.withObjectModel().delete("counted-2", "c");
+    client.withObjectModel().delete("counted-1", "a");
+    long last = client.withObjectModel().delete("counted-2", "b").index();
     List<Change> changes = new ArrayList<>();
     while (stream.cursor().index() < last) {
       stream.next(Duration.ZERO).forEach(entry -> changes.addAll(entry.getChangesList()));

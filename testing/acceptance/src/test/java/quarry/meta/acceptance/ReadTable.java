@@ -111,6 +111,7 @@ final class ReadTable {
     command("du " + BUCKET, Kind.DEFAULT_OR_STALE);
     command("upload list " + BUCKET, Kind.DEFAULT_OR_STALE);
     command("upload parts " + BUCKET + "/" + PARTED, Kind.DEFAULT_OR_STALE);
+    command("birth-token", Kind.ALWAYS_DEFAULT);
     command("watch --limit 0", Kind.ALWAYS_DEFAULT);
     command("export FILE", Kind.ALWAYS_DEFAULT);
     command("backup FILE", Kind.ALWAYS_DEFAULT);
@@ -168,6 +169,7 @@ final class ReadTable {
     json("list", Map.of("bucket", BUCKET));
     json("list-buckets", Map.of());
     json("read-index", Map.of());
+    json("birth-token", Map.of());
     json("open-pin", Map.of("leaseMs", 1));
     json("close-pin", Map.of("pin", "0000000000000001"));
     json("changes", Map.of("afterIndex", 1, "trustIndex", true, "objectModel", true));

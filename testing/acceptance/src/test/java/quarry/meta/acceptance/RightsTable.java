@@ -102,6 +102,7 @@ final class RightsTable {
               "read_changes {bucket: 'BUCKET'}",
               "changes {'objectModel': true, 'afterIndex': 0, 'bucket': 'BUCKET'}"),
           read("read_index {}", "read-index {}"),
+          read("read_index {birth_token: true}", "birth-token {}"),
           read("get_status {tree: true}", ""),
           read("discover {}", ""),
           write(

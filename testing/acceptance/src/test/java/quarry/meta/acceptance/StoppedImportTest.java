@@ -146,9 +146,9 @@ class StoppedImportTest {
 
   private void assertThatADeleteFreesItsBlob() {
     ByteString blob = ByteString.copyFromUtf8(bucket);
-    client.put(bucket, PutOp.of("later", 1, "e").location(blob));
+    client.put(bucket, PutOp.of("later", 1, "e").newLocation(blob, client.birthToken()));
     ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
-    client.delete(bucket, "later");
+    client.withObjectModel().delete(bucket, "later");
     List<ByteString> freed = new ArrayList<>();
     for (long end = client.readIndex(); stream.cursor().index() < end; ) {
       stream.next(Duration.ZERO).stream()

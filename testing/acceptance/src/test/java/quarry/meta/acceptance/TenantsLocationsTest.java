@@ -19,32 +19,44 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
 import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.protocol.BirthTokens;
+import quarry.meta.protocol.wire.BirthToken;
 
 /** The leader learns that a write is a tenant's, also when a listener has forwarded it. */
 @Tag("slow")
 class TenantsLocationsTest {
   /** Its location is "json". */
   private static final String PUT =
-      "{'bucket':'own','key':'json','size':1,'etag':'e','location':'anNvbg=='}".replace('\'', '"');
+      "{'bucket':'own','key':'json','size':1,'etag':'e','location':'anNvbg==','birthToken':'%s'}"
+          .replace('\'', '"');
 
   @Test
   void onlyATenantsOwnBlobIsAnnouncedAsFree(@TempDir Path temp) throws Exception {
     try (SecureCluster cluster = new SecureCluster(temp);
         QuarryClient admin = cluster.client("admin")) {
       cluster.credentials("add", "acme", "--role", "write", "--bucket", "own");
+      BirthToken birth = admin.birthToken();
       admin.createBucket("theirs");
-      admin.batch("theirs", List.of(located("java"), located("json")));
+      admin.batch("theirs", List.of(located("java", birth), located("json", birth)));
       ChangeStream stream = admin.withObjectModel().changesAfter(admin.cursor());
       try (QuarryClient tenant = cluster.client("acme")) {
         tenant.createBucket("own", BucketUpdate.of().countBlobs(true));
-        tenant.batch("own", List.of(located("java"), located("honest")));
+        tenant.batch("own", List.of(located("java", birth), located("honest", birth)));
       }
       cluster.awaitReady("listener");
       await()
           .atMost(MixedCluster.PATIENCE)
-          .until(() -> cluster.post("put", PUT, cluster.token("acme")).statusCode() == 200);
+          .until(
+              () ->
+                  cluster
+                          .post(
+                              "put",
+                              PUT.formatted(BirthTokens.format(birth)),
+                              cluster.token("acme"))
+                          .statusCode()
+                      == 200);
 
-      List.of("java", "json", "honest").forEach(key -> admin.delete("own", key));
+      List.of("java", "json", "honest").forEach(key -> admin.withObjectModel().delete("own", key));
 
       await().atMost(MixedCluster.PATIENCE).until(() -> countsNoBlob(admin));
       List<ByteString> freed = new ArrayList<>();
@@ -65,7 +77,7 @@ class TenantsLocationsTest {
     }
   }
 
-  private static PutOp located(String name) {
-    return PutOp.of(name, 1, "e").location(copyFromUtf8(name));
+  private static PutOp located(String name, BirthToken birth) {
+    return PutOp.of(name, 1, "e").newLocation(copyFromUtf8(name), birth);
   }
 }

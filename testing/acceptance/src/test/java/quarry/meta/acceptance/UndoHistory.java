@@ -162,12 +162,12 @@ final class UndoHistory {
   private void handOn(ObjectName from, ObjectName to, boolean byLeader) {
     String blob = String.valueOf(live.get(from));
     if (byLeader && from.bucket.equals(to.bucket)) {
-      client.rename(to.bucket, RenameOp.of(from.name, to.name));
+      client.withObjectModel().rename(to.bucket, RenameOp.of(from.name, to.name));
       live.remove(from);
       store(to, blob);
     } else if (byLeader
         && ruleOf(from.bucket).equals("counted") == ruleOf(to.bucket).equals("counted")) {
-      client.copy(to.bucket, CopyOp.of(from.name, to.name).from(from.bucket));
+      client.withObjectModel().copy(to.bucket, CopyOp.of(from.name, to.name).from(from.bucket));
       passedOn.add(blob);
       store(to, blob);
     } else if (live.values().stream().filter(blob::equals).count() == 1) {
@@ -188,7 +188,8 @@ final class UndoHistory {
       client.uploads().complete(upload, CompleteOp.of(blob, List.of(part)));
     } else {
       try {
-        client.put(key.bucket, PutOp.of(key.name, 1, blob).location(location));
+        client.put(
+            key.bucket, PutOp.of(key.name, 1, blob).newLocation(location, client.birthToken()));
       } catch (QuarryException e) {
         if (!String.valueOf(e.getMessage()).contains("announced as free")) {
           throw e;
@@ -209,7 +210,7 @@ final class UndoHistory {
   }
 
   private void delete(ObjectName key) {
-    client.delete(key.bucket, key.name);
+    client.withObjectModel().delete(key.bucket, key.name);
     String old = live.remove(key);
     if (!isInWindow) {
       lost.remove(key);

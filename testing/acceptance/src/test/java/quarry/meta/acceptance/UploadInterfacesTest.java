@@ -34,6 +34,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Upload;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.BirthTokens;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -91,8 +92,8 @@ class UploadInterfacesTest {
     client.uploads().begin(bucket, PutOp.of("still-open", 0, ""));
     Instant asOf = client.put(bucket, PutOp.of("replaced", 1, "e")).modified().plusMillis(1);
     await().until(() -> client.put(bucket, PutOp.of("clock", 1, "e")).modified().isAfter(asOf));
-    client.delete(bucket, "clock");
-    client.delete(bucket, "deleted");
+    client.withObjectModel().delete(bucket, "clock");
+    client.withObjectModel().delete(bucket, "deleted");
     completeTwoParts("replaced");
     String part = "{'partNumber':%d,'size':%d,'etag':'p','location':'eA=='}";
     String one = ",'partCount':1,'parts':[" + part.formatted(1, 2) + "]";
@@ -142,7 +143,7 @@ class UploadInterfacesTest {
                         .setLocation(ByteString.copyFromUtf8("x"))
                         .build())
             .toList();
-    parts.forEach(part -> client.uploads().putPart(upload, part));
+    parts.forEach(part -> client.uploads().putNewPart(upload, part, client.birthToken()));
     client.uploads().complete(upload, CompleteOp.of("e-2", parts));
   }
 
@@ -155,8 +156,8 @@ class UploadInterfacesTest {
       json.ok(
           "put-part",
           named
-              + ",'partNumber':%d,'size':10,'etag':'e','location':'AAA%d'"
-                  .formatted(number, number));
+              + ",'partNumber':%d,'size':10,'etag':'e','location':'AAA%d','birthToken':'%s'"
+                  .formatted(number, number, BirthTokens.format(client.birthToken())));
     }
     assertThat(json.ok("list", "").get("objects")).isEmpty();
     assertThat(json.ok("list-uploads", "'prefix':'k'").at("/uploads/0/size").asInt()).isEqualTo(30);
@@ -188,8 +189,22 @@ class UploadInterfacesTest {
     long start = client.readIndex();
     String path = bucket + "/k";
     String id = cli.ok("upload", "begin", path, "--meta", "a=b").out().strip();
-    cli.ok("upload", "put-part", path, id, 1, "--size", 5, "--etag", "x", "--location", "unused");
-    cli.ok("upload", "put-part", path, id, 2, "--size", 6, "--etag", "y", "--location", "used");
+    String birth = "--birth-token=" + cli.ok("birth-token").out().strip();
+    cli.ok(
+        "upload",
+        "put-part",
+        path,
+        id,
+        1,
+        "--size",
+        5,
+        "--etag",
+        "x",
+        "--location",
+        "unused",
+        birth);
+    cli.ok(
+        "upload", "put-part", path, id, 2, "--size", 6, "--etag", "y", "--location", "used", birth);
     assertThat(cli.ok("upload", "list", bucket).out()).contains(id, path);
     assertThat(cli.run("upload", "complete", path, id, "--etag", "e", "--part", "2=x").code())
         .isEqualTo(4);
@@ -249,11 +264,12 @@ class UploadInterfacesTest {
     client.put(
         bucket,
         PutOp.of(
-            ObjectRecord.newBuilder()
-                .setKey(ByteString.copyFromUtf8("k"))
-                .setSize(25_000)
-                .addAllPartList(parts)
-                .build()));
+                ObjectRecord.newBuilder()
+                    .setKey(ByteString.copyFromUtf8("k"))
+                    .setSize(25_000)
+                    .addAllPartList(parts)
+                    .build())
+            .newLocation(ByteString.EMPTY, client.birthToken()));
 
     for (int place : List.of(1, 1000, 1001, 2500)) {
       HeadObjectResponse head = s3.headObject(r -> r.bucket(bucket).key("k").partNumber(place));
@@ -272,7 +288,7 @@ class UploadInterfacesTest {
     awaitUsage("0 50");
     client.put(bucket, PutOp.of("k", 1, "e"));
     awaitUsage("1 51");
-    client.delete(bucket, "k");
+    client.withObjectModel().delete(bucket, "k");
     awaitUsage("0 50");
     cli.ok("ledgerview", "verify");
     cli.ok("ledgerview", "rebuild", "bucket_usage");
@@ -280,7 +296,7 @@ class UploadInterfacesTest {
 
     cli.ok("upload", "complete", bucket + "/k", completed.id(), "--etag", "e");
     awaitUsage("1 50");
-    client.delete(bucket, "k");
+    client.withObjectModel().delete(bucket, "k");
     awaitUsage("0 20");
     client.uploads().abort(aborted);
     awaitUsage("no row");
@@ -306,7 +322,11 @@ class UploadInterfacesTest {
   private Upload open(String key, int parts) {
     Upload upload = client.uploads().begin(bucket, PutOp.of(key, 0, ""));
     IntStream.rangeClosed(1, parts)
-        .forEach(number -> client.uploads().putPart(upload, part("" + upload.id(), number)));
+        .forEach(
+            number ->
+                client
+                    .uploads()
+                    .putNewPart(upload, part("" + upload.id(), number), client.birthToken()));
     return upload;
   }
 

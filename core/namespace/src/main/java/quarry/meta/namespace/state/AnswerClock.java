@@ -64,6 +64,11 @@ public record AnswerClock(long steps, long emptyFrom, long spareMs) {
     return new AnswerClock(steps, generation() + LIVE_GENERATIONS, spareMs);
   }
 
+  /** Whether that generation has begun, and none of its answers has expired. */
+  public boolean remembersAllOf(long generation) {
+    return oldestLiveGeneration() <= generation && generation <= generation();
+  }
+
   long oldestLiveGeneration() {
     return Math.max(0, generation() - LIVE_GENERATIONS + 1);
   }

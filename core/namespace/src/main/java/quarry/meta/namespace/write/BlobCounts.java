@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
@@ -23,6 +24,7 @@ import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.write.WithheldBlobs.Verdict;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.WriteSource;
 
 /**
  * Works out what one write does to shared blobs and parts. It goes by the rows that the write
@@ -41,6 +43,10 @@ final class BlobCounts {
 
   private final List<Effect> changes;
   private final boolean isByTenant;
+
+  /** An import empties its own parts to give up an object, whose blobs the old store still has. */
+  private final boolean givesBlobBack;
+
   private final WithheldBlobs withheld;
   private final DeferredFrees deferral;
   private final BucketAccounts accounts;
@@ -65,6 +71,8 @@ final class BlobCounts {
     this.changes = List.copyOf(changes);
     this.accounts = accounts;
     this.isByTenant = request.getCallerBucketsCount() > 0;
+    this.givesBlobBack =
+        request.getWriteSource() == WriteSource.FROM_IMPORT && request.getWrite().hasPutPart();
     this.deferral = new DeferredFrees(request);
     this.withheld = withheld;
     tally();
@@ -87,6 +95,16 @@ final class BlobCounts {
   boolean hadNoHolder(ByteString location) {
     Tally tally = locations.get(location);
     return tally != null && tally.holders == tally.gained;
+  }
+
+  /** Returns a bucket in which a counted blob or a set of parts loses a holder, or null. */
+  @Nullable ByteString bucketThatDropsHolder() {
+    return dropped().map(this::droppedFrom).findFirst().orElse(null);
+  }
+
+  private Stream<Tally> dropped() {
+    return Stream.concat(locations.values().stream(), partSets.values().stream())
+        .filter(tally -> tally.gained < 0);
   }
 
   boolean losesLastHolder(long uploadId) {
@@ -172,8 +190,7 @@ final class BlobCounts {
             rows.add(removalOf(id, tally.lastDrop));
           }
         });
-    Stream.concat(locations.values().stream(), partSets.values().stream())
-        .filter(tally -> tally.gained < 0)
+    dropped()
         .map(this::droppedFrom)
         .distinct()
         .forEach(bucket -> rows.addAll(DeferredFrees.rows(bucket)));
@@ -191,6 +208,8 @@ final class BlobCounts {
     boolean isFromTenant = count == null ? isByTenant : BlobRows.isFromTenant(count);
     if (holders > 0) {
       txn.put(row, BlobRows.encodeCount(holders, isFromTenant));
+    } else if (holders == 0 && givesBlobBack) {
+      txn.delete(row);
     } else if (holders == 0 && deferral.defer(droppedFrom(tally), txn)) {
       txn.put(row, BlobRows.encodeCount(1, isFromTenant || isByTenant));
       deferred.computeIfAbsent(announcer(tally.lastDrop), _ -> new ArrayList<>()).add(location);

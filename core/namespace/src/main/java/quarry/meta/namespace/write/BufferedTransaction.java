@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Effect;
@@ -19,8 +20,10 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.RowScope;
 import quarry.meta.namespace.codec.TombstoneRows;
+import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 
@@ -93,8 +96,11 @@ final class BufferedTransaction implements Transaction {
     }
     blobs = new BlobCounts(changes, accounts, request, withheld);
     SplitMoves splitMoves = new SplitMoves(request, changes, blobs);
-    blobs.count(this, splitMoves.rows(this));
+    BlobGuard guard = new BlobGuard(request, blobs, host);
+    blobs.count(
+        this, Stream.concat(guard.rows(this).stream(), splitMoves.rows(this).stream()).toList());
     splitMoves.check(this);
+    guard.check(this);
     footprint.excuse(blobs.withheldBytes());
     footprint.addWeight(blobs.freedBytes());
     Write write = request.getWrite();
@@ -259,6 +265,12 @@ final class BufferedTransaction implements Transaction {
   @Override
   public int formatLevel() {
     return host.formatLevel();
+  }
+
+  @Override
+  public boolean honours(BirthToken token) {
+    return token.getHistoryId() == host.historyId()
+        && AnswerClock.of(settings()).remembersAllOf(token.getGeneration());
   }
 
   @Override

@@ -42,6 +42,12 @@ public interface PipelineHost {
   /** The cluster's format level, as of the last entry applied. */
   int formatLevel();
 
+  /** The id of the history that this node leads. */
+  long historyId();
+
+  /** Records, for {@code quarry-meta upgrade}, a write that format level 4 would refuse. */
+  default void noteOutdated(String caller, String reason) {}
+
   /** Why writes that add data must be refused; empty while the disks have room. */
   default String spaceProblem() {
     return "";

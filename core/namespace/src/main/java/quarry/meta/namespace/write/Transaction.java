@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.Settings;
+import quarry.meta.protocol.wire.BirthToken;
 
 /**
  * What a {@link WriteOp} decides against: the state after every earlier decision, committed or not,
@@ -62,6 +63,9 @@ public interface Transaction {
 
   /** Returns the cluster's format level. It never falls. */
   int formatLevel();
+
+  /** Whether the voters still hold every answer and recent fact from the token's time on. */
+  boolean honours(BirthToken token);
 
   Settings settings();
 

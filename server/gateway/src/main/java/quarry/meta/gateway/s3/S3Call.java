@@ -59,7 +59,8 @@ final class S3Call {
    * @param key null if the caller has sent no id
    */
   void write(Write.Builder write, @Nullable Idempotency key, Exchange.Continuation then) {
-    Request.Builder asked = Request.newBuilder().setWrite(write);
+    // S3 shows no location, and its one way to move an object, a copy, keeps the object's blobs.
+    Request.Builder asked = Request.newBuilder().setWrite(write.setObjectModel(true));
     ask(key == null ? asked : asked.setIdempotency(key), then);
   }
 

@@ -145,6 +145,11 @@ class MadeUpWritesTest {
     }
 
     @Override
+    public long historyId() {
+      return 1;
+    }
+
+    @Override
     public int formatLevel() {
       return FormatLevel.NEWEST;
     }

@@ -126,6 +126,11 @@ class WriteThreadsTest {
     }
 
     @Override
+    public long historyId() {
+      return 1;
+    }
+
+    @Override
     public int formatLevel() {
       return FormatLevel.NEWEST;
     }

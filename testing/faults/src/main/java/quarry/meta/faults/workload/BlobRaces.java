@@ -56,6 +56,7 @@ final class BlobRaces implements Actor {
 
   private final Recorder recorder;
   private final SplittableRandom seeds;
+  private final QuarryClient client;
   private final Session session;
   private final List<String> buckets;
 
@@ -76,6 +77,7 @@ final class BlobRaces implements Actor {
   BlobRaces(String stem, QuarryClient client, Recorder recorder, SplittableRandom seeds) {
     this.recorder = recorder;
     this.seeds = seeds;
+    this.client = client;
     this.session = client.newSession().withTimeout(TIMEOUT).withObjectModel();
     this.buckets = List.of(stem + "-blobs-0", stem + "-blobs-1");
   }
@@ -114,7 +116,9 @@ final class BlobRaces implements Actor {
     String other = "k" + random.nextInt(KEYS);
     switch (random.nextInt(9)) {
       case 7, 8 -> upload(here, key, random);
-      case 0, 1 -> session.put(here, PutOp.of(key, 10, "e").location(newLocation(random)));
+      case 0, 1 ->
+          session.put(
+              here, PutOp.of(key, 10, "e").newLocation(newLocation(random), client.birthToken()));
       case 2, 3 -> session.copy(here, CopyOp.of(other, key).from(there));
       case 4 ->
           session.batch(
@@ -141,7 +145,7 @@ final class BlobRaces implements Actor {
               .setSize(7)
               .setEtag(blob.toStringUtf8())
               .setLocation(blob);
-      storedParts.put(blob, uploads.putPart(upload, part.build()).index());
+      storedParts.put(blob, uploads.putNewPart(upload, part.build(), client.birthToken()).index());
     }
     List<Part> parts = uploads.parts(upload).getPartsList();
     switch (random.nextInt(4)) {

@@ -170,6 +170,11 @@ final class WritePort implements WritePath.Threads, Leadership {
   }
 
   @Override
+  public long historyId() {
+    return node.voter().gate().historyId();
+  }
+
+  @Override
   public int formatLevel() {
     return node.voter().formatLevel();
   }

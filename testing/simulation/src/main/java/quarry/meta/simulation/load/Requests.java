@@ -10,6 +10,7 @@ import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.Check;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.CreateBucket;
@@ -101,7 +102,7 @@ public final class Requests {
   Request anyWrite(History history) {
     History.Contents objects = history.contentsAt(history.lastIndex());
     if (history.isAtThirdLevel() && dice.chance(0.4)) {
-      return request(onSharedBlobs(objects));
+      return request(withBirthToken(onSharedBlobs(objects), history).setObjectModel(true));
     }
     boolean isLimited = history.isAtThirdLevel() && dice.chance(0.3);
     Write.Builder write = isLimited ? onLimitedBucket(objects) : anyFirstLevelWrite();
@@ -109,6 +110,18 @@ public final class Requests {
       addSecondLevel(write, objects);
     }
     return request(write).toBuilder().setCaller(dice.pick(List.of("", "ann", "bob"))).build();
+  }
+
+  /** No simulation lasts until the first generation of answers has expired. */
+  private static Write.Builder withBirthToken(Write.Builder write, History history) {
+    BirthToken.Builder birth =
+        BirthToken.newBuilder().setHistoryId(history.membership().getHistory().getId());
+    if (write.hasPut()) {
+      write.getPutBuilder().setBirth(birth);
+    } else if (write.hasPutPart()) {
+      write.getPutPartBuilder().setBirth(birth);
+    }
+    return write;
   }
 
   private void addSecondLevel(Write.Builder write, History.Contents objects) {

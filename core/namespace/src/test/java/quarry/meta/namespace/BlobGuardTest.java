@@ -1,0 +1,272 @@
+package quarry.meta.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.meta.namespace.Requests.FIRST_TOKEN;
+import static quarry.meta.namespace.Requests.delete;
+import static quarry.meta.namespace.Requests.request;
+import static quarry.meta.namespace.Requests.utf8;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.state.AnswerClock;
+import quarry.meta.namespace.store.StoreCursor;
+import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.wire.BirthToken;
+import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
+import quarry.meta.protocol.wire.WriteSource;
+
+/** Which writes need a birth token or the object model. {@link BlobLivesTest} has the races. */
+class BlobGuardTest {
+  private static final String PLAIN = "plain";
+
+  private final TestNode node = TestNode.with();
+
+  BlobGuardTest() {
+    ok(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setCountBlobs(true)));
+    ok(Requests.createBucket().setBucket(PLAIN));
+  }
+
+  @Test
+  void onlyAFirstHolderNeedsAToken() {
+    assertThat(node.write(put("a", "L")).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+    assertThat(node.write(inParts("a", "L")).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+    assertThat(node.write(part(begin("a"), "L")).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+
+    ok(asNew(put("a", "L")));
+    ok(put("b", "L"));
+    ok(part(begin("a"), "L"));
+  }
+
+  @Test
+  void aTokenInABatchVouchesOnlyForItsOwnPut() {
+    Write.Builder batch = Requests.write();
+    batch.getBatchBuilder().addOpsBuilder().setPut(asNew(put("a", "L")).getPut());
+    batch.getBatchBuilder().addOpsBuilder().setPut(put("b", "M").getPut());
+
+    assertThat(node.write(batch).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+  }
+
+  @Test
+  void aFreedLocationIsRefusedForEverThoughItsRowExpires() {
+    Write.Builder first = asNew(put("a", "L"));
+    ok(first);
+    ok(delete("a").setObjectModel(true));
+
+    for (int minute = 0; minute < 40; minute++) {
+      assertThat(node.write(put("b", "L")).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+      assertThat(node.write(first).getCause())
+          .isEqualTo(hasRecentFacts() ? Cause.UNHELD_LOCATION : Cause.EXPIRED_BIRTH_TOKEN);
+      passMinutes(1);
+    }
+    assertThat(hasRecentFacts()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 14, 15, 29})
+  void aTokenLastsAQuarterOfAnHourWheneverItIsRead(int minutes) {
+    ok(asNew(put("starts the clock", "L")));
+    ok(asNew(put("starts the clock", "M")));
+    passMinutes(minutes);
+    Write.Builder late = asNew(put("a", "N"));
+    passMinutes(15);
+    node.flushAndRestart();
+
+    ok(late);
+  }
+
+  @Test
+  void aTokenOfAnotherHistoryOrOfTheFutureIsRefused() {
+    for (BirthToken.Builder token :
+        List.of(
+            FIRST_TOKEN.toBuilder().setHistoryId(2), FIRST_TOKEN.toBuilder().setGeneration(1))) {
+      Write.Builder put = put("a", "L");
+      put.getPutBuilder().setBirth(token);
+      assertThat(node.write(put).getCause()).isEqualTo(Cause.EXPIRED_BIRTH_TOKEN);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNRECOGNIZED")
+  void onlyAnImportMayNameAFreedLocationWhateverFormItsWriteHas(WriteSource source) {
+    Write.Builder dated = put("a", "L");
+    dated.getPutBuilder().setIfAbsent(true).setKeepModified(true);
+    List.of("L", "M", "N", "last").forEach(location -> ok(asNew(put("old", location))));
+
+    for (Write.Builder write : List.of(dated, inParts("b", "M"), part(begin("a"), "N"))) {
+      Reply reply = node.write(request(write).toBuilder().setWriteSource(source).build());
+      if (source == WriteSource.FROM_IMPORT) {
+        assertThat(reply.getError()).isEqualTo(ErrorCode.OK);
+      } else {
+        assertThat(reply.getMessage()).contains("announced as free");
+      }
+    }
+  }
+
+  @Test
+  void aPartThatAnImportReplacesIsNeverAnnounced() {
+    long id = begin("a");
+    for (String location : List.of("L", "")) {
+      node.write(
+          request(part(id, location)).toBuilder().setWriteSource(WriteSource.FROM_IMPORT).build());
+    }
+    ok(abort(id));
+    ok(Requests.deleteBucket());
+    node.drain();
+
+    assertThat(freed()).isEmpty();
+  }
+
+  @Test
+  void aStagedPartReplacesANumberedOneAndIsFreedOnlyWithIt() {
+    long real = begin("a");
+    long staging = begin("a");
+    ok(asNew(part(real, "first")));
+    ok(asNew(part(staging, "resent")));
+    ok(part(real, "resent"));
+    ok(abort(staging));
+    assertThat(freed()).containsExactly("first");
+
+    ok(asNew(part(real, "third")));
+    assertThat(freed()).containsExactly("first", "resent");
+    assertThat(node.write(part(real, "resent")).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyACallerThatKnowsBlobsDropsARecordThatHoldsOne(boolean hasParts) {
+    ok(asNew(hasParts ? inParts("a", "L") : put("a", "L")));
+    ok(Requests.put("bare", "e"));
+    Write.Builder batch = Requests.write();
+    batch.getBatchBuilder().addOpsBuilder().setDelete(delete("a").getDelete());
+
+    for (Write.Builder drop :
+        List.of(delete("a"), Requests.put("a", "other"), rename("bare", "a"), batch)) {
+      assertThat(node.write(drop).getCause()).isEqualTo(Cause.NEEDS_OBJECT_MODEL);
+    }
+    ok(rename("a", "b"));
+    ok(delete("bare"));
+    assertThat(freed()).isEmpty();
+    ok(delete("b").setObjectModel(true));
+    assertThat(freed()).containsExactly("L");
+  }
+
+  @Test
+  void aBucketThatCountsNothingNeedsTheObjectModelOnlyForParts() {
+    ok(put("a", "L").setBucket(PLAIN));
+    Write.Builder copy = Requests.write().setBucket(PLAIN);
+    copy.getCopyBuilder().setKey(utf8("a")).setTo(utf8("b"));
+    ok(copy);
+    ok(delete("a").setBucket(PLAIN));
+    ok(inParts("b", "M").setBucket(PLAIN));
+
+    assertThat(node.write(delete("b").setBucket(PLAIN)).getCause())
+        .isEqualTo(Cause.NEEDS_OBJECT_MODEL);
+  }
+
+  @Test
+  void belowLevelFourTheLeaderOnlyNamesWhomItWouldRefuse() {
+    node.formatLevel = FormatLevel.THIRD;
+    Write.Builder ofOldNode = put("a", "L");
+    ofOldNode.getPutBuilder().setBirth(BirthToken.getDefaultInstance());
+    ok(ofOldNode);
+    ok(delete("a").setObjectModel(true));
+    assertThat(node.outdated).isEmpty();
+
+    node.write(request(put("a", "M")).toBuilder().setCaller("ann").build());
+    ok(delete("a"));
+
+    assertThat(freed()).containsExactly("L", "M");
+    assertThat(node.write(put("a", "M")).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+    assertThat(node.outdated)
+        .containsOnly(
+            "ann in the bucket bucket puts new locations without a birth token",
+            "a caller in the bucket bucket removes records that hold blobs, without objectModel");
+  }
+
+  private boolean hasRecentFacts() {
+    try (StoreCursor rows =
+        node.store.view().cursor(RowKind.ANSWER.first(), RowKind.ANSWER.end())) {
+      return rows.next();
+    }
+  }
+
+  private void passMinutes(int minutes) {
+    for (long step = 0; step < minutes * 60L / AnswerClock.STEP.toSeconds(); step++) {
+      node.nanos += AnswerClock.STEP.toNanos();
+      ok(Requests.put("tick", "e").setBucket(PLAIN));
+    }
+  }
+
+  private List<String> freed() {
+    return node.log.stream()
+        .flatMap(entry -> LoggedChanges.of(entry.bytes()).stream())
+        .flatMap(change -> change.getFreesList().stream())
+        .map(ByteString::toStringUtf8)
+        .toList();
+  }
+
+  private void ok(Write.Builder write) {
+    Reply reply = node.write(write);
+    assertThat(reply.getError()).as(reply.getMessage()).isEqualTo(ErrorCode.OK);
+  }
+
+  private Write.Builder asNew(Write.Builder write) {
+    return Requests.fromStore(request(write), node.birthToken()).getWrite().toBuilder()
+        .clearObjectModel();
+  }
+
+  private long begin(String key) {
+    Write.Builder begin = Requests.write();
+    begin.getBeginUploadBuilder().getRecordBuilder().setKey(utf8(key));
+    return Requests.body(node.write(begin), WriteResult.parser()).getVersion();
+  }
+
+  private static Write.Builder part(long upload, String location) {
+    Write.Builder part = Requests.write();
+    part.getPutPartBuilder()
+        .setKey(utf8("a"))
+        .setUploadId(upload)
+        .getPartBuilder()
+        .setNumber(1)
+        .setLocation(utf8(location));
+    return part;
+  }
+
+  private static Write.Builder abort(long upload) {
+    Write.Builder abort = Requests.write();
+    abort.getAbortUploadBuilder().setKey(utf8("a")).setUploadId(upload);
+    return abort;
+  }
+
+  private static Write.Builder rename(String key, String to) {
+    return Requests.write().setRename(Rename.newBuilder().setKey(utf8(key)).setTo(utf8(to)));
+  }
+
+  private static Write.Builder inParts(String key, String location) {
+    Write.Builder put = Requests.put(key, "e");
+    put.getPutBuilder()
+        .getRecordBuilder()
+        .addPartListBuilder()
+        .setNumber(1)
+        .setSize(1)
+        .setLocation(utf8(location));
+    return put;
+  }
+
+  private static Write.Builder put(String key, String location) {
+    Write.Builder put = Requests.put(key, "e");
+    put.getPutBuilder().getRecordBuilder().setLocation(utf8(location));
+    return put;
+  }
+}
