@@ -26,10 +26,8 @@ public interface Checkpoints {
   /**
    * Makes a checkpoint that includes every entry whose apply has called back. It is kept until it
    * is released, even if another is installed meanwhile. Those left by an earlier run may go.
-   *
-   * @param gaveUp runs in place of {@code done} if the disk turned out to have too little room
    */
-  void create(Consumer<CheckpointManifest> done, Runnable gaveUp);
+  void create(Consumer<CheckpointManifest> done);
 
   /** The cores on which this node would convert tables to runs. */
   default int convertingCores() {
@@ -70,13 +68,6 @@ public interface Checkpoints {
    * that no read that was admitted for the old store can see the empty one.
    */
   void dropStore();
-
-  /**
-   * False if {@link #create} would have to write the state again, and the disk could not take it.
-   */
-  default boolean hasRoomToCreate() {
-    return true;
-  }
 
   /**
    * Reads a range of a checkpoint that is kept, or bytes already held of the one being staged.

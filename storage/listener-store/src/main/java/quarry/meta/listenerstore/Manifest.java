@@ -33,14 +33,14 @@ import quarry.meta.namespace.codec.MalformedException;
  *
  * @param complete false only for a range that is still being written
  */
-record Manifest(List<List<RunSummary>> levels, boolean complete, int version) {
-  static final String NAME = "MANIFEST";
+public record Manifest(List<List<RunSummary>> levels, boolean complete, int version) {
+  public static final String NAME = "MANIFEST";
 
   private static final String TEMPORARY = ".tmp";
   private static final byte[] MAGIC = "QRUN".getBytes(UTF_8);
 
   /** Of releases 0.2.0 and 0.3.0. It differs only in that all of its runs are old. */
-  private static final int OLD_VERSION = 1;
+  static final int OLD_VERSION = 1;
 
   /** Covers the runs' layout too. */
   private static final int VERSION = 2;
@@ -57,11 +57,6 @@ record Manifest(List<List<RunSummary>> levels, boolean complete, int version) {
 
   static Manifest ofBase(List<RunSummary> base, boolean complete) {
     return new Manifest(List.of(List.of(), List.of(), List.copyOf(base)), complete, VERSION);
-  }
-
-  /** Returns one that release 0.3.0 can read. */
-  static Manifest ofOldBase(List<RunSummary> base) {
-    return new Manifest(ofBase(base, true).levels, true, OLD_VERSION);
   }
 
   static Manifest read(Folder folder, String name) throws IOException {
@@ -109,12 +104,12 @@ record Manifest(List<List<RunSummary>> levels, boolean complete, int version) {
     }
   }
 
-  Stream<RunSummary> runs() {
+  public Stream<RunSummary> runs() {
     return levels.stream().flatMap(List::stream);
   }
 
   /** Returns a manifest in which some runs have given their places to their successors. */
-  Manifest replace(Map<RunSummary, List<RunSummary>> successors) {
+  public Manifest replace(Map<RunSummary, List<RunSummary>> successors) {
     Function<RunSummary, Stream<RunSummary>> inPlaceOf =
         run -> successors.getOrDefault(run, List.of(run)).stream();
     return new Manifest(
@@ -131,7 +126,7 @@ record Manifest(List<List<RunSummary>> levels, boolean complete, int version) {
   }
 
   /** Durably replaces a file with this. The runs' contents must be durable already. */
-  void write(Folder folder, String name) throws IOException {
+  public void write(Folder folder, String name) throws IOException {
     folder.write(name + TEMPORARY, encode());
     // No crash may keep the new manifest and lose the name of one of its runs.
     folder.sync();

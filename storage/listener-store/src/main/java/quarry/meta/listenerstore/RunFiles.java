@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import quarry.meta.listenerstore.io.Folder;
-import quarry.meta.listenerstore.legacy.OldLevel;
 import quarry.meta.listenerstore.merge.Merge;
 import quarry.meta.listenerstore.merge.Preload;
 import quarry.meta.listenerstore.page.PagePool;
@@ -23,6 +22,7 @@ import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.RunWriter;
 import quarry.meta.listenerstore.run.SpareHashes;
 import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.listenerstore.upgrade.OldLevel;
 
 /**
  * Opens and creates a store's runs, and deletes those that no view reads any more. Called by

@@ -14,7 +14,6 @@ import quarry.meta.listenerstore.merge.Preload;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.LayerView;
 import quarry.meta.listenerstore.read.WaitingPages;
-import quarry.meta.listenerstore.run.MergedEntries;
 import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.RunSet;
 import quarry.meta.listenerstore.run.RunSummary;
@@ -22,6 +21,7 @@ import quarry.meta.listenerstore.run.RunWriter;
 import quarry.meta.listenerstore.run.SparePages;
 import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.listenerstore.upgrade.OldFormat;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
@@ -288,25 +288,6 @@ public final class RunStore implements OrderedStore {
       throw StoreFailures.of("write a checkpoint", e);
     } finally {
       working.unlock();
-    }
-  }
-
-  /** Tells an export whether the disk can take more. */
-  public interface Room {
-    boolean isLeft() throws IOException;
-  }
-
-  /**
-   * As {@link #checkpoint}, but writes every row anew, in the format that release 0.3.0 reads.
-   * Returns false, leaving runs but no manifest, if room runs out.
-   */
-  public boolean exportOldFormat(Folder target, Room room) {
-    checkHealthy();
-    try (LayerView durable = contents.durableView();
-        MergedEntries rows = durable.entries()) {
-      return OldFormat.export(rows, target, limits, random, room);
-    } catch (IOException | IndexOutOfBoundsException e) {
-      throw StoreFailures.ofAny("write a checkpoint", e);
     }
   }
 

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -24,8 +27,6 @@ import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.FileChecksum;
 import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.StoreLimits;
-import quarry.meta.namespace.store.Row;
-import quarry.meta.namespace.store.Row.Prior;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 
@@ -34,18 +35,13 @@ class OldFormatTest {
 
   private final RandomGenerator random = new SplittableRandom(12);
   private final ObjectChanges objects = new ObjectChanges(random);
-  private final MemoryFolder old = new MemoryFolder();
+  private final MemoryFolder old;
   private final List<String> rows;
 
   OldFormatTest() {
-    MemoryFolder folder = new MemoryFolder();
-    RunStore.create(folder);
-    try (RunStore store = open(folder)) {
-      IntStream.range(0, 12).forEach(_ -> store.write(objects.changes.batch()));
-      IntStream.range(0, 30).forEach(_ -> store.write(objects.batch()));
-      store.flush();
-      store.exportOldFormat(old, () -> true);
-    }
+    IntStream.range(0, 12).forEach(_ -> objects.changes.batch());
+    IntStream.range(0, 30).forEach(_ -> objects.batch());
+    old = OldStores.of(objects.changes.rows, LIMITS, random);
     rows = Changes.text(objects.changes.rows);
   }
 
@@ -98,25 +94,16 @@ class OldFormatTest {
   void anOldRunWithTooManyFoldersForTheHeapBecomesSeveralRuns() throws IOException {
     StoreLimits limits = StoreLimits.DEFAULT.withBufferBytes(1 << 16);
     int keys = (int) limits.runRows() / 2;
-    MemoryFolder folder = new MemoryFolder();
-    MemoryFolder deep = new MemoryFolder();
-    RunStore.create(folder);
-    try (RunStore store = open(folder)) {
-      store.write(
-          IntStream.range(0, keys)
-              .mapToObj(n -> (n + "/a/b/c/d/e/f/g/h/file").getBytes(UTF_8))
-              .map(key -> new Row(key, key, Prior.ABSENT))
-              .toList());
-      store.flush();
-    }
-    try (RunStore store = RunStore.openReadOnly(folder)) {
-      store.exportOldFormat(deep, () -> true);
-    }
+    SortedMap<byte[], byte[]> deepRows = new TreeMap<>(Arrays::compareUnsigned);
+    IntStream.range(0, keys)
+        .mapToObj(n -> (n + "/a/b/c/d/e/f/g/h/file").getBytes(UTF_8))
+        .forEach(key -> deepRows.put(key, key));
+    MemoryFolder deep = OldStores.of(deepRows, StoreLimits.DEFAULT, random);
     assertThat(Manifest.read(deep, Manifest.NAME).runs()).hasSize(1);
 
     assertThat(rowsOf(RunStore.open(deep, new PagePool(1 << 16), limits, random::nextLong)))
         .hasSize(keys)
-        .isEqualTo(rowsOf(open(folder)));
+        .isEqualTo(Changes.text(deepRows));
     assertThat(Manifest.read(deep, Manifest.NAME).runs()).hasSizeGreaterThan(3);
   }
 
@@ -134,20 +121,11 @@ class OldFormatTest {
   }
 
   private double growthOfHexadecimalPaths() {
-    MemoryFolder folder = new MemoryFolder();
-    MemoryFolder paths = new MemoryFolder();
-    RunStore.create(folder);
-    try (RunStore store = open(folder)) {
-      store.write(
-          Stream.generate(this::hexadecimalPath)
-              .limit(2000)
-              .map(key -> new Row(key, new byte[1], Prior.ABSENT))
-              .toList());
-      store.flush();
-    }
-    try (RunStore store = RunStore.openReadOnly(folder)) {
-      store.exportOldFormat(paths, () -> true);
-    }
+    SortedMap<byte[], byte[]> pathRows = new TreeMap<>(Arrays::compareUnsigned);
+    Stream.generate(this::hexadecimalPath)
+        .limit(2000)
+        .forEach(key -> pathRows.put(key, new byte[1]));
+    MemoryFolder paths = OldStores.of(pathRows, StoreLimits.DEFAULT, random);
     long before = bytesOf(paths);
 
     RunStore.open(paths, new PagePool(1 << 16), StoreLimits.DEFAULT, random::nextLong).close();

@@ -13,7 +13,6 @@ import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.Namespace;
 import quarry.meta.namespace.store.StoreException;
-import quarry.meta.protocol.Feature;
 import quarry.meta.storage.checkpoint.CheckpointedStore;
 import quarry.meta.storage.checkpoint.StateFolder;
 import quarry.meta.storage.log.ColdLog;
@@ -25,7 +24,6 @@ import quarry.meta.storage.runs.RunOptions;
 /** The store that the state folder's pointer names, kept open across installs. */
 final class LiveStore implements CheckpointedStore, AutoCloseable {
   private final DataFolder data;
-  private final DiskSpace space;
   private final StateFolder folder;
   private final SetAsideStores setAside;
   private final Path coldLog;
@@ -56,10 +54,8 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
     return position;
   }
 
-  LiveStore(DataFolder data, DiskSpace space, StorageOptions options, ReplicaStorage.Host host)
-      throws IOException {
+  LiveStore(DataFolder data, StorageOptions options, ReplicaStorage.Host host) throws IOException {
     this.data = data;
-    this.space = space;
     this.folder = new StateFolder(data.disk(), data.path(DataFolder.STATE), options.engine());
     if (options.engine() == Engine.ROCKSDB) {
       ManifestRepair.beforeOpening(data.disk(), folder, data.path(DataFolder.LOG));
@@ -120,35 +116,6 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
   @Override
   public void checkpoint(Path target) throws IOException {
     store.checkpoint(target);
-  }
-
-  @Override
-  public boolean checkpointIfItFits(Path target) throws IOException {
-    ListenerStore runs = runsToRewrite();
-    if (runs != null) {
-      return runs.checkpointInOldFormat(target, () -> hasReserve(target));
-    }
-    checkpoint(target);
-    return true;
-  }
-
-  /** Looks at the disk itself, because a copy can outrun the periodic measurements. */
-  private boolean hasReserve(Path target) throws IOException {
-    long missing = space.latest().reserveBytes() - data.disk().freeBytes(target);
-    return missing <= 0 || missing <= mergingBytes();
-  }
-
-  @Override
-  public boolean hasRoomForCheckpoint() {
-    ListenerStore runs = runsToRewrite();
-    return runs == null || runs.oldFormatBytes() <= space.latest().spareBytes();
-  }
-
-  /** Returns a listener's store while release 0.3.0 may be sent its checkpoints. */
-  private @Nullable ListenerStore runsToRewrite() {
-    return store instanceof ListenerStore runs && !Feature.GROUPED_RUNS.isOnAt(data.requiredLevel())
-        ? runs
-        : null;
   }
 
   @Override

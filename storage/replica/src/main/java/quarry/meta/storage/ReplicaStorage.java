@@ -249,7 +249,7 @@ public final class ReplicaStorage implements AutoCloseable {
   private LiveStore openState(Disk disk, StorageOptions options, Host host) throws IOException {
     return openPart(
         DataFolder.STATE,
-        () -> new LiveStore(folder, space, options, host),
+        () -> new LiveStore(folder, options, host),
         path -> LiveStore.create(disk, path, options, empty -> {}));
   }
 

@@ -80,7 +80,7 @@ final class TestReplica implements AutoCloseable {
   }
 
   CheckpointManifest checkpoint() {
-    return Calls.result(done -> checkpoints.create(done, () -> {}));
+    return Calls.result(done -> checkpoints.create(done));
   }
 
   /** Stages what it lacks of a checkpoint. */

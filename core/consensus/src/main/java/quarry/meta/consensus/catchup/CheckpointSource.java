@@ -270,9 +270,7 @@ public final class CheckpointSource {
   }
 
   private boolean canCreate(long atLeastIndex) {
-    return !progress.needsCheckpoint()
-        && atLeastIndex <= progress.commitIndex()
-        && host.checkpoints().hasRoomToCreate();
+    return !progress.needsCheckpoint() && atLeastIndex <= progress.commitIndex();
   }
 
   private boolean canServe(Place place, long now) {

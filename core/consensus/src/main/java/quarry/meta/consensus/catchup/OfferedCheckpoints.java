@@ -213,8 +213,7 @@ final class OfferedCheckpoints {
               manifest -> {
                 creating = false;
                 add(manifest);
-              },
-              () -> creating = false);
+              });
     }
   }
 

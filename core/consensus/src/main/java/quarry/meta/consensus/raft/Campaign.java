@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Watermark;
+import quarry.meta.consensus.upgrade.FirstElection;
 import quarry.meta.consensus.wire.CommitProof;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;

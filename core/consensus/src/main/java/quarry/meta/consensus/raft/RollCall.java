@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.upgrade.FirstElection;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
@@ -18,7 +19,7 @@ import quarry.meta.consensus.wire.Membership;
  * candidate's log. Answers gathered from any process would prove nothing: disks can be harmed and
  * healed in turn.
  */
-final class RollCall {
+public final class RollCall {
   /** Of an election without a unanimous pre-vote. It is never met. */
   static final RollCall NONE = new RollCall(Map.of(), false);
 
@@ -53,7 +54,7 @@ final class RollCall {
    * Who must answer: everyone that may be a voter, whatever became of the newest entries. A removal
    * may never have committed, and a promotion may have committed unseen, but only after a naming.
    */
-  static List<Member> roll(Membership membership) {
+  public static List<Member> roll(Membership membership) {
     return membership.getMembersList().stream().filter(RollCall::isOnRoll).toList();
   }
 

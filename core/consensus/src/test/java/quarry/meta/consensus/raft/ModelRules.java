@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.Watermark;
+import quarry.meta.consensus.upgrade.FirstElection;
 import quarry.meta.consensus.wire.FirstStart;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;

@@ -11,17 +11,6 @@ public interface CheckpointedStore {
   /** Makes a checkpoint in a new folder. Never runs at the same time as {@link #switchTo}. */
   void checkpoint(Path target) throws IOException;
 
-  /** As {@link #checkpoint}, but returns false, leaving a partial folder, if room runs out. */
-  default boolean checkpointIfItFits(Path target) throws IOException {
-    checkpoint(target);
-    return true;
-  }
-
-  /** Whether the disk can take a {@link #checkpoint}. Any thread; it never waits. */
-  default boolean hasRoomForCheckpoint() {
-    return true;
-  }
-
   /** Durably keeps the store, which stands at a position, outside the state folder. */
   void setAside(Position position) throws IOException;
 

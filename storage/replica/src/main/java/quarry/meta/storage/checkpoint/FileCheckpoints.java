@@ -75,23 +75,14 @@ public final class FileCheckpoints implements Checkpoints, AutoCloseable {
   }
 
   @Override
-  public void create(Consumer<CheckpointManifest> done, Runnable gaveUp) {
+  public void create(Consumer<CheckpointManifest> done) {
     changer.submit(
         () -> {
           long id = random.nextLong() | 1;
-          if (!state.checkpointIfItFits(folder.checkpoint(id))) {
-            Disk.deleteTree(disk.held(folder.checkpoint(id)));
-            core.execute(gaveUp);
-            return;
-          }
+          state.checkpoint(folder.checkpoint(id));
           checker.submit(
               () -> condemnIfDamaged(() -> complete(done, describe(id, folder.engine()))));
         });
-  }
-
-  @Override
-  public boolean hasRoomToCreate() {
-    return state.hasRoomForCheckpoint();
   }
 
   @Override

@@ -20,16 +20,12 @@ import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreMemory;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.DamagedDataException;
-import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskStore;
 
 /** A {@link RunStore} in a real folder, with the thread that merges it. */
 public final class ListenerStore implements DiskStore {
   private final RunStore runs;
   private @Nullable MaintenanceThreads merging;
-
-  /** Grows when a copy runs out of room, so that the next attempt waits for twice that room. */
-  private volatile double oldFormatRatio = 2;
 
   private ListenerStore(RunStore runs) {
     this.runs = runs;
@@ -111,29 +107,6 @@ public final class ListenerStore implements DiskStore {
           runs.flush();
           return runs.checkpoint(new DiskFolder(newFolder));
         });
-  }
-
-  /** Returns the most disk that {@link #checkpointInOldFormat} is likely to take. */
-  public long oldFormatBytes() {
-    return (long) (oldFormatRatio * bytes());
-  }
-
-  /**
-   * As {@link #checkpoint}, for release 0.3.0. It writes every row, which may take minutes. Returns
-   * false if it gave up for lack of room.
-   */
-  public boolean checkpointInOldFormat(Path newFolder, RunStore.Room room) throws IOException {
-    Files.createDirectory(newFolder);
-    boolean isWhole =
-        call(
-            () -> {
-              runs.flush();
-              return runs.exportOldFormat(new DiskFolder(newFolder), room);
-            });
-    if (!isWhole) {
-      oldFormatRatio = Math.max(2, 2.0 * Disk.bytesIn(newFolder) / Math.max(1, bytes()));
-    }
-    return isWhole;
   }
 
   @Override

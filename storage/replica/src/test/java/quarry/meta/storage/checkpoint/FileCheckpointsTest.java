@@ -118,7 +118,7 @@ class FileCheckpointsTest {
     AtomicInteger installed = new AtomicInteger();
     try (Side source = create("source", 9);
         CrashDisk disk = new CrashDisk(root, temp, 1)) {
-      CheckpointManifest manifest = Calls.result(done -> source.checkpoints.create(done, () -> {}));
+      CheckpointManifest manifest = Calls.result(done -> source.checkpoints.create(done));
       List<CheckpointFile> old;
       try (Side receiver = create(disk, root.resolve("state"), 1)) {
         old = receiver.contents();
@@ -146,7 +146,7 @@ class FileCheckpointsTest {
     try (Side source = create("source", 9);
         Side middle = create("middle", 1);
         Side last = create("last", 2)) {
-      CheckpointManifest manifest = Calls.result(done -> source.checkpoints.create(done, () -> {}));
+      CheckpointManifest manifest = Calls.result(done -> source.checkpoints.create(done));
       middle.receive(source, manifest, 4);
       last.receive(middle, manifest, 4);
       assertThat(middle.copyFrom(source, manifest)).isTrue();
@@ -159,12 +159,10 @@ class FileCheckpointsTest {
   void aRestartedReceiverResumesFromAnotherCheckpointWithTheSameFiles() throws IOException {
     try (Side source = create("source", 9)) {
       try (Side receiver = create("receiver", 1)) {
-        receiver.receive(
-            source, Calls.result(done -> source.checkpoints.create(done, () -> {})), 4);
+        receiver.receive(source, Calls.result(done -> source.checkpoints.create(done)), 4);
       }
       try (Side receiver = new Side(CrashDisk.withoutSyncs(), temp.resolve("receiver"))) {
-        CheckpointManifest manifest =
-            Calls.result(done -> source.checkpoints.create(done, () -> {}));
+        CheckpointManifest manifest = Calls.result(done -> source.checkpoints.create(done));
         assertThat(receiver.copyFrom(source, manifest)).isTrue();
         receiver.checkpoints.release(manifest.getId());
         assertThat(receiver.chunksReceived).isEqualTo(7 - 4);
@@ -179,7 +177,7 @@ class FileCheckpointsTest {
     try (Side source = create("source", 9);
         Side receiver = create("receiver", 1)) {
       List<CheckpointFile> old = receiver.contents();
-      CheckpointManifest manifest = Calls.result(done -> source.checkpoints.create(done, () -> {}));
+      CheckpointManifest manifest = Calls.result(done -> source.checkpoints.create(done));
       Path file = source.folder.checkpoint(manifest.getId()).resolve("2.sst");
       Calls.flipBit(file, 1500);
       assertThat(receiver.copyFrom(source, manifest)).isFalse();
@@ -194,7 +192,7 @@ class FileCheckpointsTest {
   void aCheckpointThatStandsElsewhereThanItsManifestSaysIsRefused() throws IOException {
     try (Side source = create("source", 9);
         Side receiver = create("receiver", 1)) {
-      CheckpointManifest manifest = Calls.result(done -> source.checkpoints.create(done, () -> {}));
+      CheckpointManifest manifest = Calls.result(done -> source.checkpoints.create(done));
       assertThat(receiver.copyFrom(source, manifest.toBuilder().clearStateMetadata().build()))
           .isFalse();
     }

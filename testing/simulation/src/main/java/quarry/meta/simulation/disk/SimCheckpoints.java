@@ -127,7 +127,7 @@ public final class SimCheckpoints implements Checkpoints {
   }
 
   @Override
-  public void create(Consumer<CheckpointManifest> done, Runnable gaveUp) {
+  public void create(Consumer<CheckpointManifest> done) {
     source.stall(createNanos);
     source.submit(() -> done.accept(offer(state.checkpoint(), engine)));
   }

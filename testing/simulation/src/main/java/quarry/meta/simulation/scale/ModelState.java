@@ -121,7 +121,7 @@ final class ModelState implements StateMachine, Checkpoints {
   }
 
   @Override
-  public void create(Consumer<CheckpointManifest> done, Runnable gaveUp) {
+  public void create(Consumer<CheckpointManifest> done) {
     CheckpointManifest manifest = describe(engine);
     process.after(CHECKPOINT_NANOS, () -> done.accept(manifest));
   }

@@ -1,4 +1,4 @@
-package quarry.meta.listenerstore.legacy;
+package quarry.meta.listenerstore.upgrade;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

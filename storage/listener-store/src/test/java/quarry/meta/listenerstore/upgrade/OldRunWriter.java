@@ -1,4 +1,4 @@
-package quarry.meta.listenerstore.legacy;
+package quarry.meta.listenerstore.upgrade;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,7 +7,6 @@ import java.util.List;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.RowPacker;
-import quarry.meta.listenerstore.run.Entries;
 import quarry.meta.listenerstore.run.IndexEntry;
 import quarry.meta.listenerstore.run.PageOutput;
 import quarry.meta.listenerstore.run.RunSummary;
@@ -37,16 +36,17 @@ public final class OldRunWriter implements AutoCloseable {
     return (long) out.pages() * PageFormat.SIZE;
   }
 
-  /** Adds an entry whose value has been loaded. */
-  public void add(Entries put) throws IOException {
-    int shared = lastKey.commonPrefix(put.key, put.keyLength);
-    if (rows == 0 || overflow.size() >= RowPacker.MAX_OVERFLOW_BYTES || !addRow(put, shared)) {
+  public void add(byte[] key, byte[] value) throws IOException {
+    int shared = lastKey.commonPrefix(key, key.length);
+    if (rows == 0
+        || overflow.size() >= RowPacker.MAX_OVERFLOW_BYTES
+        || !addRow(key, value, shared)) {
       endPage();
-      byte[] parting = Arrays.copyOf(put.key, rows == 0 ? put.keyLength : shared + 1);
+      byte[] parting = Arrays.copyOf(key, rows == 0 ? key.length : shared + 1);
       index.add(new IndexEntry(parting, out.pages(), rows));
-      addRow(put, shared);
+      addRow(key, value, shared);
     }
-    lastKey.truncate(shared).raw(put.key, shared, put.keyLength - shared);
+    lastKey.truncate(shared).raw(key, shared, key.length - shared);
     rows++;
   }
 
@@ -68,15 +68,14 @@ public final class OldRunWriter implements AutoCloseable {
     out.abandon();
   }
 
-  private boolean addRow(Entries put, int shared) {
-    int length = put.valueLength;
+  private boolean addRow(byte[] key, byte[] value, int shared) {
+    int length = value.length;
     if (length <= PageFormat.MAX_INLINE_BYTES) {
-      return builder.add(put.key, put.keyLength, shared, put.value, length);
+      return builder.add(key, key.length, shared, value, length);
     }
-    boolean fits =
-        builder.addOverflow(put.key, put.keyLength, shared, put.value, length, overflow.size());
+    boolean fits = builder.addOverflow(key, key.length, shared, value, length, overflow.size());
     if (fits) {
-      overflow.raw(put.value, OldPageFormat.HEAD_BYTES, length - OldPageFormat.HEAD_BYTES);
+      overflow.raw(value, OldPageFormat.HEAD_BYTES, length - OldPageFormat.HEAD_BYTES);
     }
     return fits;
   }

@@ -1,8 +1,11 @@
-package quarry.meta.consensus.raft;
+package quarry.meta.consensus.upgrade;
 
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.consensus.raft.Memberships;
+import quarry.meta.consensus.raft.Quorum;
+import quarry.meta.consensus.raft.RollCall;
 import quarry.meta.consensus.wire.Incarnation;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Membership;
@@ -16,7 +19,7 @@ import quarry.meta.consensus.wire.Membership;
  * disks can rule that out, and the configurations, which are rewritten after a change has
  * committed.
  */
-final class FirstElection {
+public final class FirstElection {
   private FirstElection() {}
 
   /**
@@ -24,7 +27,7 @@ final class FirstElection {
    * candidate may not win even by a verified majority. It would copy a removal that never committed
    * into a membership of level 2, whose roll calls then leave a voter out.
    */
-  static boolean isContradicted(Membership membership, List<String> configured) {
+  public static boolean isContradicted(Membership membership, List<String> configured) {
     return awaitsRaise(membership)
         && (omitsVoter(membership, configured) || namesStranger(membership, configured));
   }
@@ -34,7 +37,7 @@ final class FirstElection {
    *
    * @param present gives each member's answer to the pre-vote
    */
-  static boolean isBlockedBy(
+  public static boolean isBlockedBy(
       Membership membership, Incarnation member, Function<String, @Nullable Incarnation> present) {
     return (awaitsRaise(membership) && member.getLost() && !isVouchedFor(membership, present))
         || isContradicted(membership, member.getConfiguredVotersList());
@@ -62,17 +65,17 @@ final class FirstElection {
   }
 
   /** Whether a configuration lacks a voter. A verified member reports an empty one. */
-  static boolean omitsVoter(Membership membership, List<String> configured) {
+  public static boolean omitsVoter(Membership membership, List<String> configured) {
     return !configured.isEmpty() && !configured.containsAll(ids(Memberships.voters(membership)));
   }
 
   /** Whether a configuration names a voter that is not on the roll. */
-  static boolean namesStranger(Membership membership, List<String> configured) {
+  public static boolean namesStranger(Membership membership, List<String> configured) {
     return !ids(RollCall.roll(membership)).containsAll(configured);
   }
 
   /** Tells the operator why a member blocks the election, and what to do. */
-  static String advice(Membership membership, String id, boolean hasLostData) {
+  public static String advice(Membership membership, String id, boolean hasLostData) {
     return "This log is at format level 1, and cannot be raised: "
         + (hasLostData
             ? id

@@ -1,4 +1,4 @@
-package quarry.meta.listenerstore;
+package quarry.meta.listenerstore.upgrade;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,11 +12,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.listenerstore.Manifest;
 import quarry.meta.listenerstore.io.Folder;
-import quarry.meta.listenerstore.legacy.OldLevel;
-import quarry.meta.listenerstore.legacy.OldRunWriter;
 import quarry.meta.listenerstore.run.Entries;
-import quarry.meta.listenerstore.run.MergedEntries;
 import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.RunWriter;
 import quarry.meta.listenerstore.run.SpareHashes;
@@ -24,14 +22,12 @@ import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.store.StoreException;
 
-/** Converts a store from the format of releases 0.2.0 and 0.3.0, and writes copies in it. */
-final class OldFormat {
+/** Converts a store from the format of releases 0.2.0 and 0.3.0. */
+public final class OldFormat {
   private static final Logger LOG = LoggerFactory.getLogger(OldFormat.class);
 
   /** Each run in hand takes its size again on the disk, and up to half of that in the heap. */
   private static final int MAX_RUNS_AT_ONCE = 4;
-
-  private static final long BYTES_PER_ROOM_CHECK = 1 << 20;
 
   private OldFormat() {}
 
@@ -39,8 +35,8 @@ final class OldFormat {
    * Replaces the old runs of a store that nothing has open, a few at a time. The manifest is whole
    * after each step, so a crash loses only that step's work. Returns the last manifest.
    */
-  static Manifest convert(Folder folder, Manifest found, StoreLimits limits, LongSupplier random)
-      throws IOException {
+  public static Manifest convert(
+      Folder folder, Manifest found, StoreLimits limits, LongSupplier random) throws IOException {
     List<RunSummary> old = found.runs().filter(RunSummary::isOld).toList();
     int atOnce = Math.clamp(2 * limits.bufferBytes() / limits.runBytes(), 1, MAX_RUNS_AT_ONCE);
     Manifest manifest = found;
@@ -102,44 +98,5 @@ final class OldFormat {
       throw StoreFailures.damaged(run.name() + " does not hold the rows that the manifest counts");
     }
     return written;
-  }
-
-  /**
-   * Durably writes the live rows of some layers into an empty folder, as an old store. Returns
-   * false if room ran out first.
-   */
-  static boolean export(
-      MergedEntries rows,
-      Folder target,
-      StoreLimits limits,
-      LongSupplier random,
-      RunStore.Room room)
-      throws IOException {
-    List<RunSummary> base = new ArrayList<>();
-    for (boolean more = toPut(rows, rows.seek(new byte[0])); more; ) {
-      try (OldRunWriter writer = new OldRunWriter(target, random.getAsLong(), limits)) {
-        long nextCheck = 0;
-        for (; more && writer.bytes() < limits.runBytes(); more = toPut(rows, rows.next())) {
-          if (writer.bytes() >= nextCheck) {
-            if (!room.isLeft()) {
-              LOG.warn("Gave up a copy of the store in the old format, for lack of disk space");
-              return false;
-            }
-            nextCheck = writer.bytes() + BYTES_PER_ROOM_CHECK;
-          }
-          writer.add(rows.entry());
-        }
-        base.add(writer.finish());
-      }
-    }
-    Manifest.ofOldBase(base).write(target, Manifest.NAME);
-    return true;
-  }
-
-  private static boolean toPut(MergedEntries rows, boolean hasEntry) {
-    while (hasEntry && rows.entry().isDelete) {
-      hasEntry = rows.next();
-    }
-    return hasEntry && rows.entry().loadValue();
   }
 }

@@ -1,4 +1,4 @@
-package quarry.meta.listenerstore.legacy;
+package quarry.meta.listenerstore.upgrade;
 
 import java.util.Arrays;
 import java.util.Objects;
