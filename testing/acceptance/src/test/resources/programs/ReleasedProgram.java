@@ -1,4 +1,5 @@
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListQuery;
@@ -14,7 +15,10 @@ public final class ReleasedProgram {
 
   public static void main(String[] arguments) throws IOException {
     String bucket = arguments[1];
-    try (QuarryClient client = QuarryClient.connect(arguments[0].split(","))) {
+    try (QuarryClient client =
+        QuarryClient.builder(List.of(arguments[0].split(",")))
+            .timeout(Duration.ofMinutes(2))
+            .build()) {
       client.createBucket(bucket);
       long round = 0;
       do {

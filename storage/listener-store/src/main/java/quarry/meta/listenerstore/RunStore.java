@@ -56,8 +56,6 @@ public final class RunStore implements OrderedStore {
   public record Usage(long liveBytes, long deadBytes, long writtenBytes, long changes) {}
 
   private final Folder folder;
-  private final StoreLimits limits;
-  private final LongSupplier random;
   private final Preload preload;
   private final RunFiles files;
   private final Contents contents;
@@ -77,8 +75,6 @@ public final class RunStore implements OrderedStore {
   private RunStore(
       Folder folder, PagePool pool, StoreLimits limits, LongSupplier random, boolean readOnly) {
     this.folder = folder;
-    this.limits = limits;
-    this.random = random;
     this.readOnly = readOnly;
     this.preload = new Preload(pool, this::runs);
     this.files = new RunFiles(folder, pool, preload, limits, random);

@@ -23,7 +23,6 @@ import quarry.meta.storage.runs.RunOptions;
 
 /** The store that the state folder's pointer names, kept open across installs. */
 final class LiveStore implements CheckpointedStore, AutoCloseable {
-  private final DataFolder data;
   private final StateFolder folder;
   private final SetAsideStores setAside;
   private final Path coldLog;
@@ -55,7 +54,6 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
   }
 
   LiveStore(DataFolder data, StorageOptions options, ReplicaStorage.Host host) throws IOException {
-    this.data = data;
     this.folder = new StateFolder(data.disk(), data.path(DataFolder.STATE), options.engine());
     if (options.engine() == Engine.ROCKSDB) {
       ManifestRepair.beforeOpening(data.disk(), folder, data.path(DataFolder.LOG));

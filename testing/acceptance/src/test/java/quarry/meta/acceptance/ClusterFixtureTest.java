@@ -7,18 +7,28 @@ import static quarry.meta.acceptance.MixedCluster.PATIENCE;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.archive.Archive;
+import quarry.meta.client.BucketDetails.Totals;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
@@ -53,16 +63,76 @@ class ClusterFixtureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0-three-voters, 2", "0.3.0, 2", "0.4.0, 3"})
-  void theClusterServesItsDataAndReachesTheNewestLevel(String fixture, int level)
-      throws IOException {
+  @ValueSource(strings = {"0.1.0-three-voters", "0.3.0", "0.4.0", "0.5.0-level-2", "0.5.0"})
+  void theClusterServesItsDataAndReachesTheNewestLevel(String fixture) throws IOException {
     start(fixture);
 
     assertServes(NODES);
-    assertThat(status("voter-1").getFormatLevel()).isEqualTo(level);
+    assertThat(status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.THIRD);
     await().atMost(PATIENCE).ignoreExceptions().untilAsserted(client.admin()::upgrade);
     assertServes(NODES);
     assertThat(status("listener-1").getFormatLevel()).isEqualTo(FormatLevel.NEWEST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.5.0-level-2", "0.5.0"})
+  void itsExportMatchesAndItsArchiveAndItsMirrorGoOn(String fixture) throws IOException {
+    start(fixture);
+    client.readIndex();
+    Cli.PLAIN.ok(
+        "compare",
+        temp.resolve("live.jsonl"),
+        "--seeds",
+        address("voter-1"),
+        "--state-dir",
+        temp,
+        "--timeout=120");
+    Path archive = temp.resolve("archive");
+    long start = Archive.open(archive).start().index();
+    spawn("archiver", Commands.small("archive", archive.toString(), "--seeds", address("voter-1")));
+    await().atMost(PATIENCE).ignoreExceptions().untilAsserted(client.admin()::upgrade);
+    assertServes(NODES);
+
+    assertMirrorGoesOn(temp.resolve("ledgerview/ledgerview.db").toString());
+    await().atMost(PATIENCE).until(() -> Archive.open(archive).end().index() >= client.index());
+    Cli.PLAIN.ok("archive", archive, "--verify");
+    assertThat(Archive.open(archive).start().index()).isEqualTo(start);
+    Cli.PLAIN.ok("export", temp.resolve("end.jsonl"), "--archive", archive);
+    assertThat(temp.resolve("end.jsonl")).content().contains("\"today\"", "aGVsbG8=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.5.0-level-2", "0.5.0"})
+  @EnabledIfEnvironmentVariable(named = "QUARRY_TEST_POSTGRES", matches = ".+")
+  void itsMirrorGoesOnInPostgres(String fixture) throws Exception {
+    start(fixture);
+    String server = Objects.requireNonNull(System.getenv("QUARRY_TEST_POSTGRES"));
+    String name = "test_" + UUID.randomUUID().toString().replace('-', '_');
+    String url = server.replace("/postgres?", "/" + name + "?");
+    execute(server, "CREATE DATABASE " + name);
+    try {
+      execute(url, Files.readString(temp.resolve("ledgerview.sql")));
+      assertServes(NODES);
+      assertMirrorGoesOn(url);
+    } finally {
+      execute(server, "DROP DATABASE " + name + " WITH (FORCE)");
+    }
+  }
+
+  /** The sole voter had counted the bucket "first", and 65,000 or 130,000 keys of "lake". */
+  @Test
+  void aSurveyThatThePreviousReleaseBeganEndsWithExactTotals() throws IOException {
+    start("0.5.0-mid-survey", List.of("voter-1"));
+    client.delete("lake", "k000001");
+    client.put("lake", PutOp.of("k149999", 10, "e"));
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> client.describeBucket("lake").value().totals().isPresent());
+    assertThat(client.describeBucket("first").value().totals())
+        .contains(new Totals(1, BigInteger.valueOf(7)));
+    assertThat(client.describeBucket("lake").value().totals())
+        .contains(new Totals(149_999, BigInteger.valueOf(3 * 149_998 + 10)));
   }
 
   /** Only voter-1 has logged the removal of voter-3, so no other log can be elected either. */
@@ -101,9 +171,33 @@ class ClusterFixtureTest {
     }
   }
 
+  private void assertMirrorGoesOn(String database) throws IOException {
+    String seeds = "--seeds=" + address("voter-1");
+    spawn("mirror", Commands.small("ledgerview", "run", seeds, "--database", database));
+    // The views may not be ready to compare yet, but the first comparison must pass.
+    Cli.Run compared =
+        await()
+            .atMost(PATIENCE)
+            .until(
+                () -> Cli.PLAIN.run("ledgerview", "verify", seeds, "--database", database),
+                run -> run.out().contains("Compared "));
+    assertThat(compared.code()).as(compared.out()).isZero();
+  }
+
+  private static void execute(String url, String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
   private void start(String fixture) throws IOException {
+    start(fixture, NODES);
+  }
+
+  private void start(String fixture, List<String> nodes) throws IOException {
     FixtureTest.unzip(Path.of("src/test/fixtures", fixture + ".zip"), temp);
-    for (String id : NODES) {
+    for (String id : nodes) {
       Files.writeString(
           configOf(id),
           SAVED_PORT
@@ -124,9 +218,16 @@ class ClusterFixtureTest {
         new ProcessBuilder(
             "unshare", "--mount", "sh", "-c", "mount -t tmpfs tmpfs /dev/shm && exec \"$@\"", "-");
     node.command().addAll(Commands.small("node", "--config", configOf(id).toString(), "--moved"));
+    spawn(id, node.command());
+  }
+
+  private void spawn(String name, List<String> command) throws IOException {
     running.put(
-        id,
-        node.redirectErrorStream(true).redirectOutput(temp.resolve(id + ".log").toFile()).start());
+        name,
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(temp.resolve(name + ".log").toFile())
+            .start());
   }
 
   private NodeStatus status(String id) {

@@ -52,7 +52,8 @@ import quarry.meta.storage.runs.RunOptions;
 
 /** Opens files that an earlier build wrote. A failure here means that an upgrade would fail too. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.1.0-three-voters", "0.2.0", "0.3.0", "0.4.0"})
+@ValueSource(
+    strings = {"0.1.0", "0.1.0-three-voters", "0.2.0", "0.3.0", "0.4.0", "0.5.0-level-2", "0.5.0"})
 class FixtureTest {
   private final String release;
 
@@ -170,7 +171,7 @@ class FixtureTest {
         .extracting(ObjectRecord::getSize, ObjectRecord::getEtag, ObjectRecord::getStorageClass)
         .containsExactly(1000L, "abc", "GLACIER");
     assertThat(stat(namespace, "gone").getError()).isEqualTo(ErrorCode.NO_SUCH_KEY);
-    boolean hasLevelThree = release.compareTo("0.4.0") >= 0;
+    boolean hasLevelThree = release.compareTo("0.4.0") >= 0 && !release.endsWith("level-2");
     assertThat(namespace.totals().objects()).isEqualTo(hasLevelThree ? 5 : 2);
     if (hasLevelThree) {
       assertLevelThree(namespace);

@@ -19,6 +19,7 @@ import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
+import quarry.meta.protocol.wire.ListenerStatus;
 import quarry.meta.protocol.wire.NodeStatus;
 
 /** A cluster made by a real build of a release, whose processes can change release one by one. */
@@ -30,9 +31,10 @@ final class MixedCluster implements AutoCloseable {
   enum Build {
     FIRST("0.1.0"),
     SECOND("0.2.0"),
-    /** The oldest that runs beside this build. */
-    OLD("0.3.0"),
+    THIRD("0.3.0"),
     FOURTH("0.4.0"),
+    /** The only one that runs beside this build. */
+    OLD("0.5.0"),
     NEW("");
 
     final String release;
@@ -74,13 +76,15 @@ final class MixedCluster implements AutoCloseable {
     await().atMost(PATIENCE).until(() -> Files.exists(ClusterFile.in(dir.resolve("c"))));
     file = ClusterFile.read(dir.resolve("c"));
     file.pids().forEach((id, pid) -> running.put(id, ProcessHandle.of(pid).orElseThrow()));
-    client = QuarryClient.builder(file.addresses()).build();
+    client = QuarryClient.builder(file.addresses()).timeout(PATIENCE).build();
   }
 
   void build(Build build) throws IOException, InterruptedException {
-    assertThat(spawn("build", List.of(ROOT + "/.ci/build-release", build.release)).waitFor())
-        .as(() -> log("build"))
-        .isZero();
+    if (build != Build.NEW) {
+      assertThat(spawn("build", List.of(ROOT + "/.ci/build-release", build.release)).waitFor())
+          .as(() -> log("build"))
+          .isZero();
+    }
   }
 
   String seeds() {
@@ -90,6 +94,41 @@ final class MixedCluster implements AutoCloseable {
   /** Starts a command of the old release. */
   Process old(String logName, String... arguments) throws IOException {
     return spawn(logName, first.command(arguments));
+  }
+
+  /** Runs a client's command to its end. The result's output includes its errors. */
+  Cli.Run run(Build build, String words) throws IOException, InterruptedException {
+    Files.deleteIfExists(logFile("command"));
+    String all = "%s --seeds %s --timeout %d".formatted(words, seeds(), PATIENCE.toSeconds());
+    return new Cli.Run(
+        spawn("command", build.command(all.split(" "))).waitFor(), log("command"), "");
+  }
+
+  /** As {@link #run}, for a command that must succeed. */
+  void ok(Build build, String words) throws IOException, InterruptedException {
+    Cli.Run run = run(build, words);
+    if (run.code() != 0) {
+      throw new IOException(words + " failed: " + run.out());
+    }
+  }
+
+  /** Stops a node, starts it on a build, and waits until it is ready. */
+  void restart(String id, Build build) throws IOException {
+    stop(id);
+    start(id, build);
+    awaitReady(id);
+  }
+
+  /** Waits until a voter has had the reports of so many listeners. */
+  void awaitListeners(String voterId, int count) {
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () -> client.admin().statusAsync(file.node(voterId).address(), true).join(),
+            status ->
+                status.getListenersList().stream().filter(ListenerStatus::getReady).count()
+                    == count);
   }
 
   void stop(String id) {

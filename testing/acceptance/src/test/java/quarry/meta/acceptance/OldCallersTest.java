@@ -3,9 +3,12 @@ package quarry.meta.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
@@ -55,8 +58,10 @@ class OldCallersTest {
     }
   }
 
-  @Test
-  void aNativeCallerOfLevelTwoMayStatARecordWithAttributesButNotCopyIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevel.UNKNOWN, FormatLevel.SECOND, FormatLevel.THIRD})
+  void aNativeCallerThatNamesNoSupportedReleaseMayStatARecordButNotCopyOrChangeIt(int level)
+      throws Exception {
     long index = json.ok("put", "'key':'k','attributes':'YWNs'," + OBJECT).get("index").asLong();
     Request.Builder stat = Request.newBuilder();
     stat.getStatBuilder().setBucket(bucket).setKey(ByteString.copyFromUtf8("k"));
@@ -64,12 +69,15 @@ class OldCallersTest {
     scan.getScanBuilder().setFrom(ByteString.copyFromUtf8(bucket + "\0")).setFullRecords(true);
     Request.Builder entries = Request.newBuilder();
     entries.getReadChangesBuilder().setAfterIndex(index - 1).setFullEntries(true);
+    Request.Builder delete = Request.newBuilder();
+    delete.getWriteBuilder().setBucket(bucket).getDeleteBuilder().setKey(stat.getStat().getKey());
 
     try (NativeSocket old =
-        new NativeSocket(SocketFactory.getDefault(), json.node().address(), FormatLevel.SECOND)) {
+        new NativeSocket(SocketFactory.getDefault(), json.node().address(), level)) {
+      for (Request.Builder refused : List.of(scan, entries, delete)) {
+        assertThat(old.ask(refused).getMessage()).endsWith("upgrade it to 0.5.0 or later");
+      }
       assertThat(old.ask(stat).getError()).isEqualTo(ErrorCode.OK);
-      assertThat(old.ask(scan).getMessage()).containsIgnoringCase("upgrade");
-      assertThat(old.ask(entries).getMessage()).containsIgnoringCase("upgrade");
     }
   }
 }

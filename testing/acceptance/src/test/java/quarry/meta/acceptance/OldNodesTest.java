@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.launcher.LocalCluster;
 
-/** This build's commands and mirror, against nodes that all run release 0.3.0. */
+/** This build's commands and mirror, against nodes that all run release 0.5.0. */
 @Tag("slow")
 class OldNodesTest {
   @Test
@@ -63,14 +63,8 @@ class OldNodesTest {
                       .contains("fresh"));
       cli.ok("ledgerview", "verify");
 
-      for (Cli.Run run :
-          List.of(
-              cli.run("cp", "logs/b", "logs/c"),
-              cli.run("mv", "logs/b", "logs/c", "--keep-modified"),
-              cli.run("mb", "counted", "--count-blobs"),
-              cli.run("update-bucket", "logs", "--owner", "ann"))) {
-        assertThat(run.err()).contains("quarry-meta upgrade");
-      }
+      cli.ok("cp", "logs/b", "logs/c");
+      assertThat(cli.run("birth-token").err()).contains("quarry-meta upgrade");
     }
   }
 }

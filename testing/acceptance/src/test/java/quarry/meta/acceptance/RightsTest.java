@@ -269,13 +269,13 @@ class RightsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"open_pin {lease_ms: 1}", "scan {}", "read_changes {}"})
+  @ValueSource(strings = {"scan {}", "read_changes {}"})
   void aClientOfTheFirstReleaseCopiesNothing(String text) throws IOException {
     Request request = TextFormat.parse("id: 1 " + text, Request.class);
 
     Reply refusal = cluster.askAsFirstRelease("limited-reader", request);
-    assertThat(refusal.getError()).isEqualTo(ErrorCode.ACCESS_DENIED);
-    assertThat(refusal.getMessage()).contains("release 0.1.0");
+    assertThat(refusal.getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(refusal.getMessage()).contains("may only stat and list");
     assertThat(cluster.askAsFirstRelease("admin", request)).isEqualTo(refusal);
   }
 

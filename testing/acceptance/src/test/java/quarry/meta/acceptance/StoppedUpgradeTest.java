@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.FormatLevel;
 
 /** Real builds of the releases that cannot run beside this one. Their clusters stop to upgrade. */
@@ -33,28 +34,28 @@ class StoppedUpgradeTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @EnumSource(names = {"FIRST", "SECOND"})
+  @EnumSource(names = {"FIRST", "SECOND", "THIRD", "FOURTH"})
   void aClusterCannotRollButStartsAgainWhole(Build old) throws Exception {
     try (MixedCluster cluster = new MixedCluster(dir, old, 3, 1)) {
-      runOld(cluster, "mb photos");
-      if (old == Build.SECOND) {
-        runOld(cluster, "storage-class add TAPE");
+      cluster.ok(old, "mb photos");
+      if (old != Build.FIRST) {
+        cluster.ok(old, "storage-class add TAPE");
       }
-      runOld(cluster, "put photos/old --size 7 --etag e --storage-class TAPE");
+      cluster.ok(old, "put photos/old --size 7 --etag e --storage-class TAPE");
       assertThat(Cli.PLAIN.run("stat", "photos/old", "--seeds", cluster.seeds()).err())
-          .contains("older than 0.3.0");
+          .contains("older than 0.5.0");
       for (String id : List.of("voter-1", LISTENER)) {
-        assertRefusesToRoll(cluster, id, "runs a release older than 0.3.0");
+        assertRefusesToRoll(cluster, id, "runs a release older than 0.5.0");
       }
       cluster.start("voter-1", old);
       cluster.stop("voter-2");
-      runOld(cluster, "put photos/later --size 1 --etag e --timeout 60");
+      cluster.ok(old, "put photos/later --size 1 --etag e");
 
       List.of("voter-1", "voter-3", LEDGERVIEW).forEach(cluster::stop);
       startVoters(cluster, NEW);
-      assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.SECOND);
+      assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.THIRD);
       cluster.start(LISTENER, old);
-      await().atMost(PATIENCE).until(() -> cluster.log(LISTENER).contains("only with 0.3.0"));
+      await().atMost(PATIENCE).until(() -> cluster.log(LISTENER).contains("only with 0.5.0"));
       cluster.stop(LISTENER);
       cluster.start(LISTENER, NEW);
       cluster.start(LEDGERVIEW, NEW);
@@ -66,7 +67,8 @@ class StoppedUpgradeTest {
       cluster.client.put("photos", PutOp.of("old", 8, "f").storageClass("TAPE").ifVersion(version));
       await()
           .atMost(PATIENCE)
-          .untilAsserted(() -> Cli.PLAIN.ok("upgrade", "--seeds", cluster.seeds()));
+          .untilAsserted(
+              () -> Cli.PLAIN.ok("upgrade", "--seeds", cluster.seeds(), "--refuse-old-callers"));
       String database = Objects.requireNonNull(cluster.file.ledgerview()).database();
       await()
           .atMost(PATIENCE)
@@ -78,30 +80,40 @@ class StoppedUpgradeTest {
   }
 
   @Test
-  void thePreviousReleaseMustLeaveTheFirstLevelBeforeItRolls() throws Exception {
-    try (MixedCluster cluster = new MixedCluster(dir, Build.FIRST, 3, 0)) {
+  void aNodeRaisesNoLevelByJoiningThePreviousReleaseBelowTheThird() throws Exception {
+    try (MixedCluster cluster = new MixedCluster(dir, Build.THIRD, 3, 0)) {
       cluster.build(Build.OLD);
       VOTERS.forEach(cluster::stop);
       startVoters(cluster, Build.OLD);
 
-      assertRefusesToRoll(cluster, "voter-1", "runs at format level 1");
+      assertRefusesToRoll(cluster, "voter-1", "runs at format level 2");
 
-      // An empty folder has nothing to protect, so that node waits. It must raise nobody.
-      Path folder = Path.of(cluster.file.node("voter-1").dataDir());
-      Files.move(folder, dir.resolve("set-aside"));
+      // With no voter to ask, the node starts. It must take part in no election.
+      cluster.stop("voter-2");
+      cluster.stop("voter-3");
       cluster.start("voter-1", NEW);
-      await().atMost(PATIENCE).until(() -> cluster.log("voter-1").contains("an older release at"));
-      cluster.stop("voter-1");
-      cluster.start("voter-1", Build.OLD);
-      cluster.awaitReady("voter-1");
-      assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.FIRST);
+      awaitAnswer(cluster, "voter-1");
+      cluster.start("voter-2", Build.OLD);
+      await().atMost(PATIENCE).until(() -> cluster.log("voter-1").contains("below format level 3"));
+      assertThat(cluster.status("voter-1").getReady()).isFalse();
+      cluster.start("voter-3", Build.OLD);
+      cluster.restart("voter-1", Build.OLD);
+      cluster.client.createBucket("still-served");
+      for (String id : VOTERS) {
+        assertThat(cluster.status(id).getFormatLevel()).isEqualTo(FormatLevel.SECOND);
+      }
 
-      List<String> upgrade = Build.OLD.command("upgrade", "--seeds", cluster.seeds());
-      await().atMost(PATIENCE).until(() -> cluster.spawn("upgrade", upgrade).waitFor() == 0);
-      cluster.stop("voter-1");
-      cluster.start("voter-1", NEW);
-      cluster.awaitReady("voter-1");
+      await().atMost(PATIENCE).until(() -> cluster.run(Build.OLD, "upgrade").code() == 0);
+      cluster.restart("voter-1", NEW);
+      assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.THIRD);
     }
+  }
+
+  private static void awaitAnswer(MixedCluster cluster, String id) {
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptionsInstanceOf(QuarryException.class)
+        .until(() -> !cluster.status(id).getId().isEmpty());
   }
 
   private static void assertRefusesToRoll(MixedCluster cluster, String id, String reason)
@@ -123,11 +135,6 @@ class StoppedUpgradeTest {
       cluster.start(id, build);
     }
     VOTERS.forEach(cluster::awaitReady);
-  }
-
-  private static void runOld(MixedCluster cluster, String words) throws Exception {
-    Process command = cluster.old("command", (words + " --seeds " + cluster.seeds()).split(" "));
-    assertThat(command.waitFor()).as(() -> cluster.log("command")).isZero();
   }
 
   private static Map<Path, ByteString> contents(Path folder) throws IOException {

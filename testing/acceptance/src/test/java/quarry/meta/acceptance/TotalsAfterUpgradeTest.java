@@ -1,9 +1,9 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,8 +27,6 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.client.Summary;
-import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.wire.ErrorCode;
 
 /** Buckets that release 0.3.0 filled get ids and exact totals while they take writes. */
 @Tag("slow")
@@ -38,35 +37,23 @@ class TotalsAfterUpgradeTest {
 
   @Test
   void totalsAndQuotasAreExactUnderRacingWriters(@TempDir Path dir) throws Exception {
-    try (MixedCluster cluster = new MixedCluster(dir, 1, 0);
+    try (MixedCluster cluster = new MixedCluster(dir, Build.THIRD, 1, 0);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       Session session = cluster.client;
-      session.createBucket("empty");
-      session.createBucket("lake");
-      for (int from = 0; from < KEYS; from += Limits.BATCH_KEYS) {
-        session.batch(
-            "lake",
-            IntStream.range(from, from + Limits.BATCH_KEYS)
-                .mapToObj(i -> PutOp.of("k" + i, i, "e"))
-                .toList());
-      }
+      cluster.ok(Build.THIRD, "mb empty");
+      Stream<String> rows = IntStream.range(0, KEYS).mapToObj(i -> "lake,k" + i + "," + i + ",e");
+      Path file = dir.resolve("rows.csv");
+      Files.write(file, Stream.concat(Stream.of("bucket,key,size,etag"), rows).toList());
+      cluster.ok(Build.THIRD, "import " + file + " --state-dir " + dir);
       cluster.stop("voter-1");
       cluster.start("voter-1", Build.NEW);
-      cluster.awaitReady("voter-1");
-      assertThat(session.describeBucket("lake").value().totals()).isEmpty();
-      assertThatThrownBy(() -> session.updateBucket("lake", BucketUpdate.of().owner("ann")))
-          .isInstanceOfSatisfying(
-              QuarryException.class,
-              e -> assertThat(e.code()).isEqualTo(ErrorCode.UPGRADE_REQUIRED));
 
+      // The writers wait for the leader, which begins to count as soon as it takes writes.
       AtomicBoolean stop = new AtomicBoolean();
       List<Future<?>> writers = new ArrayList<>();
       try {
         IntStream.range(0, WRITERS)
             .forEach(seed -> writers.add(threads.submit(() -> churn(session, seed, stop))));
-        await()
-            .atMost(MixedCluster.PATIENCE)
-            .until(() -> Cli.PLAIN.run("upgrade", "--seeds", cluster.seeds()).code() == 0);
         await()
             .atMost(MixedCluster.PATIENCE)
             .until(() -> session.describeBucket("lake").value().totals().isPresent());

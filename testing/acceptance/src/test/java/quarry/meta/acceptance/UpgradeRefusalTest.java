@@ -4,27 +4,19 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.protobuf.MessageLite;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.Socket;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.protocol.FormatLevel;
-import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Hello;
-import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -35,28 +27,27 @@ class UpgradeRefusalTest {
   void aVoterThatHasOnlyJustStoppedHoldsItUp(@TempDir Path dir) throws Exception {
     try (MixedCluster cluster = new MixedCluster(dir, 3, 0)) {
       for (String id : List.of("voter-1", "voter-2", "voter-3")) {
-        cluster.stop(id);
-        cluster.start(id, Build.NEW);
-        cluster.awaitReady(id);
+        cluster.restart(id, Build.NEW);
       }
       cluster.client.admin().transferLeader("voter-1");
       // Lets the leader's directory show every voter's new release.
       Thread.sleep(Duration.ofSeconds(3));
       cluster.stop("voter-3");
 
-      List<Reply> replies = new ArrayList<>();
-      long end = System.nanoTime() + Duration.ofSeconds(5).toNanos();
-      do {
+      // The leader may also refuse because its directory still has the old release's report.
+      boolean isNamed = false;
+      long start = System.nanoTime();
+      while (!isNamed || System.nanoTime() - start < Duration.ofSeconds(5).toNanos()) {
+        assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(MixedCluster.PATIENCE);
         for (String id : List.of("voter-1", "voter-2")) {
           Reply reply = tryUpgrade(cluster.file.node(id).address());
-          assertThat(reply.getError()).isIn(ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER);
-          replies.add(reply);
+          assertThat(reply.getError()).isNotIn(ErrorCode.OK, ErrorCode.OUTCOME_UNKNOWN);
+          isNamed |= reply.getMessage().contains("voter-3 is not answering");
         }
         Thread.sleep(100);
-      } while (System.nanoTime() - end < 0);
-      assertThat(replies)
-          .anyMatch(reply -> reply.getMessage().contains("voter-3 is not answering"));
-      assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.SECOND);
+      }
+
+      assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.THIRD);
     }
   }
 
@@ -64,9 +55,8 @@ class UpgradeRefusalTest {
   @Test
   void anOldListenerThatHasLeftTheTreeHoldsItUpForAWhile(@TempDir Path dir) throws Exception {
     try (MixedCluster cluster = new MixedCluster(dir, 1, 1)) {
-      cluster.stop("voter-1");
-      cluster.start("voter-1", Build.NEW);
-      cluster.awaitReady("voter-1");
+      cluster.restart("voter-1", Build.NEW);
+      cluster.awaitListeners("voter-1", 1);
       String leader = cluster.file.node("voter-1").address();
       await()
           .atMost(MixedCluster.PATIENCE)
@@ -87,9 +77,8 @@ class UpgradeRefusalTest {
   @Test
   void anOldListenerThatHasLeftTheTreeIsNamedBesideTheOthers(@TempDir Path dir) throws Exception {
     try (MixedCluster cluster = new MixedCluster(dir, 1, 2)) {
-      cluster.stop("voter-1");
-      cluster.start("voter-1", Build.NEW);
-      cluster.awaitReady("voter-1");
+      cluster.restart("voter-1", Build.NEW);
+      cluster.awaitListeners("voter-1", 2);
       String leader = cluster.file.node("voter-1").address();
       String both = "upgrade these nodes first: listener-1, listener-2";
       Callable<String> answer = () -> tryUpgrade(leader).getMessage();
@@ -104,25 +93,9 @@ class UpgradeRefusalTest {
 
   /** Asks once. The client would retry, and might reach its deadline during a try. */
   private static Reply tryUpgrade(String address) throws IOException {
-    URI node = URI.create("//" + address);
-    try (Socket socket = new Socket(node.getHost(), node.getPort())) {
-      socket.setSoTimeout((int) MixedCluster.PATIENCE.toMillis());
-      Hello.Builder hello = Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION);
-      exchange(socket, hello.setNewestLevel(FormatLevel.NEWEST).build());
+    try (NativeSocket socket = new NativeSocket(SocketFactory.getDefault(), address)) {
       Admin.Builder upgrade = Admin.newBuilder().setUpgrade(FormatLevel.NEWEST);
-      Request.Builder request = Request.newBuilder().setAdmin(upgrade);
-      Reply pass =
-          Reply.parseFrom(
-              exchange(socket, request.setDecideBy(LeaderTime.getDefaultInstance()).build()));
-      return Reply.parseFrom(exchange(socket, request.setDecideBy(pass.getLeaderTime()).build()));
+      return socket.ask(socket.withPass(Request.newBuilder().setAdmin(upgrade)));
     }
-  }
-
-  private static byte[] exchange(Socket socket, MessageLite message) throws IOException {
-    DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-    out.writeInt(message.getSerializedSize());
-    message.writeTo(out);
-    DataInputStream in = new DataInputStream(socket.getInputStream());
-    return in.readNBytes(in.readInt());
   }
 }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -20,16 +21,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.ListQuery;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
-import quarry.meta.client.Snapshot;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Scan;
 
-/** The upgrade in CHANGELOG.md, under load, against a real build of release 0.3.0. */
+/** The rolling upgrade of docs/operations/upgrading.md, under load, from the real 0.5.0. */
 @Tag("slow")
 class UpgradeTest {
   private MixedCluster cluster;
@@ -50,49 +49,59 @@ class UpgradeTest {
 
   @Test
   void aClusterUpgradesNodeByNodeAndCanGoBackUntilTheLevelIsRaised() throws Exception {
-    cluster.build(Build.FIRST);
-    Process firstClient = runReleasedProgram(Build.FIRST, "first-client");
+    cluster.build(Build.FOURTH);
+    Process fourthClient = runReleasedProgram(Build.FOURTH, "fourth-client");
     Process oldClient = runReleasedProgram(OLD, "old-client");
     Process recompiled = runReleasedProgram(NEW, "recompiled");
     traffic.awaitMore(2000);
-    assertThat(scanOtherRows()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
+    assertThat(askForBirthToken()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
 
+    // The releases feed and fill one another.
     restart.asItIs("listener-1", NEW);
     restart.asItIs("voter-1", NEW);
     cluster.client.admin().transferLeader("voter-1");
-
-    assertThat(upgrade().err()).contains("listener-2, listener-3, voter-2, voter-3");
-
-    // The releases feed and fill one another.
+    awaitRefusal("upgrade these nodes first: listener-2, listener-3, voter-2, voter-3");
     restart.emptied("voter-2", NEW);
     restart.emptied("listener-1", NEW);
-    restart.asItIs("voter-3", NEW);
     restart.emptied("listener-2", OLD);
-    restart.emptied("voter-2", OLD);
-    restart.asItIs("voter-1", OLD);
-    assertTheOldReleaseLeavesTheFolderAlone("listener-1");
-    restart.emptied("listener-1", OLD);
 
-    for (String id : List.of("voter-1", "voter-2", "listener-1", "listener-2")) {
+    // Every node has run this release, and can still go back on its own folder.
+    for (String id : List.of("voter-3", "listener-2", "listener-3")) {
       restart.asItIs(id, NEW);
     }
-    assertThat(upgrade().err()).contains("listener-3");
-    assertThat(Cli.PLAIN.ok("status", "--seeds", cluster.seeds()).out())
-        .contains("Upgrade listener-3, then run");
+    for (ClusterFile.Node node : cluster.file.nodes()) {
+      restart.asItIs(node.id(), OLD);
+      assertThat(Path.of(node.dataDir(), "damaged")).doesNotExist();
+    }
+    restart.asItIs("voter-1", NEW);
+    restart.emptied("voter-2", OLD);
+
+    for (String id : List.of("voter-2", "voter-3", "listener-1", "listener-2")) {
+      restart.asItIs(id, NEW);
+    }
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(Cli.PLAIN.run("status", "--seeds", cluster.seeds()).out())
+                    .contains("Upgrade listener-3, then run"));
     cluster.stop("listener-3");
-    assertThat(scanOtherRows()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
-    assertTokensBeginWith("v2:");
+    cluster.ok(Build.FOURTH, "put old-client/by-fourth --size 1 --etag e");
+    Cli.Run waiting = upgrade();
+    assertThat(waiting.code()).isNotZero();
+    assertThat(waiting.err()).contains("at 127.0.0.1", "release 0.4.0", "--refuse-old-callers");
+    finish(fourthClient, "fourth-client");
+    assertThat(askForBirthToken()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
+    await().atMost(PATIENCE).until(() -> upgrade("--refuse-old-callers").code() == 0);
 
-    await().atMost(PATIENCE).until(() -> upgrade().code() == 0);
-    assertThat(scanOtherRows()).isEqualTo(ErrorCode.OK);
-    assertTokensBeginWith("v3:");
-
+    assertThat(askForBirthToken()).isEqualTo(ErrorCode.OK);
+    assertThat(cluster.run(Build.FOURTH, "rm old-client/by-fourth").out()).contains("upgrade it");
+    cluster.ok(Build.FOURTH, "stat old-client/by-fourth");
     assertAnOldListenerIsShutOut("listener-3");
     assertTheOldReleaseLeavesTheFolderAlone("voter-3");
+    assertTheOldReleaseLeavesTheFolderAlone("listener-1");
     cluster.stop(LEDGERVIEW);
     cluster.start(LEDGERVIEW, NEW);
-
-    finish(firstClient, "first-client");
     finish(oldClient, "old-client");
     finish(recompiled, "recompiled");
     traffic.close();
@@ -120,29 +129,37 @@ class UpgradeTest {
   }
 
   private void assertTheOldReleaseLeavesTheFolderAlone(String id) throws Exception {
+    await().atMost(PATIENCE).until(() -> cluster.status(id).getFormatLevel() == FormatLevel.NEWEST);
     cluster.stop(id);
     assertThat(cluster.start(id, OLD).waitFor()).isNotZero();
-    assertThat(cluster.log(id)).contains("has format version 3");
+    assertThat(cluster.log(id)).contains("has format version 4");
     assertThat(Path.of(cluster.file.node(id).dataDir(), "damaged")).doesNotExist();
     cluster.start(id, NEW);
     cluster.awaitReady(id);
   }
 
-  private void assertTokensBeginWith(String version) {
-    Session session = cluster.client.newSession();
-    try (Snapshot snapshot = session.snapshot()) {
-      assertThat(snapshot.cursor().token()).startsWith(version);
+  /** An operation of the newest level. */
+  private ErrorCode askForBirthToken() {
+    try {
+      var _ = cluster.client.birthToken();
+      return ErrorCode.OK;
+    } catch (QuarryException e) {
+      return e.code();
     }
-    assertThat(session.cursor().token()).startsWith(version);
   }
 
-  private ErrorCode scanOtherRows() {
-    Request scan = Request.newBuilder().setScan(Scan.newBuilder().setOtherRows(true)).build();
-    return cluster.client.send(scan).join().getError();
+  /** Only for while a voter is old, since no try may succeed. */
+  private void awaitRefusal(String reason) {
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(upgrade("--refuse-old-callers").err()).contains(reason));
+    assertThat(cluster.status("voter-1").getFormatLevel()).isEqualTo(FormatLevel.THIRD);
   }
 
-  private Cli.Run upgrade() {
-    return Cli.PLAIN.run("upgrade", "--seeds", cluster.seeds());
+  private Cli.Run upgrade(String... options) {
+    return Cli.PLAIN.run(
+        Stream.concat(Stream.of("upgrade", "--seeds", cluster.seeds()), Stream.of(options))
+            .toArray());
   }
 
   private Session at(String id) {

@@ -16,7 +16,7 @@ import quarry.meta.launcher.Commands;
 import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
 
-/** Moves a rig's nodes between release 0.3.0 and this build, as CHANGELOG.md allows. */
+/** Moves a rig's nodes between release 0.5.0 and this build, each on its own folder. */
 final class Releases {
   private final Path oldLib;
   private final Map<String, List<String>> newCommands = new HashMap<>();
@@ -100,10 +100,7 @@ final class Releases {
     rig.process(id).setCommand(newCommands.getOrDefault(id, List.of()));
   }
 
-  private void useOld(Episode episode, String id) throws IOException {
-    if (episode.rig.listeners.contains(id)) {
-      episode.rig.disks.empty(id);
-    }
+  private void useOld(Episode episode, String id) {
     onOldRelease.add(id);
     episode.rig.process(id).setCommand(asOld(episode.rig.process(id).command()));
   }

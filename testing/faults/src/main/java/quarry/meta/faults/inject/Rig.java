@@ -66,7 +66,7 @@ public final class Rig implements AutoCloseable {
    * @param ranges whether every listener gets memory for only a share of a large store
    * @param faketime libfaketime, to run the nodes under
    * @param postgres a JDBC URL for Ledgerview, in place of SQLite
-   * @param oldLib the jars of release 0.3.0, on which the cluster then begins
+   * @param oldLib the jars of release 0.5.0, on which the cluster then begins
    */
   public record Shape(
       int voters,
@@ -141,11 +141,8 @@ public final class Rig implements AutoCloseable {
     return cluster.describe().voters().stream().map(ClusterFile.Node::address).toList();
   }
 
-  /** Release 0.3.0 would refuse the setting. */
   private static String zone(Shape shape, NodeConfig node) {
-    return shape.large && shape.oldLib == null
-        ? Memory.inTurn(List.of("a", "b"), node.id())
-        : Zones.NONE;
+    return shape.large ? Memory.inTurn(List.of("a", "b"), node.id()) : Zones.NONE;
   }
 
   private static NodeConfig.Tuning tuning(Shape shape, NodeConfig node) {
