@@ -454,6 +454,7 @@ paths:
                 bucket: {type: string}
                 prefix: {type: string}
                 objectModel: {type: boolean}
+                knownKinds: {type: array, items: {type: string}, description: The stream ends before any other kind}
             example: {afterIndex: 0, objectModel: true}
       responses:
         "200": {$ref: "#/components/responses/ChangePage"}

@@ -20,6 +20,7 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
+import quarry.meta.gateway.json.KindNames;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
@@ -262,7 +263,7 @@ final class WatchCommand extends ClientCommand {
     output.print(
         () ->
             "%d  %-13s  %s%s%s%s%s%s"
-                .formatted(index, kind(change), path, size, moved, config, frees, by),
+                .formatted(index, KindNames.of(change), path, size, moved, config, frees, by),
         () -> json(index, path, change));
   }
 
@@ -271,7 +272,7 @@ final class WatchCommand extends ClientCommand {
   }
 
   private ObjectNode json(long index, ObjectPath path, Change change) {
-    ObjectNode json = json(index, kind(change)).put("bucket", path.bucket());
+    ObjectNode json = json(index, KindNames.of(change)).put("bucket", path.bucket());
     if (!change.getKey().isEmpty()) {
       json.put("key", path.key());
     }
@@ -295,17 +296,5 @@ final class WatchCommand extends ClientCommand {
       json.set("configAfter", ObjectJson.of(change.getConfigAfter()));
     }
     return json;
-  }
-
-  private static String kind(Change change) {
-    return switch (change.getKind()) {
-      case UPLOAD -> "upload";
-      case PARTS_FREED -> "parts-freed";
-      case OBJECT -> change.hasAfter() ? "put" : "delete";
-      case BUCKET_CREATED -> "create-bucket";
-      case BUCKET_UPDATED -> "update-bucket";
-      case BUCKET_DELETED -> "delete-bucket";
-      case UNRECOGNIZED -> "unknown";
-    };
   }
 }

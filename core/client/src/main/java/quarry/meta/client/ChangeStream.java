@@ -5,8 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.LogPosition;
+import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.LogCursor;
@@ -38,14 +41,31 @@ public final class ChangeStream {
   }
 
   /**
-   * Returns a stream from this one's cursor that also has the kinds of change of format level 3,
-   * such as {@code BUCKET_UPDATED}. A node of release 0.3.0 refuses it.
+   * Returns a stream from this one's cursor that also has {@code BUCKET_UPDATED}, {@code UPLOAD}
+   * and {@code PARTS_FREED}. See {@link Session#withObjectModel}.
    */
   public ChangeStream withObjectModel() {
-    ChangeStream wider = new ChangeStream(scope, cursor(), wanted.toBuilder().setObjectModel(true));
-    wider.eras.putAll(eras);
-    wider.newestIndex = newestIndex;
-    return wider;
+    return reading(wanted.toBuilder().setObjectModel(true));
+  }
+
+  /**
+   * Returns a stream from this one's cursor that fails with {@link
+   * QuarryException#isUnknownChangeKind} at a change of any other kind. List the kinds that your
+   * code handles, and not {@code Kind.values()}. The default is the kinds up to {@code
+   * PARTS_FREED}.
+   */
+  public ChangeStream knowing(Set<Change.Kind> kinds) {
+    if (kinds.isEmpty()) {
+      throw new IllegalArgumentException("A reader must know at least one kind of change");
+    }
+    return reading(wanted.toBuilder().clearKnownKinds().addAllKnownKinds(kinds));
+  }
+
+  private ChangeStream reading(ReadChanges.Builder changes) {
+    ChangeStream other = new ChangeStream(scope, cursor(), changes);
+    other.eras.putAll(eras);
+    other.newestIndex = newestIndex;
+    return other;
   }
 
   /**
@@ -64,9 +84,22 @@ public final class ChangeStream {
   public ChangePage nextPage(Duration wait) {
     Indexed<ChangePage> page =
         scope.await(() -> new AsyncSession(scope).readChanges(cursor(), wanted.toBuilder(), wait));
+    requireKnownKinds(page.value());
     advance(page.value());
     newestIndex = Math.max(newestIndex, page.index());
     return page.value();
+  }
+
+  /** A node of 0.5.0 is not told which kinds the reader knows. */
+  private void requireKnownKinds(ChangePage page) {
+    Set<Change.Kind> known = ChangeKinds.knownTo(wanted);
+    for (ChangeEntry entry : page.getEntriesList()) {
+      for (Change change : entry.getChangesList()) {
+        if (!known.contains(change.getKind())) {
+          throw QuarryException.of(ChangeKinds.refusalOf(change.getKind()));
+        }
+      }
+    }
   }
 
   private void advance(ChangePage page) {

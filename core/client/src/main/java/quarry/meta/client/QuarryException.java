@@ -63,6 +63,11 @@ public sealed class QuarryException extends RuntimeException
     return reason == Cause.NEEDS_OBJECT_MODEL;
   }
 
+  /** Whether a stream got INVALID_ARGUMENT because of {@link ChangeStream#knowing}. */
+  public boolean isUnknownChangeKind() {
+    return reason == Cause.UNKNOWN_CHANGE_KIND;
+  }
+
   /**
    * Whether a write got INVALID_ARGUMENT because nothing holds a counted location that it names,
    * which has been freed or was not called {@linkplain PutOp#newLocation new}.

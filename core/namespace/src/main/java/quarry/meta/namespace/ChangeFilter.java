@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowCodec;
@@ -13,7 +15,9 @@ import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.protocol.BucketPatterns;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.ScanPosition;
+import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Request;
 
@@ -23,7 +27,8 @@ import quarry.meta.protocol.wire.Request;
  * prefix and no other.
  */
 public final class ChangeFilter {
-  public static final ChangeFilter NONE = new ChangeFilter(List.of(), ByteString.EMPTY, true);
+  public static final ChangeFilter NONE =
+      new ChangeFilter(List.of(), ByteString.EMPTY, true, EnumSet.allOf(Change.Kind.class));
 
   /** The {@link BucketPatterns} that limit the reader's credential, if any. */
   private final List<String> patterns;
@@ -32,15 +37,18 @@ public final class ChangeFilter {
   private final byte[] wanted;
 
   private final boolean objectModel;
+  private final Set<Change.Kind> known;
 
-  private ChangeFilter(List<String> patterns, ByteString wanted, boolean objectModel) {
+  private ChangeFilter(
+      List<String> patterns, ByteString wanted, boolean objectModel, Set<Change.Kind> known) {
+    this.known = known;
     this.objectModel = objectModel;
     this.patterns = patterns;
     this.wanted = wanted.toByteArray();
   }
 
   public static ChangeFilter limitedTo(List<String> patterns) {
-    return new ChangeFilter(patterns, ByteString.EMPTY, false);
+    return new ChangeFilter(patterns, ByteString.EMPTY, false, ChangeKinds.OF_THIRD_LEVEL);
   }
 
   public static ChangeFilter of(Request request) {
@@ -48,7 +56,8 @@ public final class ChangeFilter {
     return new ChangeFilter(
         request.getCallerBucketsList(),
         read.hasBucket() ? ScanPosition.of(read.getBucket(), read.getPrefix()) : ByteString.EMPTY,
-        read.getObjectModel());
+        read.getObjectModel(),
+        ChangeKinds.knownTo(read));
   }
 
   /** Returns the place of a row, or null if the stream leaves out its kind. */
@@ -73,6 +82,10 @@ public final class ChangeFilter {
 
   boolean knowsObjectModel() {
     return objectModel;
+  }
+
+  boolean knows(Change.Kind kind) {
+    return known.contains(kind);
   }
 
   boolean namesBucket() {

@@ -21,6 +21,7 @@ import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.state.Settings;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
@@ -87,6 +88,7 @@ public final class Changes {
     if (!filter.knowsObjectModel()) {
       refuseShares(payload);
     }
+    refuseUnknownKinds(payload);
     boolean changes = hasChanges(payload);
     if (changes || filter.passesEverything() || hasAbsentDeletes(payload)) {
       int start =
@@ -127,6 +129,16 @@ public final class Changes {
   /** Returns a {@link ChangePage} of the entries alone. Nothing may be added afterwards. */
   public ByteString finish() {
     return out.finish();
+  }
+
+  private void refuseUnknownKinds(Payload payload) {
+    for (Effect effect : payload.effects()) {
+      if (effect.key().kind().codec() instanceof RowCodec.Streamed codec
+          && !filter.knows(codec.kindOf(effect))
+          && filter.passes(effect.key())) {
+        throw new Refusal(ChangeKinds.refusalOf(codec.kindOf(effect)));
+      }
+    }
   }
 
   private void refuseShares(Payload payload) {
@@ -175,6 +187,7 @@ public final class Changes {
       }
       written++;
       int start = out.beginMessage(ChangeEntry.CHANGES_FIELD_NUMBER);
+      out.varintField(Change.KIND_FIELD_NUMBER, codec.kindOf(effect).getNumber());
       codec.writeChange(effect, fullEntries, out);
       out.varintField(Change.ORDINAL_FIELD_NUMBER, ordinal);
       if (by.length > 0) {

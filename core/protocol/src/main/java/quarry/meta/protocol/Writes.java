@@ -78,6 +78,17 @@ public final class Writes {
         || write.getBatch().getOpsList().stream().anyMatch(op -> mayBeImports(op.getPut()));
   }
 
+  /**
+   * A call on an upload, or a birth token, shows as well as the flag that its caller knows blobs.
+   */
+  public static boolean declaresObjectModel(Write write) {
+    return write.getObjectModel()
+        || write.hasPutPart()
+        || write.hasCompleteUpload()
+        || write.hasAbortUpload()
+        || operations(write).stream().anyMatch(op -> op.getPut().hasBirth());
+  }
+
   /** Returns the locations that a write gives to records and parts. */
   public static List<NamedLocation> locations(Write write) {
     List<NamedLocation> named = new ArrayList<>();

@@ -23,6 +23,7 @@ import quarry.meta.archive.Point;
 import quarry.meta.backup.BackupFile;
 import quarry.meta.client.ChangePages;
 import quarry.meta.follow.History;
+import quarry.meta.ledgerview.billing.BilledKinds;
 import quarry.meta.ledgerview.billing.OwnerChange;
 import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.RowChanges;
@@ -161,7 +162,7 @@ public final class ArchivedUsage implements Closeable {
   private void add(
       Change change, ObjectRecord record, long sign, BiConsumer<List<Object>, Amounts> onAdded) {
     List<Object> key = List.of(change.getBucket(), StorageClasses.of(record));
-    long objects = change.getKind() == Change.Kind.OBJECT ? sign : 0;
+    long objects = sign * BilledKinds.objectsPerRecord(change);
     Amounts added =
         new Amounts(BigInteger.valueOf(objects), BigInteger.valueOf(sign * record.getSize()));
     classes.add(key.getLast());

@@ -49,7 +49,7 @@ final class Accounts {
   }
 
   void apply(String bucket, Change change, long nowMs) {
-    int objects = change.getKind() == Change.Kind.OBJECT ? 1 : 0;
+    int objects = BilledKinds.objectsPerRecord(change);
     if (change.hasBefore()) {
       ObjectRecord before = change.getBefore();
       toChange(bucket, StorageClasses.of(before)).add(nowMs, -objects, -before.getSize());

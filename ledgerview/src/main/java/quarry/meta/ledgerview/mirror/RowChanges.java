@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import quarry.meta.ledgerview.view.StoredObject;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.ledgerview.view.View;
@@ -58,17 +59,18 @@ public final class RowChanges {
   /** Changes to one key must arrive in the log's order. */
   public void apply(Change change) {
     String bucket = change.getBucket();
-    if (change.getKind() == Change.Kind.UPLOAD) {
-      // An absent record has no size.
-      addUpload(bucket, change.getBefore(), -1);
-      addUpload(bucket, change.getAfter(), 1);
-      return;
-    }
+    ObjIntConsumer<ObjectRecord> add =
+        switch (change.getKind()) {
+          case OBJECT -> (record, sign) -> map(bucket, change.getKey(), record, sign);
+          case UPLOAD -> (record, sign) -> addUpload(bucket, record, sign);
+          case BUCKET_CREATED, BUCKET_UPDATED, BUCKET_DELETED, PARTS_FREED -> (_, _) -> {};
+          case UNRECOGNIZED -> throw new IllegalArgumentException("a change of an unknown kind");
+        };
     if (change.hasBefore()) {
-      map(bucket, change.getKey(), change.getBefore(), -1);
+      add.accept(change.getBefore(), -1);
     }
     if (change.hasAfter()) {
-      map(bucket, change.getKey(), change.getAfter(), 1);
+      add.accept(change.getAfter(), 1);
     }
   }
 

@@ -110,7 +110,7 @@ public final class Copier {
     while (!sink.isFull() && (entry = log.next(limit)) != null) {
       for (Change change : entry.getChangesList()) {
         boolean isObject = change.getKind() == Change.Kind.OBJECT;
-        if ((isObject || (hasUploads && change.getKind() == Change.Kind.UPLOAD))
+        if (isScanned(change.getKind())
             && scan.progress().covers(change.getBucket(), change.getKey())) {
           growth += isObject ? (change.hasAfter() ? 1 : 0) - (change.hasBefore() ? 1 : 0) : 0;
           sink.apply(entry, change);
@@ -118,6 +118,16 @@ public final class Copier {
       }
     }
     return log.index() > before;
+  }
+
+  /** Whether the scan copies the rows that such a change alters. */
+  private boolean isScanned(Change.Kind kind) {
+    return switch (kind) {
+      case OBJECT -> true;
+      case UPLOAD -> hasUploads;
+      case BUCKET_CREATED, BUCKET_UPDATED, BUCKET_DELETED, PARTS_FREED -> false;
+      case UNRECOGNIZED -> throw new IllegalArgumentException("a change of an unknown kind");
+    };
   }
 
   private static int count(ScanPage page) {

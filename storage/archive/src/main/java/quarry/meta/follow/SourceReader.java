@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -111,6 +112,7 @@ public final class SourceReader {
             .setIncludeDetached(includesDetached)
             .setMaxBytes(PAGE_BYTES)
             .setObjectModel(true)
+            .addAllKnownKinds(ChangeKinds.OF_THIRD_LEVEL)
             .setWaitMs(waitMs);
     // A node catches up to the cursor unasked. With a minIndex beyond the log it would answer
     // UNAVAILABLE, as if that could pass, in place of CURSOR_AHEAD.

@@ -13,9 +13,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -28,13 +30,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ChangeStream;
 import quarry.meta.client.CompleteOp;
+import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.Upload;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.BirthTokens;
+import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -230,6 +236,30 @@ class UploadInterfacesTest {
         .filteredOn(line -> line.has("frees"))
         .extracting(line -> line.get("kind").asText(), line -> line.get("frees").toString())
         .containsExactly(tuple("parts-freed", "[\"dW51c2Vk\"]"));
+  }
+
+  @Test
+  void aStreamEndsJustBeforeAKindThatItsReaderHasNotNamed() throws Exception {
+    Cursor start = client.cursor();
+    client.put(bucket, PutOp.of("first", 1, "e"));
+    open("k", 1);
+    ChangeStream stream =
+        client
+            .changesAfter(start, bucket, "")
+            .withObjectModel()
+            .knowing(Set.of(Change.Kind.OBJECT));
+
+    assertThat(stream.next(Duration.ZERO)).hasSize(1);
+    assertThatThrownBy(() -> stream.next(Duration.ZERO))
+        .isInstanceOfSatisfying(
+            QuarryException.class, e -> assertThat(e.isUnknownChangeKind()).isTrue());
+    String read = "'objectModel':true,'cursor':'" + stream.cursor().token() + "','knownKinds':";
+    assertThat(json.outcome("changes", read + "['put']")).isEqualTo("400 InvalidArgument");
+    assertThat(json.outcome("changes", read + "['put','delete']"))
+        .isEqualTo("400 UnknownChangeKind");
+    assertThat(
+            json.ok("changes", read + "['put','delete','upload','later']").findValuesAsText("kind"))
+        .containsOnly("upload");
   }
 
   @Test

@@ -15,11 +15,14 @@ final class BucketCodec implements RowCodec.Streamed {
   }
 
   @Override
+  public Change.Kind kindOf(Effect effect) {
+    return effect.after() == null ? Change.Kind.BUCKET_DELETED : Change.Kind.BUCKET_CREATED;
+  }
+
+  @Override
   public void writeChange(Effect effect, boolean fullEntries, ByteWriter out) {
     byte[] key = effect.key().bytes();
     byte[] created = effect.after();
-    Change.Kind kind = created == null ? Change.Kind.BUCKET_DELETED : Change.Kind.BUCKET_CREATED;
-    out.varintField(Change.KIND_FIELD_NUMBER, kind.getNumber());
     out.bytesField(Change.BUCKET_FIELD_NUMBER, key, 1, key.length - 1);
     if (fullEntries && created != null) {
       out.varintField(

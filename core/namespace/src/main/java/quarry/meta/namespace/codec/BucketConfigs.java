@@ -24,9 +24,13 @@ public final class BucketConfigs {
     }
 
     @Override
+    public Change.Kind kindOf(Effect effect) {
+      return Change.Kind.BUCKET_UPDATED;
+    }
+
+    @Override
     public void writeChange(Effect effect, boolean fullEntries, ByteWriter out) {
       byte[] key = effect.key().bytes();
-      out.varintField(Change.KIND_FIELD_NUMBER, Change.Kind.BUCKET_UPDATED_VALUE);
       out.bytesField(Change.BUCKET_FIELD_NUMBER, key, 1, key.length - 1);
       write(Change.CONFIG_BEFORE_FIELD_NUMBER, effect.before(), out);
       write(Change.CONFIG_AFTER_FIELD_NUMBER, effect.after(), out);

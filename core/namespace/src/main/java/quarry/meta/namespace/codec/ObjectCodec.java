@@ -32,6 +32,11 @@ final class ObjectCodec implements RowCodec.Streamed, RowCodec.Counted, RowCodec
   }
 
   @Override
+  public Change.Kind kindOf(Effect effect) {
+    return Change.Kind.OBJECT;
+  }
+
+  @Override
   public void writeChange(Effect effect, boolean fullEntries, ByteWriter out) {
     byte[] key = effect.key().bytes();
     int name = Keys.nameOffset(key, key.length);

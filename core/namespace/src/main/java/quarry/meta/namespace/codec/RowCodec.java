@@ -1,6 +1,7 @@
 package quarry.meta.namespace.codec;
 
 import com.google.protobuf.ByteString;
+import quarry.meta.protocol.wire.Change;
 
 /** What the log and the change stream must know of one {@link RowKind}'s values. */
 public interface RowCodec {
@@ -58,12 +59,17 @@ public interface RowCodec {
 
   /** The codec of a kind whose effects readers of the change stream see. */
   interface Streamed extends RowCodec {
-    /** Whether only readers that ask for the object model are told of this kind. */
+    /**
+     * Whether readers that do not ask for the object model skip this kind. No kind after format
+     * level 3 may be skipped: a reader that does not know it must be refused.
+     */
     default boolean needsObjectModel() {
       return false;
     }
 
-    /** Writes the fields of a {@code Change} that describe the effect. */
+    Change.Kind kindOf(Effect effect);
+
+    /** Writes the fields of a {@code Change} that describe the effect, other than its kind. */
     void writeChange(Effect effect, boolean fullEntries, ByteWriter out);
   }
 }

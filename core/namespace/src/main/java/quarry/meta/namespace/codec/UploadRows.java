@@ -41,8 +41,13 @@ public final class UploadRows {
     }
 
     @Override
+    public Change.Kind kindOf(Effect effect) {
+      return Change.Kind.UPLOAD;
+    }
+
+    @Override
     public void writeChange(Effect effect, boolean fullEntries, ByteWriter out) {
-      writeHead(Change.Kind.UPLOAD, effect, out);
+      writeHead(effect, out);
       write(Change.BEFORE_FIELD_NUMBER, effect.before(), out);
       write(Change.AFTER_FIELD_NUMBER, effect.after(), out);
     }
@@ -67,8 +72,13 @@ public final class UploadRows {
     }
 
     @Override
+    public Change.Kind kindOf(Effect effect) {
+      return Change.Kind.PARTS_FREED;
+    }
+
+    @Override
     public void writeChange(Effect effect, boolean fullEntries, ByteWriter out) {
-      writeHead(Change.Kind.PARTS_FREED, effect, out);
+      writeHead(effect, out);
     }
   }
 
@@ -143,11 +153,10 @@ public final class UploadRows {
     return key;
   }
 
-  private static void writeHead(Change.Kind kind, Effect effect, ByteWriter out) {
+  private static void writeHead(Effect effect, ByteWriter out) {
     byte[] row = effect.key().bytes();
     out.raw(
         Change.newBuilder()
-            .setKind(kind)
             .setBucketBytes(Keys.bucketOf(row))
             .setKey(keyOf(row))
             .build()

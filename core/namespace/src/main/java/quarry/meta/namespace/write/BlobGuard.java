@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.Texts;
@@ -34,9 +33,6 @@ import quarry.meta.protocol.wire.WriteSource;
 final class BlobGuard {
   private static final byte[] NO_DETAIL = {1};
 
-  private static final Set<Write.KindCase> ON_UPLOADS =
-      Set.of(Write.KindCase.PUT_PART, Write.KindCase.COMPLETE_UPLOAD, Write.KindCase.ABORT_UPLOAD);
-
   private final Request request;
   private final BlobCounts blobs;
   private final PipelineHost host;
@@ -58,9 +54,7 @@ final class BlobGuard {
     this.knowsBlobs =
         !request.hasWrite() // The leader's own write.
             || isImport
-            || write.getObjectModel()
-            || ON_UPLOADS.contains(write.getKindCase())
-            || named.stream().anyMatch(each -> each.birth() != null);
+            || Writes.declaresObjectModel(write);
   }
 
   /** Returns the rows that {@link #check} reads. */

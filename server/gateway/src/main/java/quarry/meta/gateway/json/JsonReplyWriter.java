@@ -258,17 +258,7 @@ final class JsonReplyWriter {
 
   private void change(Change change) throws IOException {
     out.writeStartObject();
-    out.writeStringField(
-        "kind",
-        switch (change.getKind()) {
-          case UPLOAD -> "upload";
-          case PARTS_FREED -> "parts-freed";
-          case OBJECT -> change.hasAfter() ? "put" : "delete";
-          case BUCKET_CREATED -> "create-bucket";
-          case BUCKET_UPDATED -> "update-bucket";
-          case BUCKET_DELETED -> "delete-bucket";
-          case UNRECOGNIZED -> throw new IOException("unknown change " + change.getKindValue());
-        });
+    out.writeStringField("kind", KindNames.of(change));
     out.writeStringField("bucket", change.getBucket());
     if (!change.getKey().isEmpty()) {
       out.writeFieldName("key");

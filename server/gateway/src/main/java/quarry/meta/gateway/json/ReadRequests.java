@@ -112,6 +112,9 @@ final class ReadRequests {
     if (in.has("bucket")) {
       changes.setBucket(in.text("bucket"));
     }
+    if (in.has("knownKinds")) {
+      changes.addAllKnownKinds(KindNames.parse(in.texts("knownKinds")));
+    }
     if (in.has("sinceMs")) {
       if (in.has("cursor") || in.has("afterIndex")) {
         throw Refusal.invalidArgument("sinceMs takes the place of cursor and afterIndex");
