@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       LedgerviewExportCommand.class,
       LedgerviewVerifyCommand.class,
       LedgerviewRepairCommand.class,
+      LedgerviewConfirmCommand.class,
       LedgerviewRebuildCommand.class,
       LedgerviewAdoptCommand.class
     })

@@ -180,29 +180,6 @@ class BillingFixtureTest {
     assertThat(firstPeriod(url).provisional()).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/periods-left-unmarked-by-0.2.0.md",
-      withExceptions = AssertionError.class)
-  void soAreThoseBeforeAGapThatFollowsTheMigration(@TempDir Path folder) throws Exception {
-    String url = "jdbc:sqlite:" + folder.resolve("views.db");
-    cluster.historyId = 7;
-    cluster.pinsHideDoubts = true;
-    LongStream.range(0, 6).forEach(_ -> onDay(30.5));
-    cluster.compact();
-    Engine.execute(url, Files.readString(FIXTURE));
-
-    try (MirrorProcess mirror =
-        new MirrorProcess(url, cluster, List.of(new BucketUsage())).withMeter(null, null)) {
-      LongStream.range(0, 300).forEach(step -> mirror.poll(50 * step));
-      if (mirror.warnings.stream().noneMatch(warning -> warning.contains("nothing is measured"))) {
-        throw new IllegalStateException("the meter met no gap: " + mirror.failures);
-      }
-    }
-
-    assertThat(firstPeriod(url).isExact()).isFalse();
-  }
-
   private static StoredPeriod firstPeriod(String url) {
     try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(Dialects.of(url))) {
       return snapshot.periods().between(0, Long.MAX_VALUE).getFirst();

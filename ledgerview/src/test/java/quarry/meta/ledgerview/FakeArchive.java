@@ -1,5 +1,8 @@
 package quarry.meta.ledgerview;
 
+import java.util.ArrayList;
+import java.util.List;
+import quarry.meta.follow.WitnessedTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,7 @@ import quarry.meta.protocol.wire.ChangePage;
 
 /** An archive of a fake cluster's log, with at most one gap. */
 final class FakeArchive implements LogArchive {
+  final List<WitnessedTime.Dispute> disputes = new ArrayList<>();
   private final FakeCluster cluster;
 
   // The entries after the first index and up to the second are lost.
@@ -58,5 +62,10 @@ final class FakeArchive implements LogArchive {
       entry.getChangesList().forEach(totals::apply);
     }
     return new UsageAtIndex(gapTo, new History(cluster.historyId, 0), totals.drain());
+  }
+
+  @Override
+  public List<WitnessedTime.Dispute> disputes() {
+    return disputes;
   }
 }

@@ -108,9 +108,6 @@ final class FakeCluster implements Source {
   /** What the leader knows of the clocks. The next entry logs any change. */
   ClockHistory clocks = ClockHistory.in(_ -> null);
 
-  /** Whether pins are silent about doubts, as those of release 0.3.0 are. */
-  boolean pinsHideDoubts;
-
   /** What pins tell besides the log's state. */
   final Pin.Builder inPins = Pin.newBuilder();
 
@@ -347,7 +344,7 @@ final class FakeCluster implements Source {
           applied,
           Pin.newBuilder()
               .addAllSplits(SPLITS)
-              .putAllSettings(pinnedSettings())
+              .putAllSettings(settings)
               .setEstimatedObjects(states.get((int) applied).size())
               .setCursor(cursor(applied))
               .mergeFrom(inPins.build())
@@ -367,16 +364,6 @@ final class FakeCluster implements Source {
   void noteRestore(long timeMs) {
     ByteString earlier = inPins.getSettingsMap().get(RestoreTime.SETTING);
     inPins.putSettings(RestoreTime.SETTING, RestoreTime.append(earlier, timeMs));
-  }
-
-  private Map<String, ByteString> pinnedSettings() {
-    Map<String, ByteString> told = new TreeMap<>(settings);
-    if (pinsHideDoubts) {
-      told.remove(ClockDoubt.SETTING);
-    } else {
-      told.putIfAbsent(ClockDoubt.SETTING, ByteString.EMPTY);
-    }
-    return told;
   }
 
   private LogCursor cursor(long index) {

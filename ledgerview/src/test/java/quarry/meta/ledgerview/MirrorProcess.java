@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview;
 
+import quarry.meta.follow.OutsideClock;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -75,12 +76,18 @@ final class MirrorProcess implements MeterEvents, AutoCloseable {
 
   /** Has it keep {@code usage_periods} too. */
   MirrorProcess withMeter(@Nullable PeriodLength length, @Nullable LogArchive archive) {
+    return withMeter(length, archive, new AgreeingClock());
+  }
+
+  MirrorProcess withMeter(
+      @Nullable PeriodLength length, @Nullable LogArchive archive, OutsideClock clock) {
     meter =
         new MeterMirror(
             new SourceReader(source),
             database.periods(),
             new MeterOptions(length, archive, SMALL_BATCHES),
             InstantSource.system(),
+            clock,
             this);
     return this;
   }

@@ -3,6 +3,7 @@ package quarry.meta.ledgerview;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import quarry.meta.follow.WitnessedTime;
 import com.google.protobuf.ByteString;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -277,7 +278,7 @@ class PostgresTest {
 
       store.commit(
           at,
-          new PeriodStore.Commit(progress, state, 0, Map.of(), List.of(), null, null, null, gap));
+          new PeriodStore.Commit(progress, state, 0, Map.of(), List.of(), null, WitnessedTime.NONE, null, gap));
       assertThat(store.gaps().lastIndexes()).containsExactly(9L);
       assertThat(store.gaps().load(9)).isEqualTo(gap);
     }

@@ -185,8 +185,12 @@ final class Rig implements AutoCloseable {
 
   /** Polls without reading the views, which may be wrong. */
   void pollUnchecked(int steps, MirrorProcess process) {
+    pollEvery(STEP_MS, steps, process);
+  }
+
+  void pollEvery(long stepMs, int steps, MirrorProcess process) {
     for (int i = 0; i < steps; i++) {
-      nowMs += STEP_MS;
+      nowMs += stepMs;
       process.poll(nowMs);
     }
   }

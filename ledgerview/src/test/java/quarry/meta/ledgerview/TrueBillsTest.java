@@ -2,6 +2,9 @@ package quarry.meta.ledgerview;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quarry.meta.follow.OutsideClock;
+import quarry.meta.follow.WallClock;
+import java.time.Instant;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ArchiveOfPage;
 import quarry.meta.follow.SourceReader;
@@ -166,9 +168,6 @@ class TrueBillsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/correction-after-a-reboot-voids-past-bills.md",
-      withExceptions = AssertionError.class)
   void andOneThatHearsOfItSecondsLate() throws Exception {
     assertThat(exactBeforeARebootIfTheResetIsHeardAfter(4000)).hasSize(3);
   }
@@ -176,7 +175,7 @@ class TrueBillsTest {
   private List<Long> exactBeforeARebootIfTheResetIsHeardAfter(long delayMs) throws Exception {
     random = new Random(1);
     try (Rig _ = open();
-        MirrorProcess mirror = startMirror()) {
+        MirrorProcess mirror = startMirror(new WallClock(() -> Instant.ofEpochMilli(trueMs)))) {
       run(70);
       catchUp(mirror);
       for (int second = 0; second < 5; second++) {
@@ -290,7 +289,7 @@ class TrueBillsTest {
   private void reboot(long downMs, long stepMs) {
     trueMs += downMs;
     long afterMs = clockMs() + stepMs;
-    // An error that passes for an ordinary restart is a known issue.
+    // WitnessedBillsTest has the errors that pass for an ordinary restart.
     boolean isHidden =
         afterMs >= cluster.clocks.lastClockMs(logMs) - TimeStep.TOLERANCE_MS
             && afterMs <= logMs + TimeStep.RESTART_MS;
@@ -372,8 +371,12 @@ class TrueBillsTest {
   }
 
   private MirrorProcess startMirror() {
+    return startMirror(new AgreeingClock());
+  }
+
+  private MirrorProcess startMirror(OutsideClock clock) {
     return new MirrorProcess(rig.url, cluster, List.of(new BucketUsage()))
-        .withMeter(new PeriodLength(PERIOD_MS), null);
+        .withMeter(new PeriodLength(PERIOD_MS), null, clock);
   }
 
   private void catchUp(MirrorProcess mirror) throws Exception {

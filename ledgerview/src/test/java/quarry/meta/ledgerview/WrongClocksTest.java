@@ -220,16 +220,6 @@ class WrongClocksTest extends OnEachEngine {
     assertThat(bill().coverage().flaws()).singleElement().asString().contains("provisional");
   }
 
-  /** The leader logs the step at level 2 too, but a node of 0.3.0 passes on only the later time. */
-  @Test
-  void norDoesOneBeforeTheUpgrade() throws Exception {
-    cluster.pinsHideDoubts = true;
-    tick(520, 600);
-    mirror();
-
-    assertThat(exact("usage_periods")).containsExactly(0, 100);
-  }
-
   /** That leader logs no step. The next one logs until when that was so. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -271,27 +261,6 @@ class WrongClocksTest extends OnEachEngine {
     assertThat(exact("usage_periods")).containsExactly(0, 100);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anUpgradedNodeTellsARunningMirrorWhatAJumpWas(boolean isStep) throws Exception {
-    cluster.pinsHideDoubts = true;
-    MirrorProcess mirror = start();
-    LongStream.range(0, 50).forEach(step -> mirror.poll(50 * step));
-    if (isStep) {
-      stepUntold(250, 520);
-    }
-    at(520);
-    LongStream.range(50, 100).forEach(step -> mirror.poll(50 * step));
-    assertThat(exact("usage_periods")).containsExactly(0, 100);
-
-    cluster.pinsHideDoubts = false;
-    at(521);
-    LongStream.range(0, 50).forEach(step -> mirror.poll(70_000 + 50 * step));
-
-    assertThat(exact("usage_periods"))
-        .isEqualTo(isStep ? List.of(0, 100) : List.of(0, 100, 200, 300, 400));
-  }
-
   /** A leader of 0.3.0 logged no step, so the cluster's doubt reaches back only 31 days. */
   @Test
   void aResetMarksAnUnloggedJumpThatIsOlderThanItsDoubt() throws Exception {
@@ -307,17 +276,6 @@ class WrongClocksTest extends OnEachEngine {
     mirror();
 
     assertThat(closedEarly()).hasSize(40);
-  }
-
-  @Test
-  void anOldNodesPinLiftsNoDoubt() throws Exception {
-    step(250, 520);
-    mirror();
-    tick(525, 600);
-    cluster.pinsHideDoubts = true;
-    mirror();
-
-    assertThat(exact("usage_periods")).containsExactly(0, 100);
   }
 
   @Test
@@ -756,14 +714,11 @@ class WrongClocksTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/jump-of-years-fills-the-database.md",
-      withExceptions = AssertionError.class)
   void norDoesItLeaveRowsForEachPeriodThatItSpanned() throws Exception {
     step(320, 5000);
     step(5000, 330);
     confirm(331);
-    mirror();
+    rig.settlePeriods(start().withMeter(length, null, new AgreeingClock(millis(331))));
 
     assertThat(rig.query("SELECT period FROM ledgerview_period_rows")).hasSizeLessThan(10);
   }
@@ -813,12 +768,6 @@ class WrongClocksTest extends OnEachEngine {
   private void step(int from, int to) {
     cluster.clocks = cluster.clocks.stepped(millis(from), millis(to), millis(to) - millis(from));
     at(Math.max(from, to));
-  }
-
-  /** The step is among the settings, but in no entry that the mirror gets. */
-  private void stepUntold(int from, int to) {
-    cluster.clocks = cluster.clocks.stepped(millis(from), millis(to), millis(to) - millis(from));
-    cluster.settings.putAll(cluster.clocks.settings());
   }
 
   /** As {@code reset-time} does. */

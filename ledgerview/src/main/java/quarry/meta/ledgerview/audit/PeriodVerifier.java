@@ -131,12 +131,21 @@ public final class PeriodVerifier implements Closeable {
       throw new Unproved("it is of another history, of cluster " + stored.clusterId());
     } else if (stored.provisional()) {
       throw new Unproved("the voters' clocks have stepped, and nobody has confirmed their time");
+    } else if (stored.unconfirmed() && !stored.closedEarly()) {
+      throw new Unproved("the mirror's clock has not confirmed its times");
     } else if (period.complete()) {
       return sum(period, period.firstIndex() - 1, period.lastIndex());
+    } else if (archive.witnessed().disputes(period.startMs(), period.endMs())) {
+      throw new Unproved("the archiver's clock disputed its times");
     } else if (isMisdated(stored)) {
       throw new Unproved(CLOSED_EARLY);
     }
-    return sum(period, indexAt(period.startMs() - 1), indexAt(period.endMs() - 1));
+    long afterIndex = indexAt(period.startMs() - 1);
+    long lastIndex = indexAt(period.endMs() - 1);
+    if (!archive.witnessed().confirms(period.startMs(), period.endMs())) {
+      throw new Unproved("the archiver's clock has not confirmed its times");
+    }
+    return sum(period, afterIndex, lastIndex);
   }
 
   /**
@@ -148,6 +157,8 @@ public final class PeriodVerifier implements Closeable {
     Set<Exactness.Flaw> flaws = Exactness.flaws(stored, doubts);
     return flaws.contains(Exactness.Flaw.CLOSED_EARLY)
         || flaws.contains(Exactness.Flaw.PROVISIONAL)
+        || flaws.contains(Exactness.Flaw.UNCONFIRMED)
+        || archive.witnessed().disputes(period.startMs(), period.endMs())
         || (period.complete() && archive.wasResetBefore(period.endMs(), period.lastIndex() + 1));
   }
 

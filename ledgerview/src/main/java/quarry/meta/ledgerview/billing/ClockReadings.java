@@ -28,7 +28,7 @@ final class ClockReadings {
     }
 
     boolean agreesWith(Reading later) {
-      return Math.abs(logMs - timeBy(later)) <= AGREEMENT_MS;
+      return agree(logMs, timeBy(later));
     }
 
     /** A late reading can only seem behind. */
@@ -61,11 +61,24 @@ final class ClockReadings {
     previous = reading;
   }
 
+  static boolean agree(long oneMs, long otherMs) {
+    return Math.abs(oneMs - otherMs) <= AGREEMENT_MS;
+  }
+
+  /** Whether {@link #check} may find something, given a fresh time. */
+  boolean mayNarrow(List<ClockDoubt> doubts) {
+    return !readings.isEmpty()
+        && !doubts.isEmpty()
+        && !doubts.getLast().isOpen()
+        && doubts.getLast().fromMs() < doubts.getLast().firstStepMs();
+  }
+
   /**
    * If the last doubt has been confirmed, finds the latest time before its steps at which the
    * clocks were as right as they are now, and had not yet been seen ahead within it.
    *
-   * @param logMs the time at which the log has these doubts. If it is stale, nothing is found
+   * @param logMs the present time, as an operator or the mirror's wall clock has confirmed it. If
+   *     it is stale, nothing is found
    */
   Optional<ClockCheck> check(List<ClockDoubt> doubts, long logMs, long nowMs) {
     if (doubts.isEmpty() || doubts.getLast().isOpen()) {

@@ -1,5 +1,7 @@
 package quarry.meta.ledgerview.billing;
 
+import java.util.List;
+import quarry.meta.follow.WitnessedTime;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
 import quarry.meta.protocol.wire.ChangePage;
@@ -17,4 +19,7 @@ public interface LogArchive {
 
   /** The index of its last entry. */
   long endIndex();
+
+  /** The spans in which the archiver's clock disputed the log's time. */
+  List<WitnessedTime.Dispute> disputes();
 }

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.billing;
 
+import quarry.meta.follow.OutsideClock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class MeterMirror {
   private final PeriodStore store;
   private final MeterOptions options;
   private final InstantSource wallClock;
+  private final OutsideClock outsideClock;
   private final MeterEvents events;
   private final GapFiller filler;
   private final TotalsCheck totalsCheck;
@@ -67,11 +69,13 @@ public final class MeterMirror {
       PeriodStore store,
       MeterOptions options,
       InstantSource wallClock,
+      OutsideClock outsideClock,
       MeterEvents events) {
     this.source = source;
     this.store = store;
     this.options = options;
     this.wallClock = wallClock;
+    this.outsideClock = outsideClock;
     this.events = events;
     this.totalsCheck = new TotalsCheck(store);
     this.filler = new GapFiller(source, store.gaps(), options, events, () -> updater = null);
@@ -116,7 +120,7 @@ public final class MeterMirror {
       Generation last = progress.view().published();
       Backlog backlog = new Backlog(last == null ? 0 : last.freshness().currentAtMs());
       updater =
-          new MeterUpdater(source, store, stored, options, events, totalsCheck, clocks, backlog);
+          new MeterUpdater(source, store, stored, options, events, totalsCheck, clocks, outsideClock, backlog);
       mayMeasureWholeLog = stored.closedPeriods() == 0 && stored.version().writes() > 0;
       rewind = null;
       search = null;

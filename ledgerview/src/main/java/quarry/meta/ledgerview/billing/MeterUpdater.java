@@ -1,5 +1,7 @@
 package quarry.meta.ledgerview.billing;
 
+import java.util.Optional;
+import quarry.meta.follow.OutsideClock;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
@@ -31,11 +33,11 @@ final class MeterUpdater {
     private static final long serialVersionUID = 1;
   }
 
-  /**
-   * A node of 0.3.0 leaves doubts and old resets out of its replies, and a page does not say which
-   * release sent it. So the settings are read again this often.
-   */
+  /** No entry tells that an {@link UnwatchedTime} was confirmed, so settings are read this often. */
   private static final long SETTINGS_INTERVAL_MS = 60_000;
+
+  /** So that a mirror which has just started publishes no period as provisional for a second. */
+  private static final long COMPARISON_WAIT_MS = 1500;
 
   private final SourceReader source;
   private final PeriodStore store;
@@ -47,6 +49,7 @@ final class MeterUpdater {
   private final OldResets oldResets;
   private final TotalsCheck totalsCheck;
   private final ClockReadings clocks;
+  private final ClockAudit audit;
   private MeterFeed feed;
   private PeriodStore.Version version;
   private Generation committed;
@@ -67,9 +70,10 @@ final class MeterUpdater {
   private @Nullable Gap gap;
   private @Nullable List<ClockDoubt> doubts;
 
-  /** Where the time jumped, until a node of 0.4.0 has told whether the clocks stepped. */
-  private @Nullable Long unexplainedJumpMs;
+  /** A doubt has ended, and a fresh reading of the log's time may narrow it before it marks. */
+  private boolean needsFreshTime;
 
+  private long comparisonDueMs = Long.MAX_VALUE;
   private boolean hasHeardUnwatched;
   private long closedComplete;
   private long closedIncomplete;
@@ -90,7 +94,9 @@ final class MeterUpdater {
       MeterEvents events,
       TotalsCheck totalsCheck,
       ClockReadings clocks,
+      OutsideClock outsideClock,
       Backlog backlog) {
+    this.audit = new ClockAudit(outsideClock, store.witnessed(), options.archive(), events);
     this.clocks = clocks;
     this.backlog = backlog;
     this.source = source;
@@ -219,12 +225,15 @@ final class MeterUpdater {
     if (!isBehindReset && !applyPage(nowMs, wallMs)) {
       return nowMs;
     }
-    if (unexplainedJumpMs != null && askIfDue(nowMs)) {
+    if (needsFreshTime) {
+      needsFreshTime = false;
+      askForSettings();
       return nowMs;
     }
     boolean isAwaited =
         isBehindReset || (closedComplete + closedIncomplete > 0 && feed.isCaughtUp());
-    if (uncommitted && (isAwaited || nowMs >= nextCommitMs)) {
+    long commitMs = awaitsComparison(nowMs) ? comparisonDueMs : isAwaited ? nowMs : nextCommitMs;
+    if (uncommitted && nowMs >= commitMs) {
       nextCommitMs = nowMs + pacing.batchMs();
       flush(wallMs);
       return nowMs;
@@ -238,7 +247,20 @@ final class MeterUpdater {
       uncommitted |= !meter.awaitsTime() && feed.index() >= version.index();
       return nowMs;
     }
-    return Math.min(feed.dueMs(), uncommitted ? nextCommitMs : Long.MAX_VALUE);
+    return Math.min(feed.dueMs(), uncommitted ? commitMs : Long.MAX_VALUE);
+  }
+
+  private boolean awaitsComparison(long nowMs) {
+    OpenPeriod open = state().open();
+    if (open == null
+        || closedComplete == 0
+        || isBehindReset
+        || !feed.isCaughtUp()
+        || !audit.isUndecidedBefore(open.startMs())) {
+      return false;
+    }
+    comparisonDueMs = Math.min(comparisonDueMs, nowMs + COMPARISON_WAIT_MS);
+    return true;
   }
 
   /** Commits all that has been measured. Only between two entries, as after a failed read. */
@@ -260,7 +282,7 @@ final class MeterUpdater {
             meter.takeChangedPages(),
             steps,
             doubts,
-            unexplainedJumpMs,
+            audit.witnessed(),
             hasHeardUnwatched || !steps.isEmpty() ? unwatched : null,
             gap);
     wrote(store.commit(version, commit), committed.index());
@@ -269,9 +291,7 @@ final class MeterUpdater {
     steps.stream().filter(TimeStep::isReset).forEach(this::reportReset);
     gap = null;
     doubts = null;
-    // The store's doubts now differ from the cluster's, so the next answer must replace them.
-    lastHeardDoubts = unexplainedJumpMs == null ? lastHeardDoubts : null;
-    unexplainedJumpMs = null;
+    comparisonDueMs = Long.MAX_VALUE;
     hasHeardUnwatched = false;
     closedComplete = 0;
     closedIncomplete = 0;
@@ -294,18 +314,21 @@ final class MeterUpdater {
           currentAtMs = wallMs;
           backlog.caughtUp();
           clocks.caughtUp(meter.lastEntryMs(), nowMs);
+          if (state().open() != null && !meter.awaitsTime()) {
+            audit.onCaughtUp(meter.lastEntryMs());
+          }
         }
         break;
       }
       // A restart reads the entry that closed the last period again. Its step has been recorded.
       if (held == null && entry.getIndex() > version.index()) {
         timeSteps.beforeEntry(entry.getTimeMs());
-        noteJumpTo(entry.getTimeMs());
       }
       gap = gap == null ? null : gap.followedBy(entry.getIndex(), entry.getHash());
       held = entry;
       uncommitted = true;
-      for (PeriodUsage usage; (usage = meter.closeBefore(entry, feed.history().id())) != null; ) {
+      for (PeriodUsage whole; (whole = meter.closeBefore(entry, feed.history().id())) != null; ) {
+        PeriodUsage usage = audit.isSkipped(whole.period(), entry) ? whole.unmeasured() : whole;
         closedComplete += usage.period().complete() ? 1 : 0;
         closedIncomplete += usage.period().complete() ? 0 : 1;
         staging.add(usage);
@@ -317,8 +340,11 @@ final class MeterUpdater {
       meter.apply(entry);
       ByteString newDoubts = ClockDoubt.setBy(entry);
       if (newDoubts != null) {
-        hear(ClockDoubt.decode(newDoubts), entry.getTimeMs(), nowMs);
+        List<ClockDoubt> told = ClockDoubt.decode(newDoubts);
+        hear(told);
+        needsFreshTime |= !narrow(told, entry.getTimeMs(), nowMs) && clocks.mayNarrow(told);
       }
+      audit.onEntry(entry.getTimeMs());
       held = null;
       oldestEntryMs = changes == 0 ? entry.getTimeMs() : oldestEntryMs;
       currentAtMs = backlog.dated(entry.getTimeMs());
@@ -327,13 +353,11 @@ final class MeterUpdater {
     return true;
   }
 
-  private boolean askIfDue(long nowMs) {
-    if (nowMs < nextSettingsMs) {
-      return false;
+  private void askIfDue(long nowMs) {
+    if (nowMs >= nextSettingsMs) {
+      nextSettingsMs = nowMs + SETTINGS_INTERVAL_MS;
+      askForSettings();
     }
-    nextSettingsMs = nowMs + SETTINGS_INTERVAL_MS;
-    askForSettings();
-    return true;
   }
 
   private void askForSettings() {
@@ -348,15 +372,16 @@ final class MeterUpdater {
       if (mayLackResets) {
         timeSteps.afterGap(TimeReset.in(logged), store.resetTimes());
       }
-      // The silence of a node before 0.4.0, which tells no old reset either, lifts no doubt.
-      if (pin.hasOldReset() || logged.containsKey(ClockDoubt.SETTING)) {
-        hear(ClockDoubt.in(logged), pin.getTimeMs(), nowMs);
+      List<ClockDoubt> told = ClockDoubt.in(logged);
+      hear(told);
+      if (doubts != null && ClockReadings.agree(pin.getTimeMs(), audit.wallMs())) {
+        narrow(told, pin.getTimeMs(), nowMs);
       }
       if (pin.hasUnwatchedTime()) {
         unwatched = UnwatchedTime.decode(pin.getUnwatchedTime());
         hasHeardUnwatched = true;
       }
-      judgeOldMirror(pin);
+      judgeOldMirror();
       mayLackResets = false;
       settings = null;
     } catch (QuarryException e) {
@@ -372,15 +397,9 @@ final class MeterUpdater {
   /**
    * After a gap the meter has new totals, so no {@link TotalsCheck} can show what it had skipped.
    */
-  private void judgeOldMirror(Pin pin) {
+  private void judgeOldMirror() {
     mayHaveSkipped = mayHaveSkipped && store.mayHaveSkipped();
-    if (!mayHaveSkipped) {
-      return;
-    }
-    if (pin.getCursor().getEra() == 0) {
-      // Below format level 3, where cursors have no era, there is nothing to skip.
-      store.setChecked(0);
-    } else if (mayLackResets) {
+    if (mayHaveSkipped && mayLackResets) {
       store.distrustPeriods();
       gap = gap != null && gap.isBackward() ? gap : null;
       events.warned(
@@ -389,21 +408,19 @@ final class MeterUpdater {
     }
   }
 
-  private void noteJumpTo(long timeMs) {
-    long lastMs = meter.lastEntryMs();
-    if (unexplainedJumpMs == null && lastMs > 0 && new TimeStep(0, lastMs, timeMs).isJump()) {
-      unexplainedJumpMs = lastMs;
-      nextSettingsMs = Long.MIN_VALUE;
-    }
-  }
-
-  private void hear(List<ClockDoubt> told, long logMs, long nowMs) {
-    unexplainedJumpMs = null;
+  private void hear(List<ClockDoubt> told) {
     if (!told.equals(lastHeardDoubts)) {
-      clocks.check(told, logMs, nowMs).ifPresent(store::addClockCheck);
+      audit.onDoubts(told);
       doubts = told;
       lastHeardDoubts = told;
     }
+  }
+
+  /** Returns whether the mirror has found the clocks right during a part of the last doubt. */
+  private boolean narrow(List<ClockDoubt> told, long presentMs, long nowMs) {
+    Optional<ClockCheck> check = clocks.check(told, presentMs, nowMs);
+    check.ifPresent(store::addClockCheck);
+    return check.isPresent();
   }
 
   private void stage() throws Fenced {

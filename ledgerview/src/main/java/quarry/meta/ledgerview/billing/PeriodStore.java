@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.billing;
 
+import quarry.meta.follow.WitnessedTime;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ public interface PeriodStore {
    * @param timeSteps since the last commit, by the number of the period that was open. A reset
    *     marks the periods that it puts in doubt, of those that are closed by the end of this commit
    * @param doubts all that the cluster has recorded, or null if they have not changed
-   * @param unexplainedJumpMs periods from this time are provisional until a later commit has doubts
+   * @param witnessed what the mirrors' clocks have confirmed
    * @param unwatched periods are provisional from the first long jump in it. Null to keep the last
    *     verdict
    * @param gap that it has skipped since the last commit, to be kept among the {@link #gaps}
@@ -94,7 +95,7 @@ public interface PeriodStore {
       Map<Integer, ByteString> pages,
       List<TimeStep> timeSteps,
       @Nullable List<ClockDoubt> doubts,
-      @Nullable Long unexplainedJumpMs,
+      WitnessedTime witnessed,
       @Nullable UnwatchedTime unwatched,
       @Nullable Gap gap) {}
 
@@ -118,6 +119,9 @@ public interface PeriodStore {
   @Nullable UsageAtIndex bucketUsage(long minIndex);
 
   GapStore gaps();
+
+  /** As of the last commit. Whatever else changes it also changes the version. */
+  WitnessedTime witnessed();
 
   /** The times that the committed resets went back to. */
   Set<Long> resetTimes();

@@ -33,6 +33,22 @@ public record PeriodUsage(ClosedPeriod period, List<ViewRow> rows, List<ViewRow>
     return rows.size() + ownerRows.size();
   }
 
+  /** As if none of its time had been measured. */
+  PeriodUsage unmeasured() {
+    return new PeriodUsage(
+        new ClosedPeriod(
+            period.number(),
+            period.startMs(),
+            period.endMs(),
+            period.firstIndex(),
+            period.lastIndex(),
+            period.endMs() - period.startMs(),
+            false,
+            period.historyId()),
+        List.of(),
+        List.of());
+  }
+
   /** The same amounts, but incomplete if the period {@link ClosedPeriod#beginsBefore} this time. */
   public PeriodUsage servedSince(long timeMs) {
     if (!period.beginsBefore(timeMs)) {

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.host;
 
+import quarry.meta.follow.WallClock;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -81,6 +82,7 @@ public final class MirrorThreads {
                 database.periods(),
                 billing,
                 InstantSource.system(),
+                new WallClock(InstantSource.system()),
                 new ViewReporter(PeriodUsage.VIEW, metrics));
         running.add(start(mirror::poll, replies, threads));
         threads.execute(() -> untilInterrupted(() -> watchPeriods(database, metrics)));

@@ -2,6 +2,8 @@ package quarry.meta.ledgerview.host;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import quarry.meta.follow.WitnessedTime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,6 +93,15 @@ public final class StoredArchive implements LogArchive, Closeable {
       return open().end().index();
     } catch (IOException e) {
       throw unreadable(e);
+    }
+  }
+
+  @Override
+  public List<WitnessedTime.Dispute> disputes() {
+    try {
+      return open().witnessed().disputes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,5 +1,7 @@
 package quarry.meta.ledgerview.sql;
 
+import quarry.meta.ledgerview.sql.periods.WitnessedRows;
+import quarry.meta.follow.WitnessedTime;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,8 +123,24 @@ public final class Database implements AutoCloseable {
           Schema schema = new Schema(sql);
           if (schema.exists()) {
             schema.migrate();
+            LostRows.fenceMeter(sql);
             SqlPeriodStore.confirmClocks(sql, nowMs);
           }
+        });
+  }
+
+  /**
+   * On an operator's word that the voters' clocks have been right since a time, ends the disputes
+   * from then on. One that a mirror's clock still has stays. Returns what is known afterwards.
+   */
+  public WitnessedTime vouchForClocksSince(long sinceMs) {
+    main.update(sql -> new Schema(sql).migrate());
+    return main.transact(
+        sql -> {
+          LostRows.fenceMeter(sql);
+          WitnessedRows rows = new WitnessedRows(sql);
+          rows.write(rows.read().vouchedForSince(sinceMs));
+          return rows.read();
         });
   }
 

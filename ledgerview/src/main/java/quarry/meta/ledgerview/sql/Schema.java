@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.sql;
 
+import quarry.meta.ledgerview.sql.periods.WitnessedRows;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,8 @@ final class Schema {
   private static final long FIRST_FORMAT = 1;
   private static final long SECOND_FORMAT = 2;
   private static final long FOURTH_FORMAT = 4;
-  private static final long FORMAT = 5;
+  private static final long FIFTH_FORMAT = 5;
+  private static final long FORMAT = 6;
 
   static final String META = "ledgerview_meta";
   static final String CATALOG = "ledgerview_generations";
@@ -145,8 +147,8 @@ final class Schema {
     }
     List<String> before = sql.tables();
     if (hasEvidence() && hasBilling()) {
-      // A table has been dropped. Its rows must not be sealed as absent.
-      new Evidence(sql).requireWhole();
+      // Damage must not be sealed as the truth.
+      new Evidence(sql).lockAndMend();
     }
     if (!hasAdditions()) {
       create(ADDITIONS);
@@ -174,6 +176,7 @@ final class Schema {
     if (!hadBilling || !hasDoubts()) {
       addDoubts(hadBilling);
     }
+    createBillingViews(hadBilling);
     if (hadBilling) {
       // Counting a write makes a mirror of an earlier format look again, and so stop.
       sql.update("UPDATE ledgerview_meter SET writes = writes + 1");
@@ -188,6 +191,7 @@ final class Schema {
     }
     addColumn("ledgerview_adoptions", "began_ms", 0);
     create(List.of(ClockCheckTable.CREATE, Evidence.CREATE_COPY));
+    new WitnessedRows(sql).beginUnlessBegun();
     new Evidence(sql).seal();
     shareNewTables(before);
     sql.update("UPDATE ledgerview_meta SET format = ?", FORMAT);
@@ -231,6 +235,15 @@ final class Schema {
     create(AdoptionTable.STATEMENTS);
     requireOwnerViewIsOurs();
     create(BillingSchema.OWNER_TABLE);
+    if (hasMeter) {
+      new DoubtTable(sql).setUnknown();
+      UnrecordedResets.mark(sql);
+      doubtGapsOfSecondFormat();
+      new AdoptionTable(sql).distrustFirstPeriod();
+    }
+  }
+
+  private void createBillingViews(boolean hadBilling) throws SQLException {
     for (Map.Entry<String, String> view : BillingSchema.VIEWS.entrySet()) {
       create(
           hadBilling
@@ -239,12 +252,6 @@ final class Schema {
     }
     if (sql.dialect().roundsLargeSums()) {
       sql.update(BillingSchema.SUMMABLE_VIEW);
-    }
-    if (hasMeter) {
-      new DoubtTable(sql).setUnknown();
-      UnrecordedResets.mark(sql);
-      doubtGapsOfSecondFormat();
-      new AdoptionTable(sql).distrustFirstPeriod();
     }
   }
 
@@ -298,7 +305,7 @@ final class Schema {
   }
 
   boolean hasEvidence() throws SQLException {
-    return isInFormat(FORMAT);
+    return isInFormat(FORMAT) || isInFormat(FIFTH_FORMAT);
   }
 
   boolean hasDamagedEvidence() throws SQLException {
@@ -343,7 +350,8 @@ final class Schema {
               .formatted(sql.dialect(), META));
     }
     List<@Nullable Object[]> rows = new ArrayList<>();
-    rows.add(new @Nullable Object[] {FORMAT, new Evidence(sql).copiedClusterId()});
+    // The copy does not tell format 5 from 6, and the migration between them may be repeated.
+    rows.add(new @Nullable Object[] {FIFTH_FORMAT, new Evidence(sql).copiedClusterId()});
     sql.dialect().refill(sql.connection(), META, List.of("format", "cluster_id"), rows);
   }
 

@@ -1,5 +1,7 @@
 package quarry.meta.ledgerview.sql;
 
+import quarry.meta.ledgerview.sql.periods.WitnessedRows;
+import quarry.meta.follow.WitnessedTime;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -159,6 +161,9 @@ final class SqlPeriodStore implements PeriodStore {
               .formatted(Instant.ofEpochMilli(nowMs), Instant.ofEpochMilli(open.timeMs())));
     }
     new DoubtTable(sql).liftOpen();
+    if (open != null) {
+      new WitnessedRows(sql).vouchForLog();
+    }
   }
 
   /** Turns the meter to another log. It keeps what it has measured of the open period. */
@@ -176,6 +181,7 @@ final class SqlPeriodStore implements PeriodStore {
       sql.update("UPDATE ledgerview_meter SET writes = writes + 1, committed_at_ms = NULL");
       sql.update("DELETE FROM ledgerview_gaps");
       new DoubtTable(sql).markProvisional();
+      new WitnessedRows(sql).leaveLog();
     }
   }
 
@@ -257,9 +263,7 @@ final class SqlPeriodStore implements PeriodStore {
           } else {
             new DoubtTable(sql).markAfter(closedBefore);
           }
-          if (commit.unexplainedJumpMs() != null) {
-            new DoubtTable(sql).openFrom(commit.unexplainedJumpMs());
-          }
+          new WitnessedRows(sql).write(commit.witnessed());
           if (commit.gap() != null) {
             SqlGapStore.addIfNew(sql, commit.gap());
           }
@@ -299,6 +303,11 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public GapStore gaps() {
     return new SqlGapStore(own);
+  }
+
+  @Override
+  public WitnessedTime witnessed() {
+    return own.transact(sql -> new WitnessedRows(sql).read());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package quarry.meta.archive;
 
+import quarry.meta.follow.WitnessedTime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -353,6 +354,11 @@ public final class Archive {
   /** The spans of time in which the cluster found that its clocks may have been wrong. */
   public List<ClockDoubt> clockDoubts() {
     return new ArchivedClocks(this).doubts();
+  }
+
+  /** How much of the log's time the archiver's clock has confirmed. */
+  public WitnessedTime witnessed() {
+    return ArchiverClock.in(manifest);
   }
 
   boolean startsFileAt(long index) {

@@ -75,6 +75,9 @@ final class ArchiveTimes {
       }
     }
     refuseAfterUnjudgedJump(timeMs, next);
+    if (!archive.witnessed().confirms(timeMs, timeMs + 1)) {
+      throw inDoubt(timeMs, index, "the archiver's clock has not confirmed the log's time then");
+    }
     return index;
   }
 

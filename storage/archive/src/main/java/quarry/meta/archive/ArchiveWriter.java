@@ -1,5 +1,6 @@
 package quarry.meta.archive;
 
+import quarry.meta.archive.wire.Witnessed;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import quarry.meta.archive.wire.NextBase;
 import quarry.meta.client.Cursor;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.NewData;
-import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
@@ -40,6 +40,8 @@ final class ArchiveWriter implements Closeable {
   /** When the manifest was read or last written, by the monotonic clock. */
   private long committedAtMs;
 
+  private @Nullable Witnessed witnessed;
+
   ArchiveWriter(ArchiveSink sink, LongSupplier monotonicMs) {
     this.sink = sink;
     this.monotonicMs = monotonicMs;
@@ -52,6 +54,15 @@ final class ArchiveWriter implements Closeable {
     return archive;
   }
 
+  /** Every later manifest has this. */
+  void setWitnessed(Witnessed newest) {
+    witnessed = newest;
+  }
+
+  private Manifest.Builder withWitnessed(Manifest.Builder manifest) {
+    return witnessed == null ? manifest : manifest.setWitnessed(witnessed);
+  }
+
   Archive create(Cursor identity, NextBase first, ArchiveOptions options) throws IOException {
     Manifest.Builder empty =
         Manifest.newBuilder()
@@ -62,7 +73,7 @@ final class ArchiveWriter implements Closeable {
             .setNextBase(first)
             .addFiles(emptyFile(Point.of(first.getAt())));
     noteOldReset(first, empty);
-    Archive created = new Archive(sink.store(), options.applyTo(empty).build());
+    Archive created = new Archive(sink.store(), options.applyTo(withWitnessed(empty)).build());
     sink.create(created.manifest);
     archive = created;
     committedAtMs = monotonicMs.getAsLong();
@@ -135,9 +146,6 @@ final class ArchiveWriter implements Closeable {
               .orElseGet(() -> Encoded.of(part, start));
       Point end = Pages.endOf(block.page(), start);
       String name = sink.write(file, block.bytes());
-      if (page.getCursor().getEra() == 0) {
-        noteJumps(block.page(), start.timeMs(), manifest);
-      }
       noteDoubts(block.page(), manifest);
       if (!manifest.getHasNewData()) {
         manifest.setHasNewData(block.page().getEntriesList().stream().anyMatch(NewData::isIn));
@@ -169,24 +177,6 @@ final class ArchiveWriter implements Closeable {
         manifest.setDoubts(doubts).setDoubtsIndex(entry.getIndex());
         explainJumps(entry.getIndex(), manifest);
       }
-    }
-  }
-
-  /** For a page from below format level 3, which a node of 0.3.0 may have sent. */
-  private static void noteJumps(ChangePage page, long startMs, Manifest.Builder manifest) {
-    long lastMs = startMs;
-    for (ChangeEntry entry : page.getEntriesList()) {
-      if (lastMs != 0
-          && entry.getIndex() > manifest.getDoubtsIndex()
-          && new TimeStep(0, lastMs, entry.getTimeMs()).isJump()) {
-        boolean isFirst = !manifest.hasUnexplainedJumps();
-        var jumps = manifest.getUnexplainedJumpsBuilder();
-        jumps
-            .setFirstFromMs(isFirst ? lastMs : Math.min(lastMs, jumps.getFirstFromMs()))
-            .setTotalMs(jumps.getTotalMs() + entry.getTimeMs() - lastMs)
-            .setLastIndex(Math.max(entry.getIndex(), jumps.getLastIndex()));
-      }
-      lastMs = entry.getTimeMs();
     }
   }
 
@@ -336,7 +326,7 @@ final class ArchiveWriter implements Closeable {
   }
 
   private Manifest.Builder edit() {
-    return current().manifest.toBuilder();
+    return withWitnessed(current().manifest.toBuilder());
   }
 
   private Archive commit(Manifest.Builder next) throws IOException {

@@ -1,5 +1,8 @@
 package quarry.meta.archive;
 
+import quarry.meta.follow.WitnessedTime;
+import quarry.meta.follow.WallClock;
+import quarry.meta.follow.OutsideClock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +61,7 @@ public final class Archiver implements Closeable {
   private final ArchiveWriter writer;
   private final LogSource source;
   private final ArchiveOptions options;
-  private final InstantSource clock;
+  private final OutsideClock clock;
   private final LongSupplier monotonicMs;
   private final Executor baseThread;
   private final BaseCopier bases;
@@ -66,6 +69,7 @@ public final class Archiver implements Closeable {
   private final GapFiller gaps;
   private final EarlierPins earlierPins;
   private final MissedDoubts missedDoubts;
+  private final ArchiverClock witness;
   private final Backoff baseRetry;
   private final Lag lag;
 
@@ -83,7 +87,7 @@ public final class Archiver implements Closeable {
       LogSource source,
       Source scans,
       ArchiveOptions options,
-      InstantSource clock,
+      OutsideClock clock,
       LongSupplier monotonicMs,
       Executor baseThread,
       Executor gapThread) {
@@ -97,6 +101,9 @@ public final class Archiver implements Closeable {
     this.gaps = new GapFiller(writer, source, gapThread, monotonicMs);
     this.earlierPins = new EarlierPins(writer, source, gapThread, monotonicMs);
     this.missedDoubts = new MissedDoubts(writer, source, monotonicMs);
+    this.witness =
+        new ArchiverClock(clock, archive().map(Archive::witnessed).orElse(WitnessedTime.NONE));
+    writer.setWitnessed(witness.toStored());
     this.monotonicMs = monotonicMs;
     this.baseRetry = new Backoff(BASE_RETRY_MS, LONGEST_BASE_RETRY_MS, monotonicMs);
     this.lag = new Lag(archive().map(this::lagAtStartMs).orElse(0L), monotonicMs);
@@ -141,7 +148,7 @@ public final class Archiver implements Closeable {
         new ClusterSource(session),
         new SessionSource(session),
         options,
-        InstantSource.system(),
+        new WallClock(InstantSource.system()),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("base").daemon().factory()),
         Executors.newCachedThreadPool(Thread.ofPlatform().name("gaps").daemon().factory()));
@@ -241,6 +248,8 @@ public final class Archiver implements Closeable {
       unwritten.setLastIndex(page.getLastIndex()).setCursor(page.getCursor());
       unwrittenBytes += page.getSerializedSize();
     }
+    witness.onRead(page, page.getLastIndex() >= reply.index());
+    writer.setWitnessed(witness.toStored());
     lag.onRead(askedAtMs, page.getLastIndex(), reply.index());
     return page.getLastIndex() < reply.index();
   }

@@ -26,7 +26,7 @@ import quarry.meta.protocol.wire.ScanPage;
  */
 public final class SourceReader {
   /** A listener's default lag limit. Every answer names its index, so age costs no accuracy. */
-  private static final int STALENESS_MS = 2000;
+  static final int STALENESS_MS = 2000;
 
   /** Several are in flight at once. Larger ones are humongous objects to a node's collector. */
   private static final int PAGE_BYTES = 256 << 10;

@@ -2,6 +2,9 @@ package quarry.meta.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.follow.WitnessedTime;
+import quarry.meta.follow.OutsideClock;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -62,7 +65,27 @@ abstract class ArchiveFixture {
   Archiver archiver(ArchiveSink sink, ArchiveOptions options, Executor baseThread) {
     scans = new ModelSource(cluster);
     return new Archiver(
-        sink, cluster, scans, options, cluster, cluster::monotonicMs, baseThread, gapThread);
+        sink, cluster, scans, options, outsideClock(), cluster::monotonicMs, baseThread, gapThread);
+  }
+
+  /** Agrees with any time, since few stories keep the model's two clocks together. */
+  OutsideClock outsideClock() {
+    return new OutsideClock() {
+      @Override
+      public long millis() {
+        return cluster.millis();
+      }
+
+      @Override
+      public WitnessedTime compare(WitnessedTime known, long lastEntryMs) {
+        return known.agreedAt(lastEntryMs);
+      }
+
+      @Override
+      public WitnessedTime afterSteps(WitnessedTime known, List<ClockDoubt> doubts) {
+        return known;
+      }
+    };
   }
 
   Archiver archiver() throws IOException {

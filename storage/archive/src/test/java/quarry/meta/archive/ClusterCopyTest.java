@@ -203,7 +203,7 @@ class ClusterCopyTest extends ArchiveFixture {
         source,
         scans,
         options,
-        cluster,
+        outsideClock(),
         cluster::monotonicMs,
         Runnable::run,
         gapThread);

@@ -317,112 +317,12 @@ class WrongClockTest extends ArchiveFixture {
   }
 
   @Test
-  void aStepThatAnOldNodeLeftOutIsKnownWithinAMinuteThoughTheBaseCameFromANewOne()
-      throws IOException {
-    try (Archiver archiver = archiver()) {
-      stepAheadUntold(archiver);
-      cluster.nowMs += 60_000;
-      Archive archive = churn(archiver, 1);
-
-      assertThat(archive.bases()).hasSize(1);
-      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 1_000))
-          .hasMessageContaining("stepped forward by 3,600 s");
-    }
-  }
-
-  @Test
-  void aStepThatAnOldNodeLeftOutCountsAtOnce() throws IOException {
-    try (Archiver archiver = archiver()) {
-      Archive archive = stepAheadUntold(archiver);
-
-      assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 1_000));
-    }
-  }
-
-  @Test
-  void aShortOutageAmongOldNodesLeavesLaterMomentsDated() throws IOException {
-    cluster.pinsOmitOldReset = true;
-    try (Archiver archiver = archiver()) {
-      churn(archiver, 1);
-      cluster.logTimeMs += 10_000;
-      churn(archiver, 1);
-      long afterMs = cluster.logTimeMs;
-
-      assertThat(churn(archiver, 1).indexAtMoment(afterMs)).isPositive();
-    }
-  }
-
-  @Test
-  void shortJumpsAmongOldNodesAddUp() throws IOException {
-    cluster.pinsOmitOldReset = true;
-    try (Archiver archiver = archiver()) {
-      long afterMs = jumpTwoMinutesTwice(archiver);
-      Archive archive = churn(archiver, 1);
-
-      assertThatThrownBy(() -> archive.indexAtMoment(afterMs)).hasMessageContaining("0.4.0");
-    }
-  }
-
-  @Test
-  void thoseThatANewerNodeHasExplainedDoNot() throws IOException {
-    try (Archiver archiver = archiver()) {
-      long afterMs = jumpTwoMinutesTwice(archiver);
-
-      assertThat(churn(archiver, 1).indexAtMoment(afterMs)).isPositive();
-    }
-  }
-
-  private long jumpTwoMinutesTwice(Archiver archiver) throws IOException {
-    churn(archiver, 1);
-    for (int jumps = 0; jumps < 2; jumps++) {
-      cluster.logTimeMs += 120_000;
-      churn(archiver, 1);
-    }
-    return cluster.logTimeMs;
-  }
-
-  /** After a step back, the log's time stands still. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/short-outage-stops-the-archives-times.md",
-      withExceptions = AssertionError.class)
-  void aStepBackAmongOldNodesIsInDoubt() throws IOException {
-    cluster.pinsOmitOldReset = true;
-    try (Archiver archiver = archiver()) {
-      churn(archiver, 1);
-      long stepMs = cluster.logTimeMs;
-      for (int minutes = 0; minutes < 10; minutes++) {
-        cluster.nowMs += 60_000;
-        cluster.logTimeMs = stepMs - 100;
-        churn(archiver, 1);
-      }
-      Archive archive = churn(archiver, 1);
-
-      assertThatThrownBy(() -> archive.indexAtMoment(stepMs));
-    }
-  }
-
-  @Test
-  void aJumpIsInDoubtUntilANewerNodeTellsWhatItWas() throws IOException {
-    cluster.pinsOmitOldReset = true;
-    try (Archiver archiver = archiver()) {
-      jumpAhead(archiver);
-      Archive untold = churn(archiver, 1);
-      assertThatThrownBy(() -> untold.indexAtMoment(rightMs + 150)).hasMessageContaining("0.4.0");
-      assertThat(untold.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
-
-      cluster.pinsOmitOldReset = false;
-      cluster.nowMs += 60_000;
-      assertThat(churn(archiver, 1).indexAtMoment(rightMs + 150)).isEqualTo(rightIndex);
-    }
-  }
-
-  @Test
   void aMomentIsRefusedThatTheClocksSkippedUnderALeaderOfTheOldRelease() throws IOException {
     try (Archiver archiver = archiver()) {
       jumpAhead(archiver);
-      cluster.unwatched = Optional.of(new UnwatchedTime(0, cluster.logTimeMs));
-      cluster.nowMs += 60_000;
+    }
+    cluster.unwatched = Optional.of(new UnwatchedTime(0, cluster.logTimeMs));
+    try (Archiver archiver = archiver()) {
       Archive archive = churn(archiver, 1);
 
       assertThatThrownBy(() -> archive.indexAtMoment(rightMs + 150))

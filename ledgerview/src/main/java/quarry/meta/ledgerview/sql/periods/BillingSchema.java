@@ -18,15 +18,16 @@ public final class BillingSchema {
   static final String IS_PROVISIONAL =
       "EXISTS (SELECT 1 FROM ledgerview_time_doubts WHERE to_ms IS NULL AND from_ms < end_ms)";
 
+  private static final String AWAITS_CONFIRMATION =
+      "(%s OR %s)".formatted(IS_PROVISIONAL, WitnessedRows.IS_UNCONFIRMED);
+
   /** A mirror of format 2 leaves the marks' checksum out. */
   private static final String COMPLETE =
       """
       CASE WHEN closed_early = 0 AND coalesce(marks_checksum, %1$s) = %1$s AND NOT %2$s
         THEN complete ELSE 0 END
       """
-          .formatted(MARKS_CHECKSUM, IS_PROVISIONAL);
-
-  static final String PROVISIONAL = "CASE WHEN " + IS_PROVISIONAL + " THEN 1 ELSE 0 END";
+          .formatted(MARKS_CHECKSUM, AWAITS_CONFIRMATION);
 
   private static final String PERIOD_ROWS =
       """
@@ -49,7 +50,15 @@ public final class BillingSchema {
             cluster_id, repeated, closed_early, %s AS provisional
           FROM ledgerview_periods WHERE closed = 1
           """
-              .formatted(COMPLETE, PROVISIONAL));
+              .formatted(COMPLETE, flag(AWAITS_CONFIRMATION)),
+          PeriodUsage.OWNER_VIEW,
+          """
+          SELECT start_ms, end_ms, owner, bucket, storage_class, byte_ms, %s AS complete, repeated,
+            p.period
+          FROM ledgerview_periods p JOIN ledgerview_period_owners o ON o.period = p.period
+          WHERE closed = 1
+          """
+              .formatted(COMPLETE));
 
   /** Those of format 2. */
   public static final List<String> STATEMENTS =
@@ -130,15 +139,7 @@ public final class BillingSchema {
             period {number} NOT NULL, bucket {text} NOT NULL, storage_class {text} NOT NULL,
             owner {text} NOT NULL, byte_ms {sum} NOT NULL,
             PRIMARY KEY (period, bucket, storage_class, owner)) {appended}
-          """,
-          """
-          CREATE VIEW %s AS
-          SELECT start_ms, end_ms, owner, bucket, storage_class, byte_ms, %s AS complete, repeated,
-            p.period
-          FROM ledgerview_periods p JOIN ledgerview_period_owners o ON o.period = p.period
-          WHERE closed = 1
-          """
-              .formatted(PeriodUsage.OWNER_VIEW, COMPLETE));
+          """);
 
   /** In {@code checked_periods}: none, and the meter comes from a mirror of 0.3.0 or earlier. */
   public static final long MAY_HAVE_SKIPPED = -1;
@@ -170,4 +171,9 @@ public final class BillingSchema {
       """;
 
   private BillingSchema() {}
+
+  /** A condition as 1 or 0. */
+  static String flag(String condition) {
+    return "CASE WHEN " + condition + " THEN 1 ELSE 0 END";
+  }
 }

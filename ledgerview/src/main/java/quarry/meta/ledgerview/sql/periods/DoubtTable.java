@@ -11,7 +11,7 @@ import quarry.meta.protocol.UnwatchedTime;
 /**
  * A copy of the cluster's {@link ClockDoubt}s. One that has ended marks its periods for good. The
  * open one has no {@code to_ms}, and makes its periods provisional for as long as it is here.
- * Writers must hold the lock on {@link MeterRow}.
+ * The table also holds the {@link WitnessedRows}. Writers must hold the lock on {@link MeterRow}.
  */
 public final class DoubtTable {
   /** The number of the last period that closed before the present log was adopted, or 0. */
@@ -39,13 +39,14 @@ public final class DoubtTable {
   /** Returns -1 if none ends then. */
   long lengthOfOneEndingAt(long timeMs) throws SQLException {
     return sql.query(
-            "SELECT coalesce(max(to_ms - from_ms), -1) FROM ledgerview_time_doubts WHERE to_ms = ?",
+            "SELECT coalesce(max(to_ms - from_ms), -1) FROM ledgerview_time_doubts"
+                + " WHERE doubt >= 0 AND to_ms = ?",
             row -> row.getLong(1),
             timeMs)
         .getFirst();
   }
 
-  /** Adds an open doubt of the mirror's own, unless it has one. {@link #replace} removes it. */
+  /** Adds an open doubt for a migration, unless there is one. {@link #replace} removes it. */
   public void openFrom(long timeMs) throws SQLException {
     sql.update(
         "INSERT INTO ledgerview_time_doubts VALUES (-1, ?, NULL) ON CONFLICT DO NOTHING", timeMs);
@@ -74,7 +75,7 @@ public final class DoubtTable {
   }
 
   public void replace(List<ClockDoubt> doubts) throws SQLException {
-    sql.update("DELETE FROM ledgerview_time_doubts WHERE doubt <> ?", UNWATCHED);
+    sql.update("DELETE FROM ledgerview_time_doubts WHERE doubt > ?", UNWATCHED);
     long formerEndMs =
         sql.query(
                 "SELECT coalesce(max(end_ms), 0) FROM ledgerview_periods WHERE period = "
@@ -107,7 +108,7 @@ public final class DoubtTable {
     String ended =
         """
         SELECT from_ms, to_ms FROM ledgerview_time_doubts
-        WHERE to_ms >= (SELECT min(start_ms) FROM ledgerview_periods WHERE period > ?)
+        WHERE doubt >= 0 AND to_ms >= (SELECT min(start_ms) FROM ledgerview_periods WHERE period > ?)
         """;
     for (Span doubt : sql.query(ended, row -> new Span(row.getLong(1), row.getLong(2)), number)) {
       mark(
@@ -135,6 +136,6 @@ public final class DoubtTable {
   /** For a database that leaves its cluster, which then cannot confirm the open doubt. */
   public void markProvisional() throws SQLException {
     sql.update(PeriodTables.MARK + BillingSchema.IS_PROVISIONAL);
-    sql.update("DELETE FROM ledgerview_time_doubts");
+    sql.update("DELETE FROM ledgerview_time_doubts WHERE NOT " + WitnessedRows.ARE_OURS);
   }
 }

@@ -24,6 +24,14 @@ public final class Evidence {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
   private static final String AND = " UNION ALL ";
 
+  /**
+   * A mirror of format 5 expects {@link #FIFTH_HEADING}. So it finds no two of the three in
+   * agreement, and writes nothing, even if it was paused after its last look at the format.
+   */
+  private static final String HEADING = "evidence 6\n";
+
+  private static final String FIFTH_HEADING = "evidence\n";
+
   /** Each has its own copy and checksum, since the meter's row may be lost or old by itself. */
   enum Part {
     RECORDS(
@@ -100,7 +108,9 @@ public final class Evidence {
 
     boolean vouchesForRows() {
       boolean isNewMeter = part == Part.METER && checksum.isEmpty();
-      return copy.contains(rows) || fitsChecksum(rows) || isNewMeter;
+      return isNewMeter
+          || Stream.of(rows, FIFTH_HEADING + rows.substring(HEADING.length()))
+              .anyMatch(content -> copy.contains(content) || fitsChecksum(content));
     }
 
     boolean fitsChecksum(String content) {
@@ -238,7 +248,7 @@ public final class Evidence {
           lines.stream()
               .filter(line -> part.tables.stream().anyMatch(table -> table.owns(line)))
               .sorted()
-              .collect(joining("\n", "evidence\n", ""));
+              .collect(joining("\n", HEADING, ""));
       all.add(
           new Found(
               part, rows, after("copy" + part.copyRow, lines), after(part.checksumColumn, lines)));

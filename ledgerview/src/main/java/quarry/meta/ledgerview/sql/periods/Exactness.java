@@ -8,7 +8,7 @@ import quarry.meta.protocol.ClockDoubt;
 
 /**
  * The rule by which every tool judges a period: it is exact if and only if one log served all of
- * it, every entry was read, and its times are not in doubt. The SQL views' {@code complete} is the
+ * it, every entry was read, the cluster does not doubt its times, and a mirror's clock has confirmed them. The SQL views' {@code complete} is the
  * same rule, for readers who have only the database.
  */
 public final class Exactness {
@@ -21,6 +21,9 @@ public final class Exactness {
     PROVISIONAL(
         "provisional (the log's time has jumped; see `quarry-meta status`, and \"A clock is"
             + " wrong\" in the runbook)"),
+    UNCONFIRMED(
+        "provisional (the mirror's clock has not confirmed the log's time; see \"A clock is wrong\""
+            + " in the runbook)"),
     /** The marks from which the other flaws are read have been changed. */
     DAMAGED("damaged");
 
@@ -60,6 +63,9 @@ public final class Exactness {
       flaws.add(Flaw.CLOSED_EARLY);
     } else if (stored.provisional() || !touching.isEmpty()) {
       flaws.add(Flaw.PROVISIONAL);
+    }
+    if (stored.unconfirmed() && !stored.closedEarly()) {
+      flaws.add(Flaw.UNCONFIRMED);
     }
     if (!stored.marksFit()) {
       flaws.add(Flaw.DAMAGED);

@@ -51,9 +51,14 @@ public final class PeriodTables {
     this.hasOwners = hasDoubts;
     this.sql = sql;
     this.selectClosed =
-        "SELECT *, %s AS provisional, %s AS is_withdrawn FROM ledgerview_periods WHERE closed = 1"
+        """
+        SELECT *, %s AS provisional, %s AS unconfirmed, %s AS is_withdrawn
+        FROM ledgerview_periods WHERE closed = 1
+        """
             .formatted(
-                hasDoubts ? BillingSchema.PROVISIONAL : "0", hasEvidence ? "withdrawn" : "0");
+                hasDoubts ? BillingSchema.flag(BillingSchema.IS_PROVISIONAL) : "0",
+                hasDoubts ? BillingSchema.flag(WitnessedRows.IS_UNCONFIRMED) : "0",
+                hasEvidence ? "withdrawn" : "0");
     this.checksumsMarks = checksumsMarks;
   }
 

@@ -16,6 +16,7 @@ import quarry.meta.ledgerview.sql.views.Checksum;
  * @param clusterId of the cluster that its indexes belong to
  * @param closedEarly whether the log's time may have been wrong in it
  * @param provisional whether it follows a step of the clocks that nobody has confirmed yet
+ * @param unconfirmed whether no mirror's clock has confirmed all of its time
  * @param checksum of the period, its log and its rows
  * @param marksFit whether {@code closed_early} and {@code repeated} are as a mirror left them
  * @param withdrawn see {@link DamagedPeriods}
@@ -25,6 +26,7 @@ public record StoredPeriod(
     String clusterId,
     boolean closedEarly,
     boolean provisional,
+    boolean unconfirmed,
     long checksum,
     boolean marksFit,
     boolean withdrawn) {
@@ -125,6 +127,7 @@ public record StoredPeriod(
         row.getString("cluster_id"),
         row.getLong("closed_early") == 1,
         row.getLong("provisional") == 1,
+        row.getLong("unconfirmed") == 1,
         row.getLong("checksum"),
         !checksumsMarks
             || row.getObject("marks_checksum") == null

@@ -91,7 +91,7 @@ public final class SqliteDialect implements Dialect {
 
   @Override
   public List<String> replaceView(String name, String query) {
-    return List.of("DROP VIEW " + name, "CREATE VIEW " + name + " AS " + query);
+    return List.of("DROP VIEW IF EXISTS " + name, "CREATE VIEW " + name + " AS " + query);
   }
 
   /** SQLite's own addition turns to floating point on overflow. */

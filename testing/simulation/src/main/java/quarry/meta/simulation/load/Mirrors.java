@@ -1,5 +1,6 @@
 package quarry.meta.simulation.load;
 
+import quarry.meta.follow.WallClock;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -94,7 +95,7 @@ public final class Mirrors {
         };
     ViewMirror mirror = new ViewMirror(view, source, store, pacing, NO_SCRATCH, wall, events);
     MeterMirror meter =
-        new MeterMirror(source, periods, new MeterOptions(null, null, pacing), wall, events);
+        new MeterMirror(source, periods, new MeterOptions(null, null, pacing), wall, new WallClock(wall), events);
     SimCopies copies = new SimCopies(world, source, checker);
     process.start(
         () -> {

@@ -1,5 +1,6 @@
 package quarry.meta.simulation.load;
 
+import quarry.meta.follow.WitnessedTime;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class SimPeriodStore implements PeriodStore {
   private MeterState state = new MeterState(LENGTH, MeterState.Phase.MEASURING, null);
   private final List<Long> closedEndsMs = new ArrayList<>();
   private long lastEntryMs;
+  private WitnessedTime witnessed = WitnessedTime.NONE;
   private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
   private final Set<Long> resetTimes = new HashSet<>();
 
@@ -97,6 +99,7 @@ final class SimPeriodStore implements PeriodStore {
           history = commit.progress().history();
           state = commit.state();
           lastEntryMs = commit.lastEntryMs();
+          witnessed = commit.witnessed();
           if (commit.gap() != null) {
             gaps.put(commit.gap().lastIndex(), commit.gap());
           }
@@ -129,6 +132,11 @@ final class SimPeriodStore implements PeriodStore {
   public @Nullable UsageAtIndex bucketUsage(long minIndex) {
     UsageAtIndex usage = bucketUsage.published();
     return usage != null && usage.index() >= minIndex ? usage : null;
+  }
+
+  @Override
+  public WitnessedTime witnessed() {
+    return witnessed;
   }
 
   @Override

@@ -1,0 +1,296 @@
+package quarry.meta.ledgerview;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.follow.WallClock;
+import quarry.meta.follow.WitnessedTime.Dispute;
+import quarry.meta.ledgerview.FakeCluster.Op;
+import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.view.BucketUsage;
+
+/**
+ * Holds a mirror with a real {@link WallClock} against true time, under errors that the voters
+ * cannot see. No exact period holds a misdated entry, and every period of right clocks ends exact.
+ */
+@Tag("slow")
+@SuppressWarnings("NullAway.Init") // The test sets the fields.
+class WitnessedBillsTest {
+  private static final long PERIOD_MS = 20_000;
+
+  /** What the manual allows an exact period's times to be off by. */
+  private static final long ALLOWED_ERROR_MS = 10_000;
+
+  @TempDir Path folder;
+  private Rig rig;
+  private FakeCluster cluster;
+  private Random random = new Random(1);
+  private @Nullable MirrorProcess mirror;
+  private @Nullable FakeArchive archive;
+
+  private long trueMs = FakeCluster.START_MS;
+  private long logMs;
+  private long errorMs;
+  private long mirrorErrorMs;
+
+  /** An entry that is off by more than is allowed. */
+  private record Misdated(String clusterId, long index, long trueMs) {}
+
+  private final List<Misdated> misdated = new ArrayList<>();
+
+  static Stream<Arguments> seeds() {
+    return LongStream.range(0, 24)
+        .mapToObj(seed -> Arguments.of(seed, seed % 4 == 3 ? Engine.POSTGRES : Engine.SQLITE));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noExactPeriodIsMisdatedAndThoseOfRightClocksEndExact(long seed, Engine engine)
+      throws Exception {
+    random = new Random(new Random(seed).nextLong());
+    try (Rig _ = open(engine)) {
+      for (int round = 0; round < 5; round++) {
+        long rightSinceMs = trueMs;
+        int fault = random.nextInt(7);
+        switch (fault) {
+          case 0 -> stallWithRightClocks();
+          case 1 -> misleadTheMirror();
+          default -> {
+            goWrongAndRight();
+            rightSinceMs = Math.max(trueMs, logMs) + 15_000;
+          }
+        }
+        run(75, 0);
+        List<Long> exact = checkExact();
+        for (long at = startOf(rightSinceMs) + PERIOD_MS; at < startOf(trueMs); at += PERIOD_MS) {
+          assertThat(exact).as("round %d, fault %d", round, fault).contains(at);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aMirrorThatWasDownTakesOverWhatTheArchiverDisputed() throws Exception {
+    try (Rig _ = open(Engine.SQLITE)) {
+      stopMirror();
+      long fromMs = trueMs;
+      run(60, 400);
+      run(60, -400);
+      archive = new FakeArchive(cluster);
+      archive.disputes.add(new Dispute(fromMs + 12_000, trueMs - 12_000));
+      startMirror();
+      run(45, 0);
+
+      assertThat(misdated).isNotEmpty();
+      assertThat(checkExact()).contains(startOf(trueMs) - PERIOD_MS);
+    }
+  }
+
+  @Test
+  void anOperatorCannotConfirmTimeThatIsStillDisputed() throws Exception {
+    try (Rig _ = open(Engine.SQLITE);
+        Database database = new Database(rig.dialect())) {
+      run(80, 400);
+
+      assertThat(database.vouchForClocksSince(0).isDisputed()).isTrue();
+      run(5, 0);
+      assertThat(checkExact()).isNotEmpty();
+    }
+  }
+
+  /** Entries arrive late, or are read late. */
+  private void stallWithRightClocks() throws Exception {
+    for (int stalls = 0; stalls < 4; stalls++) {
+      int seconds = 3 + random.nextInt(60);
+      switch (random.nextInt(4)) {
+        case 0 -> {
+          stopMirror();
+          run(seconds, 0);
+          startMirror();
+        }
+        case 1 -> {
+          MirrorProcess paused = mirror;
+          mirror = null;
+          run(seconds, 0);
+          mirror = paused;
+        }
+        case 2 -> reboot(seconds, 0);
+        default -> {
+          // The leader dates entries that commit only after a stall.
+          long datedMs = trueMs;
+          for (int second = 0; second < seconds; second++) {
+            trueMs += 1000;
+            poll();
+          }
+          for (long atMs = datedMs + 1000; atMs <= trueMs; atMs += 1000) {
+            log(atMs, atMs);
+            poll();
+          }
+        }
+      }
+      run(random.nextInt(4), 0);
+    }
+  }
+
+  /** A wrong mirror only delays the bill, until an operator vouches for the voters. */
+  private void misleadTheMirror() throws Exception {
+    long sinceMs = trueMs;
+    mirrorErrorMs = (random.nextBoolean() ? 1 : -1) * 1000L * (15 + random.nextInt(4000));
+    run(45, 0);
+    mirrorErrorMs = 0;
+    run(5, 0);
+    assertThat(checkExact()).doesNotContain(startOf(sinceMs) + PERIOD_MS);
+    try (Database database = new Database(rig.dialect())) {
+      assertThat(database.vouchForClocksSince(startOf(sinceMs)).isDisputed()).isFalse();
+    }
+  }
+
+  /** The mirror may be down at either end of the error, and at both if a step ends it. */
+  private void goWrongAndRight() throws Exception {
+    long sign = random.nextBoolean() ? 1 : -1;
+    int seconds = 40 + random.nextInt(40);
+    int ending = random.nextInt(4);
+    if (random.nextBoolean()) {
+      stopMirror();
+    }
+    if (random.nextBoolean()) {
+      run(seconds, 400 * sign);
+    } else {
+      reboot(40 + random.nextInt(100), 400L * seconds * sign);
+    }
+    if (ending > 0 || random.nextBoolean()) {
+      startMirror();
+    }
+    run(12 + random.nextInt(50), 0);
+    if (random.nextBoolean()) {
+      stopMirror();
+    }
+    switch (ending) {
+      case 0 -> stepAndResetTime();
+      case 1 -> run(seconds, -400 * sign);
+      case 2 -> reboot(40 + random.nextInt(100), -errorMs);
+      default -> restoreAndAdopt();
+    }
+    run(random.nextInt(30), 0);
+    startMirror();
+  }
+
+  private void stepAndResetTime() throws Exception {
+    cluster.clocks = cluster.clocks.stepped(logMs, trueMs, -errorMs);
+    errorMs = 0;
+    run(1 + random.nextInt(30), 0);
+    cluster.clocks = cluster.clocks.confirmed(trueMs);
+    logMs = trueMs;
+    log(trueMs, trueMs);
+  }
+
+  private void reboot(int seconds, long stepMs) {
+    trueMs += 1000L * seconds;
+    errorMs += stepMs;
+    cluster.clocks = cluster.clocks.unwatched(logMs, trueMs + errorMs);
+  }
+
+  private void restoreAndAdopt() {
+    stopMirror();
+    trueMs += 60_000;
+    errorMs = 0;
+    var inBackup = cluster.clocks;
+    cluster = new FakeCluster("cluster-" + trueMs, rig.random);
+    cluster.clocks = inBackup.unwatched(0, trueMs);
+    log(trueMs, trueMs);
+    try (Database database = new Database(rig.dialect())) {
+      database.adopt(cluster.clusterId(), 0, trueMs);
+    }
+  }
+
+  private Rig open(Engine engine) throws Exception {
+    rig = new Rig(engine, folder);
+    rig.stopCheckingPeriods();
+    cluster = rig.cluster;
+    startMirror();
+    run(45, 0);
+    return rig;
+  }
+
+  private void startMirror() {
+    if (mirror == null) {
+      WallClock clock = new WallClock(() -> Instant.ofEpochMilli(trueMs + mirrorErrorMs));
+      mirror =
+          rig.start(cluster, List.of(new BucketUsage()))
+              .withMeter(new PeriodLength(PERIOD_MS), archive, clock);
+    }
+  }
+
+  private void stopMirror() {
+    if (mirror != null) {
+      assertThat(mirror.failures).isEmpty();
+      mirror.close();
+      mirror = null;
+    }
+  }
+
+  private void run(int seconds, long driftMs) throws Exception {
+    for (int second = 0; second < seconds; second++) {
+      trueMs += 1000;
+      errorMs += driftMs;
+      log(trueMs, trueMs + errorMs);
+      poll();
+      if (second % 10 == 0) {
+        checkExact();
+      }
+    }
+  }
+
+  private void poll() {
+    if (mirror != null) {
+      rig.pollEvery(250, 4, mirror);
+    }
+  }
+
+  private void log(long atMs, long clockMs) {
+    logMs = Math.max(logMs, clockMs);
+    cluster.clockMs = logMs;
+    cluster.write(Op.put("key", 1));
+    if (Math.abs(logMs - atMs) > ALLOWED_ERROR_MS) {
+      misdated.add(new Misdated(cluster.clusterId(), cluster.head(), atMs));
+    }
+  }
+
+  /** Returns the starts of the exact periods. */
+  private List<Long> checkExact() throws Exception {
+    List<Long> exact = new ArrayList<>();
+    String query = "SELECT start_ms, first_index, last_index, cluster_id FROM billing_periods";
+    for (String row : rig.query(query + " WHERE complete = 1")) {
+      String[] cells = row.split("\\|", -1);
+      long startMs = Long.parseLong(cells[0]);
+      assertThat(misdated)
+          .as("entries that the exact period %s has, or should have", row)
+          .noneMatch(entry -> startOf(entry.trueMs) == startMs)
+          .noneMatch(
+              entry ->
+                  entry.clusterId.equals(cells[3])
+                      && entry.index >= Long.parseLong(cells[1])
+                      && entry.index <= Long.parseLong(cells[2]));
+      exact.add(startMs);
+    }
+    return exact;
+  }
+
+  private static long startOf(long timeMs) {
+    return timeMs - timeMs % PERIOD_MS;
+  }
+}

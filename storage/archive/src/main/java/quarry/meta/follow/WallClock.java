@@ -1,0 +1,82 @@
+package quarry.meta.follow;
+
+import static quarry.meta.protocol.TimeStep.TOLERANCE_MS;
+
+import java.time.InstantSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.ClockDoubt;
+
+/**
+ * The reader's own wall clock. An entry that is new since the previous comparison was logged
+ * between the two, so it agrees only if it is near both. A reader that was paused or is catching up
+ * therefore confirms nothing, and disputes nothing. For one thread.
+ */
+public final class WallClock implements OutsideClock {
+  /** A leader logs an entry each second, so comparisons are this near while nothing stalls. */
+  private static final long STEADY_MS = 2500;
+
+  /** A stall also makes entries seem behind, but their times do not then advance evenly. */
+  private static final long BEHIND_FOR_MS = 3000;
+
+  private record Reading(long entryMs, long wallMs) {}
+
+  private final InstantSource clock;
+  private @Nullable Reading previous;
+
+  /** The first of the latest run of evenly spaced entries that all seemed behind. */
+  private @Nullable Reading behindSince;
+
+  public WallClock(InstantSource clock) {
+    this.clock = clock;
+  }
+
+  @Override
+  public long millis() {
+    return clock.millis();
+  }
+
+  @Override
+  public WitnessedTime compare(WitnessedTime known, long lastEntryMs) {
+    Reading before = previous;
+    Reading now = new Reading(lastEntryMs, millis());
+    previous = now;
+    if (lastEntryMs - now.wallMs > TOLERANCE_MS) {
+      behindSince = null;
+      return known.disputed();
+    } else if (before == null || before.entryMs == lastEntryMs) {
+      return known;
+    } else if (isSteadilyBehind(before, now)) {
+      return known.disputed();
+    }
+    boolean agrees =
+        now.wallMs - lastEntryMs <= TOLERANCE_MS && lastEntryMs - before.wallMs <= TOLERANCE_MS;
+    return agrees ? known.agreedAt(lastEntryMs) : known;
+  }
+
+  private boolean isSteadilyBehind(Reading before, Reading now) {
+    if (before.wallMs - now.entryMs <= TOLERANCE_MS + SourceReader.STALENESS_MS) {
+      behindSince = null;
+      return false;
+    }
+    if (behindSince == null
+        || now.entryMs - before.entryMs > STEADY_MS
+        || now.wallMs - before.wallMs > STEADY_MS) {
+      behindSince = now;
+    }
+    return now.entryMs - behindSince.entryMs >= BEHIND_FOR_MS
+        && now.wallMs - behindSince.wallMs >= BEHIND_FOR_MS;
+  }
+
+  /** A step may have corrected an error of any age, unless this clock agreed just before it. */
+  @Override
+  public WitnessedTime afterSteps(WitnessedTime known, List<ClockDoubt> doubts) {
+    WitnessedTime next = known;
+    for (ClockDoubt doubt : doubts) {
+      if (Math.abs(doubt.netMs()) > TOLERANCE_MS && known.isUnwatchedAt(doubt.firstStepMs())) {
+        next = next.with(new WitnessedTime.Dispute(known.agreedMs(), doubt.firstStepMs()));
+      }
+    }
+    return next;
+  }
+}
