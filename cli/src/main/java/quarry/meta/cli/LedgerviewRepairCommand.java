@@ -37,7 +37,7 @@ final class LedgerviewRepairCommand extends LedgerviewSubcommand {
       names = "--served-until",
       paramLabel = "TIME",
       converter = PastOptions.TimeConverter.class,
-      description = "Until when a former cluster alone took writes, while the next one stood by.")
+      description = "Until when a former cluster alone took writes. Its archive needs this.")
   private @Nullable Instant servedUntil;
 
   record Tried(long startMs, long endMs, boolean complete, @Nullable String problem) {}

@@ -218,9 +218,6 @@ class DamageTest extends OnEachEngine {
 
   /** The dump is newer than anything that the standby has checked, so no index goes back for it. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/standby-misses-a-restore.md",
-      withExceptions = AssertionError.class)
   void aRestoreToTheIndexOfAMirrorsLastCommitIsNoticedBeforeItsNext() throws Exception {
     MirrorProcess mirror = rig.start();
     cluster.write(put("c", 5));
@@ -232,6 +229,26 @@ class DamageTest extends OnEachEngine {
     rig.pollUnchecked(200, mirror);
 
     assertThat(rig.query("SELECT key FROM objects")).isNotEqualTo(List.of("d"));
+  }
+
+  /** PostgreSQL dumps rows in any order, so the last key may be back before the others. */
+  @Test
+  void soIsOneThatHasBroughtBackOnlySomeRows() throws Exception {
+    MirrorProcess mirror = rig.start();
+    cluster.write(put("c", 5));
+    rig.settle(mirror);
+    Engine.execute(
+        Engine.inventoryOf(rig.url),
+        "CREATE TABLE dumped AS SELECT * FROM ledgerview_generations",
+        "DELETE FROM ledgerview_generations",
+        "INSERT INTO ledgerview_generations SELECT * FROM dumped",
+        "DELETE FROM ledgerview_rows_objects WHERE size = " + (engine == Engine.SQLITE ? 5 : 10));
+    cluster.write(put("d", 5));
+
+    rig.pollUnchecked(200, mirror);
+
+    assertThat(rig.query("SELECT key FROM objects"))
+        .containsExactlyInAnyOrder("a/1", "b/2", "c", "d");
   }
 
   @Test

@@ -117,9 +117,6 @@ class DetachedLogTest extends OnEachEngine {
 
   /** The model's nodes have no eras by which to refuse it. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lost-branch-fills-a-gap.md",
-      withExceptions = AssertionError.class)
   void norThoseOfOneThatEndsWithinTheGap() throws Exception {
     assertNothingIsSummedOfABranchUpTo(90);
   }

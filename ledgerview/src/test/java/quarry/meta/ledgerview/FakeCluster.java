@@ -361,11 +361,6 @@ final class FakeCluster implements Source {
     return client == null ? replica.get() : client.read(request, replica);
   }
 
-  void noteRestore(long timeMs) {
-    ByteString earlier = inPins.getSettingsMap().get(RestoreTime.SETTING);
-    inPins.putSettings(RestoreTime.SETTING, RestoreTime.append(earlier, timeMs));
-  }
-
   private LogCursor cursor(long index) {
     return LogCursor.newBuilder().setHistoryId(historyId).setHash(hashes.get((int) index)).build();
   }

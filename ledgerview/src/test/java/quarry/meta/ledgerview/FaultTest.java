@@ -256,7 +256,7 @@ class FaultTest extends OnEachEngine {
 
   @Test
   void refusesAnUnknownFormat() throws Exception {
-    Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = 6");
+    Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = 7");
     assertThatThrownBy(() -> rig.step(rig.start()))
         .isInstanceOf(WrongDatabaseException.class)
         .hasMessageContaining("format");

@@ -136,7 +136,7 @@ class PeriodRepairTest extends OnEachEngine {
   void theOldClustersArchiveCompletesWhatItsMirrorHadNotRead() throws Exception {
     Archive old = adoptAnEmptyCluster();
 
-    repair(old);
+    repairServedUntil(8500, old);
 
     assertThat(incomplete()).containsExactly("7", "8", "9");
     assertExactPeriodsVerify(old);
@@ -235,29 +235,19 @@ class PeriodRepairTest extends OnEachEngine {
   void theOldArchiveCompletesNothingAfterTheCallersLeft() throws Exception {
     Archive old = adoptAnEmptyCluster();
 
-    try (Database database = new Database(rig.dialect())) {
-      new PeriodRepair(database, new Served(Long.MAX_VALUE, FakeCluster.START_MS + 4500))
-          .run(old, _ -> {});
-    }
+    repairServedUntil(4500, old);
 
     assertThat(incomplete()).containsExactly("5", "6", "7", "8", "9");
   }
 
-  /**
-   * The old cluster runs until 6.5 s, and the new one's log has lost its beginning. A restore
-   * before 0 s is the old cluster's own.
-   */
-  @ParameterizedTest
-  @CsvSource({"4500, , 5", ", , 3", "4500, 6400, 5", "-9000, 4500, 5"})
-  void norAnythingAfterTheNewClusterMayHaveBegun(
-      @Nullable Long restoredMs, @Nullable Long againMs, String first) throws Exception {
+  /** The old cluster runs until 6.5 s. Callers may have moved at any time, to any cluster. */
+  @Test
+  void norAnythingUnlessTheOperatorSaysWhenTheyLeft() throws Exception {
     rig.stopCheckingPeriods();
     missEntries(0);
     cluster.writeRandom(30);
     Archive old = archiveUpTo(cluster.head());
     cluster = new FakeCluster("cluster-b", rig.random);
-    Stream.concat(Stream.ofNullable(restoredMs), Stream.ofNullable(againMs))
-        .forEach(timeMs -> cluster.noteRestore(FakeCluster.START_MS + timeMs));
     cluster.clockMs = FakeCluster.START_MS + 4500;
     cluster.writeRandom(30);
     cluster.compact();
@@ -270,16 +260,7 @@ class PeriodRepairTest extends OnEachEngine {
     assertThat(repair(old))
         .anyMatch(result -> String.valueOf(result.problem()).contains("--served-until"));
 
-    assertThat(incomplete()).startsWith(first).contains("5", "6");
-  }
-
-  /** The callers moved at 4.5 s, to a cluster whose release recorded no restore. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/second-restore-hides-the-first.md",
-      withExceptions = AssertionError.class)
-  void norAfterARestoreThatLeftNoTrace() throws Exception {
-    norAnythingAfterTheNewClusterMayHaveBegun(null, 6400L, "5");
+    assertThat(incomplete()).startsWith("3", "4", "5", "6");
   }
 
   @Test
@@ -338,7 +319,7 @@ class PeriodRepairTest extends OnEachEngine {
       new PeriodRepair(database, FakeCluster.START_MS + 8500).run(fresh, _ -> {});
     }
     assertThat(incomplete()).contains("3", "4", "5", "6").doesNotContain("10");
-    repair(old);
+    repairServedUntil(8500, old);
 
     assertThat(incomplete()).doesNotContain("3", "4", "5", "6");
   }
@@ -351,7 +332,7 @@ class PeriodRepairTest extends OnEachEngine {
     Archive old = adoptAnEmptyCluster();
     Engine.executeAsMirror(rig.url, change);
 
-    repair(old);
+    repairServedUntil(8500, old);
 
     assertThat(incomplete()).containsExactly("3", "4", "5", "6", "7", "8", "9");
   }
@@ -437,6 +418,13 @@ class PeriodRepairTest extends OnEachEngine {
       new PeriodRepair(database).run(archive, results::add);
     }
     return results;
+  }
+
+  private void repairServedUntil(long afterMs, Archive old) throws IOException {
+    try (Database database = new Database(rig.dialect())) {
+      new PeriodRepair(database, new Served(Long.MAX_VALUE, FakeCluster.START_MS + afterMs))
+          .run(old, _ -> {});
+    }
   }
 
   private void assertExactPeriodsVerify(Archive archive) throws IOException {

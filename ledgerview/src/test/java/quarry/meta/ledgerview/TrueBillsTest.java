@@ -2,6 +2,7 @@ package quarry.meta.ledgerview;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quarry.meta.ledgerview.sql.periods.AdoptionTable.Served;
 import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.WallClock;
 import java.time.Instant;
@@ -227,7 +228,7 @@ class TrueBillsTest {
         Adoption.adopt(database, old.clusterId(), new SourceReader(cluster));
         run(50);
         check();
-        new PeriodRepair(database).run(archive, _ -> {});
+        new PeriodRepair(database, new Served(Long.MAX_VALUE, movedMs)).run(archive, _ -> {});
       }
 
       Set<Long> exact = check();
@@ -340,7 +341,6 @@ class TrueBillsTest {
     var inBackup = cluster.clocks;
     cluster = new FakeCluster(clusterId, rig.random);
     cluster.clocks = inBackup.unwatched(0, trueMs);
-    cluster.noteRestore(trueMs);
     log(writes.stream().flatMap(written -> written.ops().stream()).toArray(Op[]::new));
   }
 

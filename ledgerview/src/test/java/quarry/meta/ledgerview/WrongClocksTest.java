@@ -492,9 +492,6 @@ class WrongClocksTest extends OnEachEngine {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/billing-gap-is-never-filled.md",
-      withExceptions = AssertionError.class)
   void soIsOneWhoseRecordIsLost() throws Exception {
     assertAGapIsFilledAfterALaterReset(false);
   }

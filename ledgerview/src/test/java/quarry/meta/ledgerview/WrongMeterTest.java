@@ -95,13 +95,11 @@ class WrongMeterTest extends OnEachEngine {
         .containsExactly("acme|1000");
   }
 
-  /** Cursors have an era from format level 3, before which there are no uploads or owners. */
   @ParameterizedTest
-  @CsvSource({"3, 7, 0", "3, 0, 1", "4, 7, 1"})
+  @CsvSource({"3, 0", "4, 1"})
   void aGapSpoilsEarlierPeriodsOnlyIfTheirMirrorMayHaveSkippedSomething(
-      int format, long era, int complete) throws Exception {
+      int format, int complete) throws Exception {
     Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = " + format);
-    cluster.inPins.getCursorBuilder().setEra(era);
     cluster.writeRandom(4);
     cluster.compact();
 

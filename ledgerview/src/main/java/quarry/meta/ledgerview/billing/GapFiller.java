@@ -103,7 +103,7 @@ final class GapFiller {
       return new LookBack(gap);
     }
     Gap.End end = gap.end();
-    return end == null || end.hash() == 0 ? new Replay(gap) : new BranchCheck(gap, end);
+    return end == null || end.hash() == 0 ? new Replay(gap, 0) : new BranchCheck(gap, end);
   }
 
   private long end() {
@@ -118,7 +118,10 @@ final class GapFiller {
         && feed.readFrom(archive);
   }
 
-  /** Lets no replay begin on entries that are seen to lead elsewhere than to the gap's end. */
+  /**
+   * Lets a replay read a node's entries only if their hashes lead to the gap's end. Nothing else
+   * tells them from those of a cloned cluster.
+   */
   private final class BranchCheck implements Attempt {
     private final Gap gap;
     private final Gap.End end;
@@ -133,21 +136,19 @@ final class GapFiller {
 
     @Override
     public long advance(long nowMs, long meterIndex) {
-      boolean isOtherBranch;
       try {
         do {
           if (!walk.hasReply()) {
             return Long.MAX_VALUE;
           }
         } while (walk.takeReply() && walk.index() < end.hashIndex());
-        isOtherBranch = walk.hashes().getOrDefault(end.hashIndex(), end.hash()) != end.hash();
       } catch (QuarryException e) {
-        isOtherBranch = e.code() == ErrorCode.WRONG_CLUSTER;
-        if (!isOtherBranch && e.code() != ErrorCode.CURSOR_COMPACTED) {
+        if (e.code() != ErrorCode.WRONG_CLUSTER && e.code() != ErrorCode.CURSOR_COMPACTED) {
           return end();
         }
       }
-      attempt = isOtherBranch ? new LookBack(gap) : new Replay(gap);
+      boolean isProved = walk.hashes().getOrDefault(end.hashIndex(), 0L) == end.hash();
+      attempt = new Replay(gap, isProved ? 0 : gap.lastIndex());
       return nowMs;
     }
   }
@@ -201,6 +202,9 @@ final class GapFiller {
       boolean isMeasured = entry != null && entry.getTimeMs() < measuredUntilMs;
       long index = isMeasured ? gap.lastIndex() - 1 : firstIndex();
       rewind = new Rewind(source, options, totalsAtEnd(), index, measuredUntilMs);
+      if (isLost() && open.complete() && index == gap.index()) {
+        rewind.passResets();
+      }
       return nowMs;
     }
 
@@ -328,7 +332,11 @@ final class GapFiller {
     private long passedMs;
     private long gapEndMs;
 
-    Replay(Gap gap) {
+    /** The entries up to this index are taken from the archive alone. */
+    private final long unprovedIndex;
+
+    Replay(Gap gap, long unprovedIndex) {
+      this.unprovedIndex = unprovedIndex;
       this.gap = gap;
       this.meter = new Meter(gap.meter(), gap.meter().state().length());
       this.feed = new MeterFeed(source, options.pacing(), gap.index(), gap.meter().history());
@@ -399,22 +407,27 @@ final class GapFiller {
     }
 
     private long read(long nowMs) {
+      if (feed.index() < unprovedIndex) {
+        LogArchive archive = options.archive();
+        return archive != null && feed.readFrom(archive) ? nowMs : stop(nowMs, true);
+      }
       try {
         return feed.receive(nowMs) ? nowMs : feed.dueMs();
       } catch (QuarryException e) {
-        if (turnsToArchive(feed, e)) {
-          return nowMs;
-        }
-        if (feed.index() > gap.index()) {
-          store.narrow(gap.from(meter.save(feed.index(), feed.history())));
-        } else if (gap.end() != null
-            && e.code() == ErrorCode.CURSOR_COMPACTED
-            && gap.index() < gap.lastIndex()) {
-          attempt = new LookBack(gap);
-          return nowMs;
-        }
-        return end();
+        return turnsToArchive(feed, e)
+            ? nowMs
+            : stop(nowMs, e.code() == ErrorCode.CURSOR_COMPACTED);
       }
+    }
+
+    private long stop(long nowMs, boolean lacksEntries) {
+      if (feed.index() > gap.index()) {
+        store.narrow(gap.from(meter.save(feed.index(), feed.history())));
+      } else if (gap.end() != null && lacksEntries && gap.index() < gap.lastIndex()) {
+        attempt = new LookBack(gap);
+        return nowMs;
+      }
+      return end();
     }
 
     private long finish(long timeMs) {

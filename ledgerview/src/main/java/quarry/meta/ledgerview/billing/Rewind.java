@@ -43,6 +43,7 @@ final class Rewind {
   /** Hashes by index, with which a detached log can be read. */
   private final NavigableMap<Long, Long> cursors = new TreeMap<>();
 
+  private boolean passesResets;
   private boolean hasSearched;
   private boolean hasUndone;
   private long firstUndoneIndex;
@@ -83,6 +84,11 @@ final class Rewind {
     cursors.putAll(proved);
     startAfter(proved.firstKey());
     return this;
+  }
+
+  /** For a replay from exactly the first index, which ends before it reaches a reset. */
+  void passResets() {
+    passesResets = true;
   }
 
   boolean hasGoneBack() {
@@ -127,7 +133,7 @@ final class Rewind {
       start = null;
     }
     for (ChangeEntry entry; (entry = feed.next()) != null && entry.getIndex() <= known.index(); ) {
-      if (entry.getTimeMs() < lastEntryMs) {
+      if (entry.getTimeMs() < lastEntryMs && !(passesResets && hasUndone)) {
         undoing.drain();
         owners.clear();
         hasUndone = false;
@@ -208,6 +214,7 @@ final class Rewind {
   }
 
   private void startAfter(long later) {
+    passesResets = false;
     undoing.drain();
     owners.clear();
     hasUndone = false;

@@ -67,7 +67,6 @@ public final class Adoption {
           "the database mirrors cluster %s, not %s".formatted(mirrored, from));
     }
     long clusterMs = timeOf(cluster);
-    LongUnaryOperator beganMs = beginningOf(cluster);
     database.mendEvidence();
     long reachedMs = database.reachedMs();
     if (clocks != OldClocks.AHEAD && clusterMs < reachedMs - TimeStep.TOLERANCE_MS) {
@@ -83,7 +82,7 @@ public final class Adoption {
       requireNoneProvisional(database);
     }
     database.adopt(
-        cluster.clusterId(), cluster.historyId(), beganMs, Math.min(servedSinceMs, clusterMs));
+        cluster.clusterId(), cluster.historyId(), Math.min(servedSinceMs, clusterMs));
     return true;
   }
 
@@ -117,41 +116,16 @@ public final class Adoption {
         .orElse(Long.MAX_VALUE);
   }
 
-  /**
-   * A time before which the cluster took no write, or 0 if it cannot tell one. It may descend from
-   * others that were restored after the given time, and callers may have used those too.
-   */
-  private static LongUnaryOperator beginningOf(SourceReader cluster) {
-    Pin pin = cluster.settings(cluster.freshIndex()).get().body();
-    List<Long> restores = RestoreTime.decode(pin.getSettingsMap().get(RestoreTime.SETTING));
-    long ownMs =
-        restores.isEmpty()
-            ? timesIn(cluster.resume(0, 0)).findFirst().orElse(0L)
-            : restores.getLast();
-    return formerMs ->
-        earliestFor(pin, restores.stream().filter(ms -> ms > formerMs).reduce(ownMs, Math::min));
-  }
-
-  private static long earliestFor(Pin pin, long firstMs) {
-    // Its clocks may have been ahead then. Doubts with earlier steps came with its backup.
-    return ClockDoubt.in(pin.getSettingsMap()).stream()
-        .filter(doubt -> doubt.firstStepMs() >= firstMs - TimeStep.TOLERANCE_MS)
-        .mapToLong(ClockDoubt::fromMs)
-        .reduce(firstMs, Math::min);
-  }
-
   private static Optional<Long> lastTimeIn(SourceReader.Call<ChangePage> page) {
-    return timesIn(page).reduce((_, later) -> later);
-  }
-
-  private static Stream<Long> timesIn(SourceReader.Call<ChangePage> page) {
     try {
-      return ChangePages.allEntries(page.get().body()).stream().map(ChangeEntry::getTimeMs);
+      return ChangePages.allEntries(page.get().body()).stream()
+          .map(ChangeEntry::getTimeMs)
+          .reduce((_, later) -> later);
     } catch (QuarryException e) {
       if (e.code() != ErrorCode.CURSOR_COMPACTED) {
         throw e;
       }
-      return Stream.empty();
+      return Optional.empty();
     }
   }
 

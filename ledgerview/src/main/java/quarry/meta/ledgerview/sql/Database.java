@@ -144,21 +144,13 @@ public final class Database implements AutoCloseable {
         });
   }
 
-  /** Adopts a log that has served callers since it began. */
-  public void adopt(String clusterId, long historyId, long beganMs) {
-    adopt(clusterId, historyId, _ -> beganMs, beganMs);
-  }
-
   /**
    * Turns the database to another cluster or history, such as a restored one. Closed periods stay
    * as they are, and every view is emptied to be built again. It may be repeated after a crash.
    *
-   * @param beganMs that log took no write before this time, which is 0 if it is unknown. It is
-   *     given a time by which the former log had begun
    * @param servedSinceMs since when that log alone serves callers; the latest of all for now
    */
-  public void adopt(
-      String clusterId, long historyId, LongUnaryOperator beganMs, long servedSinceMs) {
+  public void adopt(String clusterId, long historyId, long servedSinceMs) {
     MeterReading ahead = holdMeter();
     WriterConnection.Update adopt =
         sql -> {
@@ -180,7 +172,6 @@ public final class Database implements AutoCloseable {
             new AdoptionTable(sql)
                 .add(
                     new AdoptionTable.Log(formerCluster, meter.history().id()),
-                    beganMs.applyAsLong(new AdoptionTable(sql).logExistedAtMs()),
                     servedSinceMs);
           }
         };

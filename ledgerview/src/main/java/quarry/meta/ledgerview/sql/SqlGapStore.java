@@ -131,10 +131,15 @@ final class SqlGapStore implements GapStore {
           if (stored == null && period.number() > periods.closedCount()) {
             return false;
           }
+          // A replay ends before a reset, and before a later gap that hides one.
+          boolean reachesReset =
+              period.number() > gap.firstNumber()
+                  && new TimeTables(sql).hasResetIn(period.number());
           boolean fits =
-              stored == null
-                  || (stored.period().startMs() == period.startMs()
-                      && stored.period().endMs() == period.endMs());
+              !reachesReset
+                  && (stored == null
+                      || (stored.period().startMs() == period.startMs()
+                          && stored.period().endMs() == period.endMs()));
           if (stored != null
               && fits
               && !stored.withdrawn()
@@ -220,7 +225,8 @@ final class SqlGapStore implements GapStore {
     if (!periods.isEmpty()) {
       connection.update(
           sql -> {
-            Gap gap = new RecoverablePeriods(sql).gapFrom(periods.getFirst());
+            RecoverablePeriods recoverable = new RecoverablePeriods(sql);
+            Gap gap = recoverable.gapFrom(recoverable.firstLeadingToLast(periods));
             if (gap != null) {
               addIfNew(sql, gap);
             }

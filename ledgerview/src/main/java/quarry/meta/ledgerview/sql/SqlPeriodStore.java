@@ -260,10 +260,11 @@ final class SqlPeriodStore implements PeriodStore {
           long closedBefore = new PeriodTables(sql).closeStaged();
           if (commit.doubts() != null) {
             new DoubtTable(sql).replace(commit.doubts());
+            new WitnessedRows(sql).write(commit.witnessed());
           } else {
             new DoubtTable(sql).markAfter(closedBefore);
+            new WitnessedRows(sql).writeIfPeriodsDependOn(commit.witnessed());
           }
-          new WitnessedRows(sql).write(commit.witnessed());
           if (commit.gap() != null) {
             SqlGapStore.addIfNew(sql, commit.gap());
           }

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.sql;
 
+import quarry.meta.ledgerview.sql.views.TakeoverCheck.Stamp;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +24,14 @@ import quarry.meta.protocol.Texts;
 /** A view in an SQL database. Its rows and its index change in the same transaction. */
 final class SqlViewStore implements ViewStore {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
+
+  private enum Outcome {
+    COMMITTED,
+    FENCED,
+
+    /** The generation stands where it was left, but something else has written it. */
+    REWRITTEN
+  }
 
   private record Loaded(ViewState state, @Nullable String misfit, boolean isCorrupt) {}
 
@@ -176,18 +185,23 @@ final class SqlViewStore implements ViewStore {
       LOG.error("{} is damaged, and is withdrawn while it is rebuilt", view);
       own.update(sql -> new Catalog(sql, view).giveUp(replaced));
     }
-    String damage = damageOf(expected);
-    if (damage != null) {
-      LOG.error("{}", damage);
-      own.update(sql -> new Catalog(sql, view).giveUp(expected));
-      return false;
+    Outcome outcome = Outcome.REWRITTEN;
+    for (int tries = 0; outcome == Outcome.REWRITTEN && tries < 2; tries++) {
+      String damage = damageOf(expected);
+      if (damage != null) {
+        LOG.error("{}", damage);
+        own.update(sql -> new Catalog(sql, view).giveUp(expected));
+        return false;
+      }
+      outcome = write(expected, next, changes);
+      if (outcome == Outcome.REWRITTEN) {
+        takeover.distrust(expected);
+      }
     }
-    takeover.movingTo(next);
-    boolean committed = write(expected, next, changes);
-    if (committed) {
-      takeover.movedTo(next);
+    if (outcome == Outcome.COMMITTED) {
+      takeover.moved();
     }
-    return committed;
+    return outcome == Outcome.COMMITTED;
   }
 
   private @Nullable String damageOf(Generation generation) {
@@ -198,14 +212,20 @@ final class SqlViewStore implements ViewStore {
     }
   }
 
-  private boolean write(Generation expected, Generation next, List<ViewRow> changes) {
+  private Outcome write(Generation expected, Generation next, List<ViewRow> changes) {
     return inTurn(
         own,
         sql -> {
           Catalog catalog = new Catalog(sql, view);
+          String version = catalog.versionOf(expected.number(), true);
           if (!catalog.advance(expected, next)) {
             sql.connection().rollback();
-            return false;
+            return Outcome.FENCED;
+          }
+          Stamp found = new Stamp(version, rows.lastKey(sql, expected.number()));
+          if (!takeover.stampsOf(expected).contains(found)) {
+            sql.connection().rollback();
+            return Outcome.REWRITTEN;
           }
           // A mirror of format 4 would spoil the new checksum, and may commit until this moves on.
           Checksum renewal = takeover.renewalAt(expected);
@@ -215,7 +235,12 @@ final class SqlViewStore implements ViewStore {
           Checksum change = new Checksum(next.index() - expected.index());
           rows.apply(sql, next.number(), changes, change);
           catalog.addToChecksum(next.number(), change);
-          return true;
+          takeover.movingTo(
+              next,
+              new Stamp(
+                  catalog.versionOf(next.number(), false),
+                  changes.isEmpty() ? found.lastKey() : rows.lastKey(sql, next.number())));
+          return Outcome.COMMITTED;
         });
   }
 

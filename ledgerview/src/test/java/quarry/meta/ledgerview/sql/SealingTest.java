@@ -15,7 +15,7 @@ class SealingTest {
       delimiter = '|',
       textBlock =
           """
-          INSERT INTO ledgerview_time_doubts VALUES (1, 2, 7) | to_ms FROM ledgerview_time_doubts
+          INSERT INTO ledgerview_time_doubts VALUES (1, 2, 7) | to_ms FROM ledgerview_time_doubts WHERE doubt = 1
           INSERT INTO ledgerview_time_jumps VALUES (1, 2, 7)  | to_ms FROM ledgerview_time_jumps
           insert into ledgerview_former_logs VALUES ('7', 1)  | cluster_id FROM ledgerview_former_logs
           UPDATE ledgerview_meta SET cluster_id = '7'         | cluster_id FROM ledgerview_meta

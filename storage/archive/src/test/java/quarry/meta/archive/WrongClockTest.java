@@ -159,13 +159,7 @@ class WrongClockTest extends ArchiveFixture {
       assertThatThrownBy(() -> archive.indexAtMoment(askedMs))
           .hasMessageContainingAll("may hide a `reset-time` of release 0.2.0", "--index");
       assertThat(archive.indexAtMoment(rightMs - 1)).isEqualTo(rightIndex - 1);
-      if (isTold) {
-        assertThat(archive.indexAtMoment(afterGap.timeMs() - 1)).isEqualTo(afterGap.index() - 1);
-      } else {
-        // For all that such nodes tell, the clocks may still be ahead.
-        assertThatThrownBy(() -> archive.indexAtMoment(afterGap.timeMs() - 1))
-            .hasMessageEndingWith("by the log's time it is %d", afterGap.index() - 1);
-      }
+      assertThat(archive.indexAtMoment(afterGap.timeMs() - 1)).isEqualTo(afterGap.index() - 1);
     }
   }
 

@@ -55,6 +55,14 @@ public interface Dialect {
   /** Statements that redefine an SQL view, and keep its grants and the views made from it. */
   List<String> replaceView(String name, String query);
 
+  /**
+   * An expression for a row that differs after any write to it, even one that changes no value.
+   * Null if there is none.
+   */
+  default @Nullable String rowVersion() {
+    return null;
+  }
+
   /** An expression that adds two {@link Column.Type#SUM} values exactly, at any size. */
   String exactSum(String left, String right);
 

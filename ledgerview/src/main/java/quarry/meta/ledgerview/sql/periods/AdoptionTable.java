@@ -36,8 +36,7 @@ public final class AdoptionTable {
    * An operator's word on when a log alone took the writes.
    *
    * @param sinceMs counts if it is earlier than the log's adoption
-   * @param untilMs for a former log, whose successor only stood by until then; the earliest of all
-   *     times if nobody has said
+   * @param untilMs for a former log; the earliest of all times if nobody has said
    */
   public record Served(long sinceMs, long untilMs) {
     boolean endedBefore(long timeMs) {
@@ -45,15 +44,8 @@ public final class AdoptionTable {
     }
   }
 
-  /**
-   * Callers left the former log for the next at some time from {@code beganMs} to {@code atMs}.
-   *
-   * @param measuredMs how much of the former log had been measured in the period that was open
-   * @param beganMs when the next log began, or 0 if that is unknown
-   */
-  private record Adoption(Log former, long period, long measuredMs, long beganMs, long atMs) {}
-
-  private record Measured(Log log, long period, long measuredMs) {}
+  /** Callers had left the former log by {@code atMs}, while this period was open. */
+  private record Adoption(Log former, long period, long atMs) {}
 
   private final Sql sql;
 
@@ -66,24 +58,18 @@ public final class AdoptionTable {
     sql.update("INSERT INTO ledgerview_adoptions VALUES (0, '', 0, 1, 0, 0, 0)");
   }
 
-  /**
-   * Notes that the meter has just left a log. If the database's clock is behind the next log's
-   * time, either may be wrong, so the span in which callers may have moved covers both.
-   */
-  public void add(Log former, long beganMs, long servedSinceMs) throws SQLException {
-    OpenPeriod open = MeterRow.lock(sql).state().open();
-    long nowMs = sql.nowMs();
+  /** Notes that the meter has just left a log. Only format 5 filled the columns that get 0. */
+  public void add(Log former, long servedSinceMs) throws SQLException {
+    MeterRow.lock(sql);
     sql.update(
         """
         INSERT INTO ledgerview_adoptions
-        SELECT coalesce(max(adoption), 0) + 1, ?, ?, ?, ?, ?, ? FROM ledgerview_adoptions
+        SELECT coalesce(max(adoption), 0) + 1, ?, ?, ?, 0, ?, 0 FROM ledgerview_adoptions
         """,
         former.clusterId(),
         former.historyId(),
         new PeriodTables(sql).closedCount() + 1,
-        open == null ? 0 : open.timeMs() - open.startMs() - open.missingMs(),
-        servedSinceMs == Long.MAX_VALUE ? nowMs : servedSinceMs,
-        Math.min(beganMs, nowMs));
+        servedSinceMs == Long.MAX_VALUE ? sql.nowMs() : servedSinceMs);
   }
 
   /**
@@ -119,19 +105,6 @@ public final class AdoptionTable {
     return sql.query(query, row -> row.getLong(1)).stream().findAny().orElse(Long.MIN_VALUE);
   }
 
-  /** An early time by which the meter's log had begun, or 0 if none is known. */
-  public long logExistedAtMs() throws SQLException {
-    String query =
-        """
-        SELECT coalesce(
-          (SELECT CASE WHEN began_ms > at_ms THEN began_ms ELSE at_ms END
-           FROM ledgerview_adoptions WHERE adoption > 0 ORDER BY adoption DESC LIMIT 1),
-          (SELECT min(end_ms) FROM ledgerview_periods),
-          (SELECT max(time_ms) FROM ledgerview_meter), 0)
-        """;
-    return sql.query(query, row -> row.getLong(1)).getFirst();
-  }
-
   /** Whether no part of a period is another log's. False if the database cannot tell. */
   public boolean isWhollyOf(Log log, StoredPeriod stored, Served served) throws SQLException {
     MeterRow.lock(sql);
@@ -142,16 +115,14 @@ public final class AdoptionTable {
     List<Adoption> adoptions =
         sql.query(
             """
-            SELECT cluster_id, history_id, period, measured_ms, began_ms, at_ms FROM ledgerview_adoptions
+            SELECT cluster_id, history_id, period, at_ms FROM ledgerview_adoptions
             WHERE period <= ? ORDER BY adoption
             """,
             row ->
                 new Adoption(
                     new Log(row.getString(1), row.getLong(2)),
                     row.getLong(3),
-                    row.getLong(4),
-                    row.getLong(5),
-                    row.getLong(6)),
+                    row.getLong(4)),
             period.number());
     if (new Log(stored.clusterId(), period.historyId()).mayBe(log)) {
       return adoptions.stream().noneMatch(adoption -> adoption.period() == period.number())
@@ -164,7 +135,12 @@ public final class AdoptionTable {
       boolean beginsInLog =
           previous == null
               || (period.number() > previous.period() && period.startMs() >= previous.atMs());
-      if (beginsInLog && adoption.former().mayBe(log) && isLeftBy(adoption, log, period, served)) {
+      // A cluster that left no trace may have come between, so only an operator knows the end.
+      boolean endsInLog = period.endMs() <= Math.min(adoption.atMs(), served.untilMs());
+      if (beginsInLog
+          && endsInLog
+          && adoption.former().mayBe(log)
+          && (period.number() != adoption.period() || followsNoOther(log, period))) {
         return true;
       }
       previous = adoption;
@@ -172,43 +148,15 @@ public final class AdoptionTable {
     return false;
   }
 
-  /**
-   * Whether a period ended before any later log can have taken a write. That none of it was
-   * measured does not show this, since its entries may have been gone by then.
-   */
-  private boolean isLeftBy(Adoption adoption, Log former, ClosedPeriod period, Served served)
-      throws SQLException {
-    if (period.endMs() > adoption.atMs()
-        || (period.number() == adoption.period() && !followsNoOther(former, period))) {
-      return false;
-    }
-    return period.endMs() <= served.untilMs()
-        || (period.endMs() <= adoption.beganMs()
-            && measured(adoption.period(), period.number()).stream()
-                .filter(each -> !each.log().mayBe(former))
-                .allMatch(
-                    each ->
-                        each.measuredMs()
-                            == (each.period() == adoption.period() ? adoption.measuredMs() : 0)));
-  }
-
   /** An adoption by a mirror of an earlier format shows only in the period before. */
   private boolean followsNoOther(Log log, ClosedPeriod period) throws SQLException {
-    List<Measured> previous = measured(period.number() - 1, period.number() - 1);
+    List<Log> previous =
+        sql.query(
+            "SELECT cluster_id, history_id FROM ledgerview_periods WHERE period = ?",
+            row -> new Log(row.getString(1), row.getLong(2)),
+            period.number() - 1);
     return previous.isEmpty()
         ? period.number() == 1 || !new PeriodTables(sql).hasFormerLog()
-        : previous.getFirst().log().mayBe(log);
-  }
-
-  private List<Measured> measured(long firstNumber, long lastNumber) throws SQLException {
-    return sql.query(
-        """
-        SELECT cluster_id, history_id, period, end_ms - start_ms - missing_ms
-        FROM ledgerview_periods WHERE period BETWEEN ? AND ?
-        """,
-        row ->
-            new Measured(new Log(row.getString(1), row.getLong(2)), row.getLong(3), row.getLong(4)),
-        firstNumber,
-        lastNumber);
+        : previous.getFirst().mayBe(log);
   }
 }

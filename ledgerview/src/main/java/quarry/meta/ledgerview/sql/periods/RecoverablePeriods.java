@@ -1,5 +1,7 @@
 package quarry.meta.ledgerview.sql.periods;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,12 +18,11 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
 
 /** The periods with a gap whose sums can be worked back from the meter's present totals. */
 public final class RecoverablePeriods {
-  /** Totals are worked back past no reset. Early formats recorded only its marks. */
-  private static final String LAST_RESET =
+  /** The periods that were open at a reset of the time. Early formats recorded only its marks. */
+  private static final String RESETS =
       """
-      SELECT coalesce(max(period), 0) FROM (
-        SELECT period FROM ledgerview_time_resets WHERE to_ms > 0
-        UNION ALL SELECT period FROM ledgerview_periods WHERE repeated + closed_early > 0) resets
+      SELECT period FROM ledgerview_time_resets WHERE to_ms > 0
+      UNION SELECT period FROM ledgerview_periods WHERE repeated + closed_early > 0
       """;
 
   private final Sql sql;
@@ -38,19 +39,13 @@ public final class RecoverablePeriods {
     if (incomplete.isEmpty()) {
       return List.of();
     }
-    long after = number(LAST_RESET);
-    if (after > 0) {
-      // Any period of a gap that held a reset may be misdated.
-      after =
-          number(
-              "SELECT coalesce(min(period), %d) FROM ledgerview_periods WHERE complete = 1 AND period > %d"
-                  .formatted(Long.MAX_VALUE, after));
-    }
+    NavigableSet<Long> resets = resets();
+    long after = 0;
     if (periods.hasFormerLog()) {
       long adoptedIn =
           number("SELECT coalesce(max(period), 0) FROM ledgerview_adoptions WHERE adoption > 0");
       // Formats before 4 noted no adoption.
-      after = adoptedIn == 0 ? Long.MAX_VALUE : Math.max(after, adoptedIn);
+      after = adoptedIn == 0 ? Long.MAX_VALUE : adoptedIn;
     }
     long checked = number("SELECT coalesce(max(checked_periods), 0) FROM ledgerview_meter");
     long servedSinceMs = new AdoptionTable(sql).servedSinceMs();
@@ -61,11 +56,32 @@ public final class RecoverablePeriods {
           && period.number() <= checked
           && period.missingMs() > 0
           && !stored.withdrawn()
-          && !period.beginsBefore(servedSinceMs)) {
+          && !period.beginsBefore(servedSinceMs)
+          && !mayShareGapWith(resets.floor(period.number()), period)) {
         found.add(period);
       }
     }
     return found;
+  }
+
+  /** Any period of a gap that held a reset may be misdated. */
+  private boolean mayShareGapWith(@Nullable Long reset, ClosedPeriod period) throws SQLException {
+    String between =
+        "SELECT 1 FROM ledgerview_periods WHERE complete = 1 AND period > ? AND period < ? LIMIT 1";
+    return reset != null && sql.query(between, _ -> 1, reset, period.number()).isEmpty();
+  }
+
+  /** Of some of {@link #all}, the first from which a replay reaches the last, before any reset. */
+  public ClosedPeriod firstLeadingToLast(List<ClosedPeriod> some) throws SQLException {
+    Long reset = resets().floor(some.getLast().number());
+    return some.stream()
+        .filter(period -> reset == null || period.number() >= reset)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private NavigableSet<Long> resets() throws SQLException {
+    return new TreeSet<>(sql.query(RESETS, row -> row.getLong(1)));
   }
 
   private long number(String query) throws SQLException {

@@ -44,12 +44,17 @@ public final class WitnessedRows {
         : new WitnessedTime(rows.getFirst().fromMs(), rows.subList(1, rows.size()));
   }
 
-  public void write(WitnessedTime next) throws SQLException {
-    String agree = "UPDATE ledgerview_time_doubts SET from_ms = ? WHERE doubt = ?";
-    if (read().disputes().equals(next.disputes())
-        && sql.update(agree, next.agreedMs(), SINCE_AGREEMENT) == 1) {
-      return;
+  /** Leaves out an agreement that only moves on within the open period, as each second's does. */
+  public void writeIfPeriodsDependOn(WitnessedTime next) throws SQLException {
+    WitnessedTime stored = read();
+    if (!stored.disputes().equals(next.disputes())
+        || next.agreedMs() < stored.agreedMs()
+        || (next.agreedMs() > stored.agreedMs() && stored.agreedMs() < closedUntilMs())) {
+      write(next);
     }
+  }
+
+  public void write(WitnessedTime next) throws SQLException {
     sql.update("DELETE FROM ledgerview_time_doubts WHERE " + ARE_OURS);
     List<Dispute> rows = new ArrayList<>(next.disputes());
     rows.addFirst(new Dispute(next.agreedMs(), Dispute.OPEN));

@@ -94,6 +94,11 @@ public final class PostgresDialect implements Dialect {
   }
 
   @Override
+  public String rowVersion() {
+    return "CAST(xmin AS text)";
+  }
+
+  @Override
   public String exactSum(String left, String right) {
     return left + " + " + right;
   }

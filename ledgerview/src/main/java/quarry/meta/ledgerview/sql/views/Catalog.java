@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.sql.views;
 
+import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -113,6 +114,18 @@ public final class Catalog {
   public boolean hasHad(String definition) throws SQLException {
     String query = "SELECT 1 FROM ledgerview_definitions WHERE view_name = ? AND definition = ?";
     return !sql.query(query, _ -> true, view, definition).isEmpty();
+  }
+
+  /** The {@link Dialect#rowVersion} of a generation's row here. Empty if there is none. */
+  public String versionOf(long generation, boolean locks) throws SQLException {
+    String version = sql.dialect().rowVersion();
+    if (version == null) {
+      return "";
+    }
+    String query =
+        "SELECT %s FROM ledgerview_generations WHERE view_name = ? AND generation = ? %s"
+            .formatted(version, locks ? "FOR UPDATE" : "");
+    return String.join("", sql.query(query, row -> row.getString(1), view, generation));
   }
 
   /** Compares and sets. On false, the caller must roll back. */

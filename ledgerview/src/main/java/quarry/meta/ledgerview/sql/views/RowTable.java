@@ -215,6 +215,15 @@ public final class RowTable {
     return last;
   }
 
+  /** The greatest key of a generation. Empty if it has no rows. */
+  public List<Object> lastKey(Sql sql, long generation) throws SQLException {
+    String last =
+        "FROM %s WHERE %s ORDER BY %s LIMIT 1"
+            .formatted(
+                name, isOf(generation), list(table.key(), column -> quote(column) + " DESC"));
+    return lastKeyOf(sql, last, List.of());
+  }
+
   /** Fetches no other, since a mirror that is paused in a large reply may keep its locks. */
   private List<Object> lastKeyOf(Sql sql, String page, List<Object> after) throws SQLException {
     String select =

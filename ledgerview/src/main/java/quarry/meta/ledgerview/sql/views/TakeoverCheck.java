@@ -1,5 +1,7 @@
 package quarry.meta.ledgerview.sql.views;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,19 +23,28 @@ import quarry.meta.ledgerview.view.Table;
  * be newer than this process's last commit. For one thread.
  */
 public final class TakeoverCheck {
+  /**
+   * Tells a generation that this process left from one that a restore is putting back at the same
+   * index. A restore writes the catalog's row anew, which PostgreSQL shows. SQLite does not, but
+   * its dumps bring the last key last.
+   */
+  public record Stamp(String catalogVersion, List<Object> lastKey) {}
+
+  private record Sound(Generation generation, Stamp stamp) {}
+
   private record Renewal(Generation checked, Checksum ofRows) {}
 
   private final Table table;
   private final Dialect home;
 
   /** By number: where each generation was last checked, or was moved to from a checked state. */
-  private final Map<Long, Generation> sound = new HashMap<>();
+  private final Map<Long, Sound> sound = new HashMap<>();
 
   /** By number, for those that were sound but had an outdated checksum. */
   private final Map<Long, Renewal> renewals = new HashMap<>();
 
   /** Where a commit whose outcome is unknown may have left a generation. */
-  private @Nullable Generation attempted;
+  private @Nullable Sound attempted;
 
   public TakeoverCheck(Table table, Dialect home) {
     this.table = table;
@@ -44,11 +55,12 @@ public final class TakeoverCheck {
    * What is wrong with the generation's rows, or null. May block for as long as they take to read.
    */
   public @Nullable String damage(Generation generation) {
-    if (generation.standsWith(sound.get(generation.number())) || generation.standsWith(attempted)) {
+    if (!stampsOf(generation).isEmpty()) {
       return null;
     }
     List<String> damage = new ArrayList<>();
     Checksum renewed = null;
+    Stamp stamp;
     try (DatabaseLink link = home.connectReader()) {
       link.begin();
       Sql sql = new Sql(link.jdbc(), home);
@@ -67,6 +79,10 @@ public final class TakeoverCheck {
           }
         }
       }
+      stamp =
+          new Stamp(
+              new Catalog(sql, table.name()).versionOf(generation.number(), false),
+              new RowTable(table, home).lastKey(sql, generation.number()));
     } catch (SQLException e) {
       throw new DatabaseException(home, e);
     }
@@ -77,7 +93,8 @@ public final class TakeoverCheck {
       if (renewed != null) {
         renewals.put(generation.number(), new Renewal(generation, renewed));
       }
-      movedTo(generation);
+      movingTo(generation, stamp);
+      moved();
     }
     return damage.isEmpty() ? null : damage.getFirst();
   }
@@ -117,13 +134,31 @@ public final class TakeoverCheck {
     return renewal != null && generation.standsWith(renewal.checked) ? renewal.ofRows : null;
   }
 
-  public void movingTo(Generation next) {
-    attempted = next;
+  /** A commit must find one of these, or else something else has written the generation. */
+  public List<Stamp> stampsOf(Generation generation) {
+    return Stream.concat(
+            Stream.ofNullable(sound.get(generation.number())), Stream.ofNullable(attempted))
+        .filter(known -> generation.standsWith(known.generation))
+        .map(Sound::stamp)
+        .toList();
   }
 
-  public void movedTo(Generation generation) {
+  /** Has the generation read again. */
+  public void distrust(Generation generation) {
+    sound.remove(generation.number());
     attempted = null;
-    sound.put(generation.number(), generation);
+  }
+
+  public void movingTo(Generation next, Stamp stamp) {
+    attempted = new Sound(next, stamp);
+  }
+
+  /** The last {@link #movingTo} has been committed. */
+  public void moved() {
+    Sound reached = Objects.requireNonNull(attempted);
+    Generation generation = reached.generation;
+    sound.put(generation.number(), reached);
+    attempted = null;
     if (generation.published()) {
       sound.keySet().removeIf(number -> number < generation.number());
     }
