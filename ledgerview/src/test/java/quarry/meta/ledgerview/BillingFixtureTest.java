@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.audit.Bill;
 import quarry.meta.ledgerview.audit.MonthCoverage;
@@ -26,7 +25,6 @@ import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialects;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
-import quarry.meta.ledgerview.view.BucketUsage;
 
 /**
  * Opens a dump of an SQLite database of format 2, whose mirror had read the first three entries

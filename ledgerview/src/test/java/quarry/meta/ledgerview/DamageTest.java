@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.billing.PeriodLength;
@@ -101,7 +100,7 @@ class DamageTest extends OnEachEngine {
     assertThat(mirror.builds).isEqualTo(Rig.VIEWS.size());
     assertThat(mirror.failures).isEmpty();
     assertThat(rig.verify(_ -> {}, folder).passed()).isTrue();
-    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("5");
+    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("6");
 
     cluster.historyId = 7;
     rig.traffic(3, mirror);
@@ -305,7 +304,7 @@ class DamageTest extends OnEachEngine {
 
     assertThat(rig.query("SELECT period, byte_ms, missing_ms, complete FROM usage_periods"))
         .containsExactly("1|180000|4000|0", "2|300000|0|1");
-    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("5");
+    assertThat(rig.query("SELECT format FROM ledgerview_meta")).containsExactly("6");
   }
 
   private void makeFormatOne() throws SQLException {

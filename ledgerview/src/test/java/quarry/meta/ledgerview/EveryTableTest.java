@@ -263,7 +263,7 @@ class EveryTableTest extends OnEachEngine {
     try (Connection connection = DriverManager.getConnection(rig.url)) {
       for (String column : new Sql(connection, rig.dialect()).columns(table)) {
         String other =
-            column.equals("cluster_id") ? "cluster_id || 'x'" : "coalesce(" + column + ", 0) + 64";
+            column.equals("cluster_id") ? "cluster_id || 'x'" : "coalesce(" + column + ", 0) - 64";
         damage.add("UPDATE %s SET %s = %s".formatted(table, column, other));
       }
     }

@@ -1,12 +1,12 @@
 package quarry.meta.ledgerview;
 
-import java.util.ArrayList;
-import java.util.List;
-import quarry.meta.follow.WitnessedTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.ledgerview.billing.LogArchive;
 import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.RowChanges;

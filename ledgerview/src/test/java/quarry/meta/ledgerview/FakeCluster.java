@@ -18,7 +18,6 @@ import quarry.meta.ledgerview.audit.Verifier;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.Replies;
-import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.ScanPosition;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.TimeReset;

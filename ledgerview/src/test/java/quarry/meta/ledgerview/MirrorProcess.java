@@ -1,6 +1,5 @@
 package quarry.meta.ledgerview;
 
-import quarry.meta.follow.OutsideClock;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
+import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.Source;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.billing.LogArchive;

@@ -3,7 +3,6 @@ package quarry.meta.ledgerview;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import quarry.meta.follow.WitnessedTime;
 import com.google.protobuf.ByteString;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -28,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.follow.History;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.ledgerview.billing.Gap;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
@@ -278,7 +278,8 @@ class PostgresTest {
 
       store.commit(
           at,
-          new PeriodStore.Commit(progress, state, 0, Map.of(), List.of(), null, WitnessedTime.NONE, null, gap));
+          new PeriodStore.Commit(
+              progress, state, 0, Map.of(), List.of(), null, WitnessedTime.NONE, null, gap));
       assertThat(store.gaps().lastIndexes()).containsExactly(9L);
       assertThat(store.gaps().load(9)).isEqualTo(gap);
     }

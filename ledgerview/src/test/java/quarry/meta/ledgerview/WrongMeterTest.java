@@ -97,8 +97,8 @@ class WrongMeterTest extends OnEachEngine {
 
   @ParameterizedTest
   @CsvSource({"3, 0", "4, 1"})
-  void aGapSpoilsEarlierPeriodsOnlyIfTheirMirrorMayHaveSkippedSomething(
-      int format, int complete) throws Exception {
+  void aGapSpoilsEarlierPeriodsOnlyIfTheirMirrorMayHaveSkippedSomething(int format, int complete)
+      throws Exception {
     Engine.execute(rig.url, "UPDATE ledgerview_meta SET format = " + format);
     cluster.writeRandom(4);
     cluster.compact();

@@ -3,18 +3,15 @@ package quarry.meta.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.write.op.ResetTimeOp;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
-import quarry.meta.protocol.FormatLevel;
-import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.UnwatchedTime;
-import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Pin;
@@ -45,35 +42,6 @@ class ClockStepRecordTest {
   }
 
   @Test
-  void itIsRecordedAndConfirmedBeforeTheUpgrade() {
-    node.formatLevel = FormatLevel.SECOND;
-    node.wallMillis += STEP_MS;
-    node.write(Requests.put("key", "later"));
-    assertStepIsRecorded();
-
-    assertThat(node.run(new ResetTimeOp()).getMessage()).contains("Confirmed");
-    assertThat(ClockHistory.in(node.namespace.settings()::get).doubts()).isEmpty();
-  }
-
-  /** The clocks may have jumped before the outage, under a leader of 0.3.0. */
-  @Test
-  void anOutageBeforeTheUpgradeIsNoStepAndExplainsNone() {
-    node.formatLevel = FormatLevel.SECOND;
-    node.wallMillis += 2 * STEP_MS;
-    node.flushAndRestart();
-    node.write(Requests.put("key", "later"));
-    node.run(new ResetTimeOp());
-    assertThat(ClockHistory.in(node.namespace.settings()::get).doubts()).isEmpty();
-
-    node.wallMillis -= STEP_MS;
-    node.run(new ResetTimeOp());
-
-    assertThat(ClockHistory.in(node.namespace.settings()::get).doubts())
-        .singleElement()
-        .matches(doubt -> doubt.fromMs() == node.wallMillis - TimeStep.DOUBT_MS);
-  }
-
-  @Test
   void aLateReadingAfterALongPauseIsNoStep() {
     node.nanos += Duration.ofHours(13).toNanos();
     node.areClocksLate = true;
@@ -86,44 +54,17 @@ class ClockStepRecordTest {
   }
 
   @Test
-  void theTimeBeforeANewLeaderBelowLevelThreeIsUnwatchedUntilItIsConfirmed() {
+  void theTimeBelowLevelThreeIsUnwatchedUntilItIsConfirmed() {
     restartAfter(1000);
     assertThat(pinnedUnwatchedTime().isEmpty()).isTrue();
 
     long lastMs = node.wallMillis;
-    node.formatLevel = FormatLevel.SECOND;
+    node.edit(settings -> settings.without(RemovedBuckets.SINCE));
     restartAfter(1000);
     assertThat(pinnedUnwatchedTime()).isEqualTo(new UnwatchedTime(0, lastMs));
 
-    node.formatLevel = FormatLevel.THIRD;
     node.run(new ResetTimeOp());
     assertThat(pinnedUnwatchedTime().isEmpty()).isTrue();
-  }
-
-  @Test
-  void aRestoredLogTellsForGoodWhenItBegan() {
-    assertThat(restores()).isEmpty();
-    node.restore(loader -> loader.add(BucketRecord.newBuilder().setName(Requests.BUCKET).build()));
-    step(1000);
-    long firstMs = node.wallMillis;
-
-    restartAfter(1000);
-
-    assertThat(restores()).containsExactly(firstMs);
-
-    Pin backedUp = pin();
-    node.restore(
-        loader -> {
-          loader.add(BucketRecord.newBuilder().setName(Requests.BUCKET).build());
-          backedUp.getSettingsMap().forEach(loader::addSetting);
-        });
-    step(1000);
-
-    assertThat(restores()).containsExactly(firstMs, node.wallMillis);
-  }
-
-  private List<Long> restores() {
-    return RestoreTime.decode(pin().getSettingsMap().get(RestoreTime.SETTING));
   }
 
   private UnwatchedTime pinnedUnwatchedTime() {

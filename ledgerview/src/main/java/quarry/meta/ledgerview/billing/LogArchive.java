@@ -1,9 +1,9 @@
 package quarry.meta.ledgerview.billing;
 
 import java.util.List;
-import quarry.meta.follow.WitnessedTime;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.protocol.wire.ChangePage;
 
 /** Where the meter finds entries that have left the log. Calls block, and throw if it is unfit. */

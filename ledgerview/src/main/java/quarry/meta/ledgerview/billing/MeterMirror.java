@@ -1,12 +1,12 @@
 package quarry.meta.ledgerview.billing;
 
-import quarry.meta.follow.OutsideClock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
+import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.mirror.Backlog;
 import quarry.meta.ledgerview.mirror.Generation;
@@ -120,7 +120,8 @@ public final class MeterMirror {
       Generation last = progress.view().published();
       Backlog backlog = new Backlog(last == null ? 0 : last.freshness().currentAtMs());
       updater =
-          new MeterUpdater(source, store, stored, options, events, totalsCheck, clocks, outsideClock, backlog);
+          new MeterUpdater(
+              source, store, stored, options, events, totalsCheck, clocks, outsideClock, backlog);
       mayMeasureWholeLog = stored.closedPeriods() == 0 && stored.version().writes() > 0;
       rewind = null;
       search = null;

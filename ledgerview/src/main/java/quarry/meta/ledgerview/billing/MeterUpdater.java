@@ -1,15 +1,15 @@
 package quarry.meta.ledgerview.billing;
 
-import java.util.Optional;
-import quarry.meta.follow.OutsideClock;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.History;
+import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.mirror.Backlog;
 import quarry.meta.ledgerview.mirror.Generation;
@@ -33,7 +33,9 @@ final class MeterUpdater {
     private static final long serialVersionUID = 1;
   }
 
-  /** No entry tells that an {@link UnwatchedTime} was confirmed, so settings are read this often. */
+  /**
+   * No entry tells that an {@link UnwatchedTime} was confirmed, so settings are read this often.
+   */
   private static final long SETTINGS_INTERVAL_MS = 60_000;
 
   /** So that a mirror which has just started publishes no period as provisional for a second. */
@@ -314,9 +316,6 @@ final class MeterUpdater {
           currentAtMs = wallMs;
           backlog.caughtUp();
           clocks.caughtUp(meter.lastEntryMs(), nowMs);
-          if (state().open() != null && !meter.awaitsTime()) {
-            audit.onCaughtUp(meter.lastEntryMs());
-          }
         }
         break;
       }
@@ -349,6 +348,9 @@ final class MeterUpdater {
       oldestEntryMs = changes == 0 ? entry.getTimeMs() : oldestEntryMs;
       currentAtMs = backlog.dated(entry.getTimeMs());
       changes += entry.getChangesCount();
+    }
+    if (uncommitted && feed.isCaughtUp() && state().open() != null && !meter.awaitsTime()) {
+      audit.onCaughtUp(meter.lastEntryMs());
     }
     return true;
   }

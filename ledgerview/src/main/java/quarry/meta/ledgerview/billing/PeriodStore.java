@@ -1,12 +1,12 @@
 package quarry.meta.ledgerview.billing;
 
-import quarry.meta.follow.WitnessedTime;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.protocol.ClockDoubt;

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import quarry.meta.client.ChangePages;
 import quarry.meta.client.QuarryException;
@@ -16,13 +15,10 @@ import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.periods.Exactness;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
-import quarry.meta.protocol.ClockDoubt;
-import quarry.meta.protocol.RestoreTime;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Pin;
 
 /** Turns a database to a restored cluster, unless that is a mistake. */
 public final class Adoption {
@@ -81,8 +77,7 @@ public final class Adoption {
     } else if (clocks == OldClocks.UNKNOWN) {
       requireNoneProvisional(database);
     }
-    database.adopt(
-        cluster.clusterId(), cluster.historyId(), Math.min(servedSinceMs, clusterMs));
+    database.adopt(cluster.clusterId(), cluster.historyId(), Math.min(servedSinceMs, clusterMs));
     return true;
   }
 

@@ -1,6 +1,5 @@
 package quarry.meta.ledgerview.host;
 
-import quarry.meta.follow.WallClock;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.Source;
 import quarry.meta.follow.SourceReader;
+import quarry.meta.follow.WallClock;
 import quarry.meta.ledgerview.billing.MeterMirror;
 import quarry.meta.ledgerview.billing.MeterOptions;
 import quarry.meta.ledgerview.billing.PeriodUsage;

@@ -2,11 +2,10 @@ package quarry.meta.ledgerview.host;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
-import quarry.meta.follow.WitnessedTime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
@@ -16,6 +15,7 @@ import quarry.meta.archive.Point;
 import quarry.meta.client.ChangePages;
 import quarry.meta.follow.History;
 import quarry.meta.follow.SourceReader;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.ledgerview.audit.ArchivedUsage;
 import quarry.meta.ledgerview.billing.LogArchive;
 import quarry.meta.ledgerview.billing.UsageAtIndex;

@@ -1,15 +1,13 @@
 package quarry.meta.ledgerview.sql;
 
-import quarry.meta.ledgerview.sql.periods.WitnessedRows;
-import quarry.meta.follow.WitnessedTime;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.Gap;
 import quarry.meta.ledgerview.billing.MeterState;
@@ -30,6 +28,7 @@ import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
+import quarry.meta.ledgerview.sql.periods.WitnessedRows;
 import quarry.meta.ledgerview.sql.views.Catalog;
 import quarry.meta.ledgerview.sql.views.Checksum;
 import quarry.meta.ledgerview.sql.views.RowTable;
@@ -170,9 +169,7 @@ public final class Database implements AutoCloseable {
           SqlPeriodStore.adopt(sql, historyId, ahead);
           if (meter != null) {
             new AdoptionTable(sql)
-                .add(
-                    new AdoptionTable.Log(formerCluster, meter.history().id()),
-                    servedSinceMs);
+                .add(new AdoptionTable.Log(formerCluster, meter.history().id()), servedSinceMs);
           }
         };
     // The main file comes last, since it is the one that tells whether the work is done.

@@ -7,9 +7,9 @@ import java.util.stream.LongStream;
 import quarry.meta.ledgerview.sql.jdbc.FileMender;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.Evidence;
-import quarry.meta.ledgerview.sql.periods.LostEvidence;
 import quarry.meta.ledgerview.sql.views.Catalog;
 import quarry.meta.ledgerview.sql.views.RowTable;
+import quarry.meta.ledgerview.upgrade.LostEvidence;
 
 /** Decides what a corrupt SQLite file's tables become, as {@link PageRepair} does in PostgreSQL. */
 final class FileRepair implements FileMender {

@@ -11,8 +11,8 @@ import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
 import quarry.meta.ledgerview.sql.periods.Evidence;
-import quarry.meta.ledgerview.sql.periods.LostEvidence;
 import quarry.meta.ledgerview.sql.views.RowTable;
+import quarry.meta.ledgerview.upgrade.LostEvidence;
 
 /** Rids PostgreSQL of a corrupt page by giving its table or index new files. */
 final class PageRepair {

@@ -1,6 +1,5 @@
 package quarry.meta.ledgerview.sql;
 
-import quarry.meta.ledgerview.sql.periods.WitnessedRows;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,11 +17,11 @@ import quarry.meta.ledgerview.sql.periods.ClockCheckTable;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
 import quarry.meta.ledgerview.sql.periods.Evidence;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
-import quarry.meta.ledgerview.sql.periods.TimeTables;
-import quarry.meta.ledgerview.sql.periods.UnrecordedResets;
+import quarry.meta.ledgerview.sql.periods.WitnessedRows;
 import quarry.meta.ledgerview.sql.views.RowTable;
+import quarry.meta.ledgerview.upgrade.UnrecordedResets;
+import quarry.meta.ledgerview.upgrade.UnwatchedJumps;
 import quarry.meta.ledgerview.view.Column;
-import quarry.meta.protocol.TimeStep;
 
 /**
  * Creates and migrates the bookkeeping tables, and knows whose database this is.
@@ -163,7 +162,7 @@ final class Schema {
     addColumn("ledgerview_periods", "withdrawn", 0);
     if (!hasTimeTables()) {
       create(BillingSchema.ADDITIONS);
-      new TimeTables(sql).boundDoubtOfUnrecordedJumps();
+      new UnwatchedJumps(sql).boundDoubtOfUnrecordedJumps();
       create(sql.dialect().replaceView("view_progress", BillingSchema.PROGRESS));
     }
     if (!hadBilling && isInFormat(FIRST_FORMAT)) {
@@ -238,7 +237,7 @@ final class Schema {
     if (hasMeter) {
       new DoubtTable(sql).setUnknown();
       UnrecordedResets.mark(sql);
-      doubtGapsOfSecondFormat();
+      UnrecordedResets.doubtGaps(sql);
       new AdoptionTable(sql).distrustFirstPeriod();
     }
   }
@@ -252,21 +251,6 @@ final class Schema {
     }
     if (sql.dialect().roundsLargeSums()) {
       sql.update(BillingSchema.SUMMABLE_VIEW);
-    }
-  }
-
-  /** Each may hide a reset of the time, until a node that knows of those lifts the doubt. */
-  private void doubtGapsOfSecondFormat() throws SQLException {
-    String firstGap =
-        """
-        SELECT p.start_ms
-        FROM ledgerview_periods p JOIN ledgerview_periods previous ON previous.period = p.period - 1
-        WHERE p.closed = 1 AND p.missing_ms > 0 AND previous.end_ms <= p.start_ms
-          AND p.start_ms <= (SELECT from_ms FROM ledgerview_time_resets WHERE to_ms = 0)
-        ORDER BY 1 LIMIT 1
-        """;
-    for (long startMs : sql.query(firstGap, row -> row.getLong(1))) {
-      new DoubtTable(sql).openFrom(startMs - TimeStep.DOUBT_MS);
     }
   }
 

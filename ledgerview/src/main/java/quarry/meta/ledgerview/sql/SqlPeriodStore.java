@@ -1,7 +1,5 @@
 package quarry.meta.ledgerview.sql;
 
-import quarry.meta.ledgerview.sql.periods.WitnessedRows;
-import quarry.meta.follow.WitnessedTime;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -12,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.ledgerview.billing.ClockCheck;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
 import quarry.meta.ledgerview.billing.GapStore;
@@ -29,15 +28,17 @@ import quarry.meta.ledgerview.sql.periods.AdoptionTable;
 import quarry.meta.ledgerview.sql.periods.BillingSchema;
 import quarry.meta.ledgerview.sql.periods.ClockCheckTable;
 import quarry.meta.ledgerview.sql.periods.DoubtTable;
-import quarry.meta.ledgerview.sql.periods.HiddenResets;
 import quarry.meta.ledgerview.sql.periods.MeterPages;
 import quarry.meta.ledgerview.sql.periods.MeterRow;
 import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.periods.TimeTables;
+import quarry.meta.ledgerview.sql.periods.WitnessedRows;
 import quarry.meta.ledgerview.sql.views.Catalog;
 import quarry.meta.ledgerview.sql.views.RowTable;
 import quarry.meta.ledgerview.sql.views.StoredGeneration;
+import quarry.meta.ledgerview.upgrade.HiddenResets;
+import quarry.meta.ledgerview.upgrade.UnwatchedJumps;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.protocol.TimeReset;
@@ -269,7 +270,11 @@ final class SqlPeriodStore implements PeriodStore {
             SqlGapStore.addIfNew(sql, commit.gap());
           }
           for (TimeStep step : commit.timeSteps()) {
-            new TimeTables(sql).add(step);
+            if (step.isReset()) {
+              new TimeTables(sql).addReset(step, new UnwatchedJumps(sql).firstPeriodInDoubt(step));
+            } else {
+              new TimeTables(sql).addJump(step);
+            }
           }
           if (commit.unwatched() != null) {
             new DoubtTable(sql).openFromFirstJumpIn(commit.unwatched());

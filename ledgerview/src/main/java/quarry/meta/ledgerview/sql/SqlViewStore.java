@@ -1,6 +1,5 @@
 package quarry.meta.ledgerview.sql;
 
-import quarry.meta.ledgerview.sql.views.TakeoverCheck.Stamp;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +16,7 @@ import quarry.meta.ledgerview.sql.views.Catalog;
 import quarry.meta.ledgerview.sql.views.Checksum;
 import quarry.meta.ledgerview.sql.views.RowTable;
 import quarry.meta.ledgerview.sql.views.TakeoverCheck;
+import quarry.meta.ledgerview.sql.views.TakeoverCheck.Stamp;
 import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.Table;
 import quarry.meta.protocol.Texts;

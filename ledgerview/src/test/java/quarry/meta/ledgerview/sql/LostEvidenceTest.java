@@ -7,8 +7,8 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.ledgerview.sql.periods.AdoptionTable;
-import quarry.meta.ledgerview.sql.periods.LostEvidence;
 import quarry.meta.ledgerview.sql.sqlite.SqliteDialect;
+import quarry.meta.ledgerview.upgrade.LostEvidence;
 
 class LostEvidenceTest {
   @Test

@@ -1,6 +1,5 @@
 package quarry.meta.archive;
 
-import quarry.meta.follow.WitnessedTime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
 import quarry.meta.backup.Overlay;
 import quarry.meta.client.Cursor;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;

@@ -1,6 +1,5 @@
 package quarry.meta.archive;
 
-import quarry.meta.archive.wire.Witnessed;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.Manifest;
 import quarry.meta.archive.wire.NextBase;
+import quarry.meta.archive.wire.Witnessed;
 import quarry.meta.client.Cursor;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.NewData;

@@ -1,8 +1,5 @@
 package quarry.meta.archive;
 
-import quarry.meta.follow.WitnessedTime;
-import quarry.meta.follow.WallClock;
-import quarry.meta.follow.OutsideClock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,8 +24,11 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.SessionSource;
 import quarry.meta.follow.Source;
+import quarry.meta.follow.WallClock;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.remote.BucketException;

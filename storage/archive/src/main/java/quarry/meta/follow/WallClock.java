@@ -74,7 +74,8 @@ public final class WallClock implements OutsideClock {
     WitnessedTime next = known;
     for (ClockDoubt doubt : doubts) {
       if (Math.abs(doubt.netMs()) > TOLERANCE_MS && known.isUnwatchedAt(doubt.firstStepMs())) {
-        next = next.with(new WitnessedTime.Dispute(known.agreedMs(), doubt.firstStepMs()));
+        long untilMs = Math.max(doubt.firstStepMs(), doubt.clockMs());
+        next = next.with(new WitnessedTime.Dispute(known.agreedMs(), untilMs));
       }
     }
     return next;

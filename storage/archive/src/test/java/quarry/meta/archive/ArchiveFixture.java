@@ -2,9 +2,6 @@ package quarry.meta.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import quarry.meta.protocol.ClockDoubt;
-import quarry.meta.follow.WitnessedTime;
-import quarry.meta.follow.OutsideClock;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -14,6 +11,9 @@ import java.util.concurrent.Executor;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.archive.ModelCluster.State;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.follow.OutsideClock;
+import quarry.meta.follow.WitnessedTime;
+import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 

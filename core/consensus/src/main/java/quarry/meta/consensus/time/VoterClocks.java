@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -63,9 +62,6 @@ public final class VoterClocks {
   private final References references;
   private final Silence silence;
   private Set<String> others = Set.of();
-
-  /** Those whose last pong had no clock, as up to release 0.4.0. */
-  private final Set<String> untimed = new HashSet<>();
 
   /**
    * The last time that was agreed or won a dispute as the later, carried forward on the monotonic
@@ -162,7 +158,6 @@ public final class VoterClocks {
             .filter(id -> !id.equals(self))
             .collect(Collectors.toSet());
     readings.keySet().retainAll(others);
-    untimed.retainAll(others);
     timed.setOthers(others);
   }
 
@@ -215,11 +210,6 @@ public final class VoterClocks {
   private void onPong(String from, PeerMessage message) {
     long askedAt = message.getPong().getPingNanos();
     long now = clock.nanos();
-    if (message.hasWallMs()) {
-      untimed.remove(from);
-    } else if (others.contains(from)) {
-      untimed.add(from);
-    }
     if (!message.hasWallMs() || !TimedReadings.isRecent(askedAt, now)) {
       return;
     }
@@ -308,10 +298,7 @@ public final class VoterClocks {
   public synchronized boolean mayBeLate(long logMillis) {
     long own = clock.wallMillis();
     long now = clock.nanos();
-    // Where some clocks cannot be timed, this voter's own is the only proof that may ever come.
-    boolean isShownByOwn = !untimed.isEmpty() && own <= logMillis + NEAR_MILLIS;
-    return !isShownByOwn
-        && !timed.proveAtMost(logMillis + NEAR_MILLIS, own, now)
+    return !timed.proveAtMost(logMillis + NEAR_MILLIS, own, now)
         && now - stepBackHeardAt >= MAX_AGE_NANOS;
   }
 

@@ -239,20 +239,6 @@ class VoterClocksTest implements Clock {
     }
   }
 
-  @Test
-  void besideAVoterWhosePongsHaveNoClockTheLeadersOwnShowsAStepBack() {
-    PeerMessage.Builder pong = PeerMessage.newBuilder();
-    pong.getPongBuilder().setPingNanos(nanos());
-    clocks.onMessage(new Peer("b", "b"), pong.build());
-    assertThat(clocks.mayBeLate(wallMillis - 30_000)).isTrue();
-
-    wallMillis -= 30_000;
-    assertThat(clocks.mayBeLate(wallMillis)).isFalse();
-
-    clocks.onMessage(new Peer("b", "b"), pong.setWallMs(NOW).build());
-    assertThat(clocks.mayBeLate(wallMillis)).as("once it is upgraded").isTrue();
-  }
-
   /** Voter "b", which stamps its acks as a real one does. */
   private final class Follower implements Clock, Transport {
     private final Transport stamping = new VoterClocks("b", this).stamping(this);

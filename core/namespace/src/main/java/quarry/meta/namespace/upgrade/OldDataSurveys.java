@@ -11,6 +11,7 @@ import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.Surveys;
+import quarry.meta.protocol.UnwatchedTime;
 
 /** Runs each survey of old data, and logs from when the removals of buckets are recorded. */
 public final class OldDataSurveys implements Surveys {
@@ -21,10 +22,14 @@ public final class OldDataSurveys implements Surveys {
   /** Whether an entry, or the cluster that a backup came from, may have removed a bucket. */
   private final boolean hasPast;
 
+  /** Of an earlier leader, or 0. */
+  private final long lastEntryMs;
+
   public OldDataSurveys(
       AppliedState state, EpochStart start, PipelineHost host, Consumer<PendingWrite> pipeline) {
     this.classes = new ClassSurvey(state, start, host, pipeline);
     this.usage = new UsageSurvey(state, start.totals(), host, uncounted, pipeline);
+    this.lastEntryMs = start.totals().timeMs();
     this.hasPast = !start.totals().equals(Totals.EMPTY);
   }
 
@@ -33,7 +38,16 @@ public final class OldDataSurveys implements Surveys {
     Settings next = classes.startEntry(decided);
     return RemovedBuckets.sinceMs(next).isPresent()
         ? next
-        : RemovedBuckets.withSinceMs(next, hasPast ? timeMs : 0);
+        : withUnwatchedPast(RemovedBuckets.withSinceMs(next, hasPast ? timeMs : 0));
+  }
+
+  /** The log was below level 3, where a leader of 0.3.0 may have let the clocks jump unrecorded. */
+  private Settings withUnwatchedPast(Settings settings) {
+    UnwatchedTime known = UnwatchedTime.decode(settings.get(UnwatchedTime.SETTING));
+    return lastEntryMs > known.toMs()
+        ? settings.with(
+            UnwatchedTime.SETTING, new UnwatchedTime(known.fromMs(), lastEntryMs).encode())
+        : settings;
   }
 
   @Override

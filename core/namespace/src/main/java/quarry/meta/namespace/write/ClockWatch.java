@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static quarry.meta.protocol.TimeStep.TOLERANCE_MS;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +13,6 @@ import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ClockHistory;
 import quarry.meta.protocol.ClockReference;
 import quarry.meta.protocol.ClockWitness;
-import quarry.meta.protocol.Feature;
-import quarry.meta.protocol.RestoreTime;
-import quarry.meta.protocol.UnwatchedTime;
 
 /**
  * Compares the voters' time with the leader's monotonic clock at each entry. A step of that time
@@ -186,34 +182,15 @@ final class ClockWatch {
     }
   }
 
-  /** Every voter within reach has restarted, or the last leader's release shares no reference. */
+  /** Every voter within reach has restarted. */
   private void takeOverByOwnClock(long lastEntryMs, long clockMs, long nanos, Draft draft) {
-    if (!Feature.CLOCK_RESTARTS.isOnAt(host.formatLevel())) {
-      noteUnwatchedUntil(lastEntryMs, draft);
-    }
     long knownMs = history().lastClockMs(lastEntryMs);
     OptionalLong stepMs = host.clockStepSince(knownMs);
     if (stepMs.isEmpty()) {
-      ClockHistory next = history().unwatched(lastEntryMs, clockMs);
-      boolean keepsRestart = Feature.CLOCK_RESTARTS.isOnAt(host.formatLevel());
-      log(keepsRestart ? next : new ClockHistory(next.doubts(), history().restarts()), draft);
+      log(history().unwatched(lastEntryMs, clockMs), draft);
     }
     anchor(Math.max(knownMs, clockMs - stepMs.orElse(0)), nanos);
     unsettledIntervals = host.mayClocksBeLate(clockMs) ? SETTLING_INTERVALS : 0;
-  }
-
-  /** For the first entry of a log that began with data. */
-  void noteRestore(long clockMs, Draft draft) {
-    ByteString times = RestoreTime.append(settings.decided().get(RestoreTime.SETTING), clockMs);
-    settings.set(settings.decided().with(RestoreTime.SETTING, times), draft);
-  }
-
-  private void noteUnwatchedUntil(long timeMs, Draft draft) {
-    UnwatchedTime known = UnwatchedTime.decode(settings.decided().get(UnwatchedTime.SETTING));
-    if (timeMs > known.toMs()) {
-      UnwatchedTime longer = new UnwatchedTime(known.fromMs(), timeMs);
-      settings.set(settings.decided().with(UnwatchedTime.SETTING, longer.encode()), draft);
-    }
   }
 
   /** Reads the clocks again, since this thread may have been paused after the first reading. */
@@ -226,7 +203,6 @@ final class ClockWatch {
     return ClockHistory.in(settings.decided()::get);
   }
 
-  /** At every format level: release 0.3.0 stores a setting that it does not know. */
   private void log(ClockHistory next, Draft draft) {
     if (!next.equals(history())) {
       settings.set(settings.decided().withAll(next.settings()), draft);

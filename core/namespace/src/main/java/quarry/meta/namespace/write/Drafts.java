@@ -91,9 +91,6 @@ final class Drafts {
     long nanos = host.nanoTime();
     Draft draft = begin(Math.max(totals.timeMs(), clockMs));
     clocks.check(totals.timeMs(), clockMs, nanos, draft);
-    if (totals.timeMs() == 0 && totals.digest() != 0) {
-      clocks.noteRestore(clockMs, draft);
-    }
     return draft;
   }
 

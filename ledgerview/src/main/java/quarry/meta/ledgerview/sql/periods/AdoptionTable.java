@@ -3,7 +3,6 @@ package quarry.meta.ledgerview.sql.periods;
 import java.sql.SQLException;
 import java.util.List;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
-import quarry.meta.ledgerview.billing.OpenPeriod;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 
 /**
@@ -120,9 +119,7 @@ public final class AdoptionTable {
             """,
             row ->
                 new Adoption(
-                    new Log(row.getString(1), row.getLong(2)),
-                    row.getLong(3),
-                    row.getLong(4)),
+                    new Log(row.getString(1), row.getLong(2)), row.getLong(3), row.getLong(4)),
             period.number());
     if (new Log(stored.clusterId(), period.historyId()).mayBe(log)) {
       return adoptions.stream().noneMatch(adoption -> adoption.period() == period.number())

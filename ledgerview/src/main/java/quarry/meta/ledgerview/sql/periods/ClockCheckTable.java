@@ -7,7 +7,7 @@ import quarry.meta.ledgerview.sql.jdbc.Sql;
 
 /** The {@link ClockCheck}s, which outlast the mirror that made them. Of format 5. */
 public final class ClockCheckTable {
-  static final String NAME = "ledgerview_clock_checks";
+  public static final String NAME = "ledgerview_clock_checks";
   static final String SELECT = "SELECT from_ms, clock_ms, right_ms FROM " + NAME;
 
   /** A dump of an earlier format that is put back leaves the table behind. Its rows stay true. */

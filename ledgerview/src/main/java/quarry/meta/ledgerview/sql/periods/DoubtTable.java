@@ -10,8 +10,8 @@ import quarry.meta.protocol.UnwatchedTime;
 
 /**
  * A copy of the cluster's {@link ClockDoubt}s. One that has ended marks its periods for good. The
- * open one has no {@code to_ms}, and makes its periods provisional for as long as it is here.
- * The table also holds the {@link WitnessedRows}. Writers must hold the lock on {@link MeterRow}.
+ * open one has no {@code to_ms}, and makes its periods provisional for as long as it is here. The
+ * table also holds the {@link WitnessedRows}. Writers must hold the lock on {@link MeterRow}.
  */
 public final class DoubtTable {
   /** The number of the last period that closed before the present log was adopted, or 0. */
@@ -37,7 +37,7 @@ public final class DoubtTable {
   }
 
   /** Returns -1 if none ends then. */
-  long lengthOfOneEndingAt(long timeMs) throws SQLException {
+  public long lengthOfOneEndingAt(long timeMs) throws SQLException {
     return sql.query(
             "SELECT coalesce(max(to_ms - from_ms), -1) FROM ledgerview_time_doubts"
                 + " WHERE doubt >= 0 AND to_ms = ?",

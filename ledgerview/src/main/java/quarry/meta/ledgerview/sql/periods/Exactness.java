@@ -8,8 +8,9 @@ import quarry.meta.protocol.ClockDoubt;
 
 /**
  * The rule by which every tool judges a period: it is exact if and only if one log served all of
- * it, every entry was read, the cluster does not doubt its times, and a mirror's clock has confirmed them. The SQL views' {@code complete} is the
- * same rule, for readers who have only the database.
+ * it, every entry was read, the cluster does not doubt its times, and a mirror's clock has
+ * confirmed them. The SQL views' {@code complete} is the same rule, for readers who have only the
+ * database.
  */
 public final class Exactness {
   /** A reason why a period is not exact. */

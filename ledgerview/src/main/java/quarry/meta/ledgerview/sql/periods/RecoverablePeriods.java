@@ -1,12 +1,12 @@
 package quarry.meta.ledgerview.sql.periods;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
 import quarry.meta.ledgerview.billing.ClosedPeriod;

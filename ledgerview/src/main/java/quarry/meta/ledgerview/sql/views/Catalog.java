@@ -1,6 +1,5 @@
 package quarry.meta.ledgerview.sql.views;
 
-import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.ScanProgress;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewState;
+import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
 
 /**

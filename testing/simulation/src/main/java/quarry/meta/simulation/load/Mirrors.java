@@ -1,6 +1,5 @@
 package quarry.meta.simulation.load;
 
-import quarry.meta.follow.WallClock;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.Source;
 import quarry.meta.follow.SourceReader;
+import quarry.meta.follow.WallClock;
 import quarry.meta.ledgerview.billing.MeterEvents;
 import quarry.meta.ledgerview.billing.MeterMirror;
 import quarry.meta.ledgerview.billing.MeterOptions;
@@ -95,7 +95,13 @@ public final class Mirrors {
         };
     ViewMirror mirror = new ViewMirror(view, source, store, pacing, NO_SCRATCH, wall, events);
     MeterMirror meter =
-        new MeterMirror(source, periods, new MeterOptions(null, null, pacing), wall, new WallClock(wall), events);
+        new MeterMirror(
+            source,
+            periods,
+            new MeterOptions(null, null, pacing),
+            wall,
+            new WallClock(wall),
+            events);
     SimCopies copies = new SimCopies(world, source, checker);
     process.start(
         () -> {

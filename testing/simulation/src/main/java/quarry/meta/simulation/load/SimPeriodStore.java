@@ -1,6 +1,5 @@
 package quarry.meta.simulation.load;
 
-import quarry.meta.follow.WitnessedTime;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.ledgerview.billing.Gap;
 import quarry.meta.ledgerview.billing.GapStore;
 import quarry.meta.ledgerview.billing.MeterState;

@@ -1,9 +1,14 @@
-package quarry.meta.ledgerview.sql.periods;
+package quarry.meta.ledgerview.upgrade;
+
+import static quarry.meta.ledgerview.sql.periods.TimeTables.JUDGED;
 
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.periods.MeterRow;
+import quarry.meta.ledgerview.sql.periods.PeriodTables;
+import quarry.meta.ledgerview.sql.periods.TimeTables;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.TimeStep;
 
@@ -15,9 +20,6 @@ import quarry.meta.protocol.TimeStep;
 public final class HiddenResets {
   /** Stands for the last reset of a log that the database has left, and so cannot ask. */
   private static final TimeReset UNKNOWN = new TimeReset(Long.MAX_VALUE, Long.MAX_VALUE);
-
-  /** A row of {@code ledgerview_time_resets} with this {@code to_ms} says that all are judged. */
-  static final long JUDGED = -1;
 
   private static final String SECOND_FORMAT =
       "start_ms <= coalesce((SELECT from_ms FROM ledgerview_time_resets WHERE to_ms = 0), -1)";

@@ -1,8 +1,12 @@
-package quarry.meta.ledgerview.sql.periods;
+package quarry.meta.ledgerview.upgrade;
 
 import java.sql.SQLException;
 import java.util.List;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.periods.DoubtTable;
+import quarry.meta.ledgerview.sql.periods.MeterRow;
+import quarry.meta.ledgerview.sql.periods.PeriodTables;
+import quarry.meta.ledgerview.sql.periods.TimeTables;
 import quarry.meta.protocol.TimeStep;
 
 /**
@@ -69,6 +73,21 @@ public final class UnrecordedResets {
             .record(
                 new TimeStep(trace.number, trace.previousEndMs, trace.startMs + trace.missingMs));
       }
+    }
+  }
+
+  /** Each gap may hide a reset of the time, until a node that knows of those lifts the doubt. */
+  public static void doubtGaps(Sql sql) throws SQLException {
+    String firstGap =
+        """
+        SELECT p.start_ms
+        FROM ledgerview_periods p JOIN ledgerview_periods previous ON previous.period = p.period - 1
+        WHERE p.closed = 1 AND p.missing_ms > 0 AND previous.end_ms <= p.start_ms
+          AND p.start_ms <= (SELECT from_ms FROM ledgerview_time_resets WHERE to_ms = 0)
+        ORDER BY 1 LIMIT 1
+        """;
+    for (long startMs : sql.query(firstGap, row -> row.getLong(1))) {
+      new DoubtTable(sql).openFrom(startMs - TimeStep.DOUBT_MS);
     }
   }
 

@@ -1,7 +1,10 @@
-package quarry.meta.ledgerview.sql.periods;
+package quarry.meta.ledgerview.upgrade;
 
 import java.sql.SQLException;
 import quarry.meta.ledgerview.sql.jdbc.Sql;
+import quarry.meta.ledgerview.sql.periods.BillingSchema;
+import quarry.meta.ledgerview.sql.periods.ClockCheckTable;
+import quarry.meta.ledgerview.sql.periods.Evidence;
 
 /**
  * Stands in for a table of {@link Evidence} that was lost before format 5 gave it a copy. No period
