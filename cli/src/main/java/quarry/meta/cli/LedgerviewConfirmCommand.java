@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import java.io.IOException;
 import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,7 +26,7 @@ final class LedgerviewConfirmCommand extends LedgerviewSubcommand {
   record Report(long confirmedUntilMs, boolean stillDisputed) {}
 
   @Override
-  int run() {
+  int run() throws IOException {
     WitnessedTime witnessed;
     try (Database database = new Database(database())) {
       witnessed = database.vouchForClocksSince(since.toEpochMilli());
