@@ -124,11 +124,8 @@ final class FolderBatches {
   }
 
   private boolean isMigrating() {
-    return session
-        .migrations()
-        .tracking(folder.bucket())
-        .filter(tracking -> tracking.getState() == DeleteTracking.State.MIGRATING)
-        .isPresent();
+    return session.migrations().tracking(folder.bucket()).getState()
+        == DeleteTracking.State.MIGRATING;
   }
 
   /** Returns false if there was nothing left. */

@@ -1,6 +1,5 @@
 package quarry.meta.cli;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,12 +18,14 @@ import quarry.meta.transfer.Importer;
 @Command(
     description = {
       "Load objects from S3 Inventory, CSV with a header, or JSON Lines.",
-      "If it stops, the same command resumes. Rows that are bad, or that differ from a stored"
-          + " object and are not provably newer or older, or whose key may have been deleted since,"
-          + " are reported and left out. The exit code is then 2 if any is bad, and otherwise 4."
+      "A bucket must be in a migration that began before the files, or never have had a delete. If"
+          + " the import stops, run it again. Rows that are bad, or not provably newer or older"
+          + " than what is stored, are reported and left out, as are old versions. The exit code is"
+          + " then 2 if any is bad, and otherwise 4."
     })
 final class ImportCommand extends ClientCommand {
   @Mixin private InputOptions input;
+  @Mixin private ImportResult result;
 
   @Option(
       names = "--as-of",
@@ -38,14 +39,16 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--overwrite",
       description =
-          "Let rows replace or remove whatever is stored, even if it is newer. Implies --revive.")
+          "Let rows replace or remove whatever was stored before the migration, even if it is"
+              + " newer.")
   private boolean overwrite;
 
   @Option(
       names = "--revive",
       description =
-          "Let rows bring back keys and buckets that were deleted, or may have been. You confirm"
-              + " that their data has not been freed.")
+          "Take the files as true at --as-of, though they are older than the migration. Keys that"
+              + " were deleted before it come back. You confirm that their data has not been"
+              + " freed.")
   private boolean revive;
 
   @Option(
@@ -58,17 +61,10 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--blobs-kept",
       description =
-          "Let rows add and remove locations in buckets that count blobs. You confirm that the"
-              + " rows' blobs exist, and that nobody frees one for a change made before the last"
-              + " import ends.")
+          "Store counted blobs from an export or with --revive, and let a row without data replace"
+              + " a record that has some. You confirm that the rows' blobs exist, and that nobody"
+              + " frees one for a change made before the last import ends.")
   private boolean blobsKept;
-
-  @Option(
-      names = "--writers-stopped",
-      description =
-          "Let rows add keys and buckets below format level 3. You confirm that nothing else writes"
-              + " to their buckets while the import runs.")
-  private boolean writersStopped;
 
   @Option(
       names = "--max-bad-rows",
@@ -79,8 +75,7 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--state-dir",
       paramLabel = "D",
-      description =
-          "An existing folder in which to sort the rows and note progress. Default: here.")
+      description = "An existing folder in which to sort the rows. Default: here.")
   private Path stateDir = Path.of(".");
 
   @Option(names = "--dry-run", description = "Check every row, without a cluster.")
@@ -95,10 +90,7 @@ final class ImportCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) throws IOException {
     ImportOptions options =
-        input
-            .toOptions(overwrite, revive, maxBadRows)
-            .withAge(asOf, reclassify)
-            .withWritersStopped(writersStopped);
+        input.toOptions(overwrite, revive, maxBadRows).withAge(asOf, reclassify);
     ImportReport report;
     try (ProgressBar progress = new ProgressBar(output.err())) {
       Importer importer = new Importer(input.files, options, progress);
@@ -109,15 +101,7 @@ final class ImportCommand extends ClientCommand {
         noteDone(importer.changes());
       }
     }
-    output.print(() -> describe(report), () -> json(report));
-    return exitCode(report);
-  }
-
-  static int exitCode(ImportReport report) {
-    if (report.bad() > 0) {
-      return ExitCode.BAD_INPUT;
-    }
-    return report.unsettled() > 0 ? ExitCode.CONFLICT : ExitCode.OK;
+    return result.print(report, describe(report), Output.object(), output);
   }
 
   private void noteDone(ImportChanges changes) {
@@ -149,15 +133,5 @@ final class ImportCommand extends ClientCommand {
         report.superseded(),
         report.unsettled(),
         report.bad());
-  }
-
-  static ObjectNode json(ImportReport report) {
-    return Output.object()
-        .put("written", report.written())
-        .put("unchanged", report.unchanged())
-        .put("superseded", report.superseded())
-        .put("bad", report.bad())
-        .put("removed", report.removed())
-        .put("unsettled", report.unsettled());
   }
 }

@@ -31,7 +31,19 @@ final class InputOptions {
   @Option(names = "--time-zone", paramLabel = "ZONE", description = "For times that name none.")
   private @Nullable ZoneId timeZone;
 
+  @Option(
+      names = "--default-class",
+      paramLabel = "CLASS",
+      description = "For rows that name no storage class.")
+  private String defaultClass = "";
+
+  @Option(
+      names = "--without-etags",
+      description = "Accept CSV rows that have no etag. You confirm that none is a line of totals.")
+  private boolean withoutEtags;
+
   ImportOptions toOptions(boolean overwrite, boolean revive, long maxBadRows) {
-    return new ImportOptions(format, bucket, encoding, timeZone, overwrite, revive, maxBadRows);
+    return new ImportOptions(format, bucket, encoding, timeZone, overwrite, revive, maxBadRows)
+        .withMissingFields(withoutEtags, defaultClass);
   }
 }

@@ -26,6 +26,7 @@ import quarry.meta.transfer.ImportReport;
     })
 final class LoadCommand implements Callable<Integer> {
   @Mixin private InputOptions input;
+  @Mixin private ImportResult result;
   @Mixin private NewNodesOptions nodes;
 
   @Option(
@@ -67,8 +68,7 @@ final class LoadCommand implements Callable<Integer> {
       report = files.report();
     }
     String hex = HexFormat.of().toHexDigits(digest);
-    output.print(() -> describe(report, hex), () -> ImportCommand.json(report).put("digest", hex));
-    return ImportCommand.exitCode(report);
+    return result.print(report, describe(report, hex), Output.object().put("digest", hex), output);
   }
 
   private static String describe(ImportReport report, String digest) {

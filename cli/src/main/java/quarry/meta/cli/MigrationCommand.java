@@ -23,7 +23,7 @@ import quarry.meta.protocol.wire.Tombstones;
 final class MigrationCommand {
   @Command(
       name = "begin",
-      description = "Make every delete leave a tombstone. Take the inventory afterwards.")
+      description = "Make every delete leave a tombstone. Take the inventory or export afterwards.")
   static final class Begin extends ClientCommand {
     @Mixin private BucketSelection buckets;
 
@@ -35,7 +35,7 @@ final class MigrationCommand {
         Instant since = client.migrations().begin(name);
         latestMs = Math.max(latestMs, since.toEpochMilli());
         output.print(
-            () -> "Migrating " + name + " since " + since,
+            () -> "Migrating " + name + " since " + since(since.toEpochMilli()),
             () -> Output.object().put("bucket", name).put("sinceMs", since.toEpochMilli()));
         noteDone(output, ++done);
       }
@@ -53,19 +53,23 @@ final class MigrationCommand {
     int run(QuarryClient client) {
       for (String name : buckets.names(client)) {
         Tombstones found = client.migrations().tombstones(name, List.of()).join();
-        if (!found.getBucketExists()) {
+        if (!found.getBucketExists()
+            && found.getTracking().getState() != DeleteTracking.State.MIGRATING) {
           throw QuarryException.of(
               Replies.error(ErrorCode.NO_SUCH_BUCKET, "the bucket " + name + " does not exist"));
         }
         DeleteTracking tracking = found.getTracking();
-        output.print(() -> name + ": " + describe(tracking), () -> json(name, tracking));
+        String waiting = found.getBlobsWait() ? "; dropped blobs wait for 'migration finish'" : "";
+        output.print(
+            () -> name + ": " + describe(tracking) + waiting,
+            () -> json(name, tracking).put("blobsWait", found.getBlobsWait()));
       }
       return ExitCode.OK;
     }
 
     private static String describe(DeleteTracking tracking) {
       return switch (tracking.getState()) {
-        case MIGRATING -> "migrating since " + Instant.ofEpochMilli(tracking.getSinceMs());
+        case MIGRATING -> "migrating since " + since(tracking.getSinceMs());
         case NO_DELETES ->
             tracking.getSinceMs() == 0
                 ? "no key has been deleted"
@@ -98,6 +102,10 @@ final class MigrationCommand {
       }
       return ExitCode.OK;
     }
+  }
+
+  private static String since(long timeMs) {
+    return timeMs == 0 ? "an import created it" : Instant.ofEpochMilli(timeMs).toString();
   }
 
   private static void noteDone(Output output, int buckets) {

@@ -2,6 +2,8 @@ package quarry.meta.client;
 
 import java.time.Instant;
 import quarry.meta.protocol.wire.Delete;
+import quarry.meta.protocol.wire.DeleteTracking;
+import quarry.meta.protocol.wire.Tombstone;
 
 /** Deletes an object. Without a condition it succeeds on a missing key. Immutable. */
 public final class DeleteOp implements Op {
@@ -46,5 +48,10 @@ public final class DeleteOp implements Op {
   /** With {@link #asMarker}, fails with PRECONDITION_FAILED if the key exists. */
   public DeleteOp ifAbsent() {
     return new DeleteOp(wire.toBuilder().setIfAbsent(true));
+  }
+
+  /** With {@link #asMarker}, the same condition as {@link PutOp#ifNotDeletedSince}. */
+  public DeleteOp ifNotDeletedSince(DeleteTracking tracking, Tombstone tombstone) {
+    return new DeleteOp(wire.toBuilder().setIfDeletes(Migrations.seen(tracking, tombstone)));
   }
 }

@@ -2,20 +2,21 @@ package quarry.meta.client;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.FinishMigration;
 import quarry.meta.protocol.wire.ReadTombstones;
+import quarry.meta.protocol.wire.SeenDeletes;
+import quarry.meta.protocol.wire.Tombstone;
 import quarry.meta.protocol.wire.Tombstones;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
 /**
  * Lets a bucket be imported while clients delete from it. During its migration every delete leaves
- * a tombstone, which keeps an import from bringing the key back. Needs format level 3. Thread-safe.
+ * a tombstone, which keeps an import from bringing the key back. Thread-safe.
  */
 public final class Migrations {
   private final Scope scope;
@@ -24,7 +25,10 @@ public final class Migrations {
     this.scope = scope;
   }
 
-  /** Begins a bucket's migration unless it is under way, and returns when it began. */
+  /**
+   * Begins a bucket's migration unless it is under way, and returns when it began. The bucket may
+   * be one that was removed.
+   */
   public Instant begin(String bucket) {
     Write.Builder begin =
         WriteCalls.to(bucket).setBeginMigration(BeginMigration.getDefaultInstance());
@@ -32,28 +36,36 @@ public final class Migrations {
   }
 
   /**
-   * Ends a bucket's migration, removes its tombstones, and lets its dropped blobs be announced. If
-   * it fails partway, call it again.
+   * For imports: begins the migration of a bucket that is about to be created, unless its name has
+   * been used before. A file of any age may then fill it. A leader of 0.5.0 begins none.
+   */
+  public void beginForNewBucket(String bucket) {
+    try {
+      write(
+          WriteCalls.to(bucket)
+              .setBeginMigration(BeginMigration.newBuilder().setOfNewBucket(true)));
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.NO_SUCH_BUCKET) { // The answer of a leader of 0.5.0.
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Ends a bucket's migration, removes its tombstones and the uploads that imports left open, and
+   * lets its dropped blobs be announced. If it fails partway, call it again.
    */
   public void finish(String bucket) {
     FinishMigration.Builder step = FinishMigration.newBuilder();
     do {
       step.setResumeAt(write(WriteCalls.to(bucket).setFinishMigration(step)).getVersion());
     } while (step.getResumeAt() != 0);
+    SteppedPut.discardAll(scope, bucket);
   }
 
-  /** Returns what is known of a bucket's deletes, or nothing below format level 3. */
-  public Optional<DeleteTracking> tracking(String bucket) {
-    try {
-      return Optional.of(scope.await(() -> tombstones(bucket, List.of())).getTracking());
-    } catch (QuarryException e) {
-      // A node of 0.3.0 calls the request invalid. Others do so only if no bucket can have the
-      // name.
-      if (e.code() == ErrorCode.UPGRADE_REQUIRED || e.code() == ErrorCode.INVALID_ARGUMENT) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+  /** Returns what is known of a bucket's deletes. */
+  public DeleteTracking tracking(String bucket) {
+    return scope.await(() -> tombstones(bucket, List.of())).getTracking();
   }
 
   /** Reads what is known of a bucket's deletes, with the tombstones of up to 1,000 keys. */
@@ -63,6 +75,13 @@ public final class Migrations {
     return scope.read(
         scope.newRead().setReadTombstones(read),
         (reply, from) -> Tombstones.parseFrom(reply.getBody()));
+  }
+
+  static SeenDeletes seen(DeleteTracking tracking, Tombstone tombstone) {
+    return SeenDeletes.newBuilder()
+        .setTrackingVersion(tracking.getVersion())
+        .setTombstoneVersion(tombstone.getVersion())
+        .build();
   }
 
   private WriteResult write(Write.Builder write) {

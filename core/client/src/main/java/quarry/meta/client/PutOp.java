@@ -8,7 +8,6 @@ import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
-import quarry.meta.protocol.wire.SeenDeletes;
 import quarry.meta.protocol.wire.Tombstone;
 
 /** Creates or replaces an object. Immutable: each method returns a new operation. */
@@ -141,11 +140,7 @@ public final class PutOp implements Op {
    * been deleted since {@link Migrations#tombstones} gave these two.
    */
   public PutOp ifNotDeletedSince(DeleteTracking tracking, Tombstone tombstone) {
-    SeenDeletes.Builder seen =
-        SeenDeletes.newBuilder()
-            .setTrackingVersion(tracking.getVersion())
-            .setTombstoneVersion(tombstone.getVersion());
-    return new PutOp(wire.toBuilder().setIfDeletes(seen));
+    return new PutOp(wire.toBuilder().setIfDeletes(Migrations.seen(tracking, tombstone)));
   }
 
   private PutOp with(UnaryOperator<ObjectRecord.Builder> change) {

@@ -5,8 +5,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
@@ -16,6 +18,8 @@ import quarry.meta.protocol.wire.UploadPage;
 /** One call of {@link Uploads#putInSteps}. */
 final class SteppedPut {
   private static final int PARTS_IN_FLIGHT = 100;
+
+  private static final String MARK = "application/x-quarry-meta-import; parts=";
 
   private final Scope scope;
   private final Uploads uploads;
@@ -33,7 +37,7 @@ final class SteppedPut {
     this.put = put;
     this.parts = put.getRecord().getPartListList();
     this.mark =
-        "application/x-quarry-meta-import; parts="
+        MARK
             + UUID.nameUUIDFromBytes(
                 PartPage.newBuilder().addAllParts(parts).build().toByteArray());
   }
@@ -53,11 +57,16 @@ final class SteppedPut {
   }
 
   Receipt run() {
+    if (put.getRecord().getSize() == 0) {
+      // Nothing could keep another import from taking its upload while that is being discarded.
+      throw QuarryException.of(
+          Replies.error(ErrorCode.INVALID_ARGUMENT, "an empty object cannot have so many parts"));
+    }
     Upload found = findUpload();
     PutOp empty = PutOp.of(key(), 0, "").storageClass(put.getRecord().getStorageClass());
     Upload upload = found != null ? found : uploads.begin(bucket, empty.contentType(mark));
     try {
-      store(upload, parts);
+      store(scope, upload, parts);
       Put.Builder last = put.toBuilder();
       last.getRecordBuilder().clearPartList().setUploadId(upload.id()).setPartCount(parts.size());
       Batch.Builder batch = Batch.newBuilder().addOps(BatchOp.newBuilder().setPut(last));
@@ -67,7 +76,7 @@ final class SteppedPut {
       throw e;
     } catch (QuarryException refusal) {
       try {
-        discard(upload);
+        discard(scope, upload);
       } catch (QuarryException e) {
         refusal.addSuppressed(e);
       }
@@ -75,29 +84,49 @@ final class SteppedPut {
     }
   }
 
-  /**
-   * An abort reports blobs as free some time later, when the import may have ended and a collector
-   * heeds that again. So the parts first give up their blobs. Each also loses its size, so that no
-   * put of another import can take the upload then. Parts without bytes follow once that is so.
-   */
-  void discard(Upload upload) {
-    if (put.getRecord().getSize() > 0) {
-      empty(upload, part -> part.getSize() > 0);
-      empty(upload, part -> part.getSize() == 0);
+  /** Ends every upload that such a call has left open in a bucket. */
+  static void discardAll(Scope scope, String bucket) {
+    try {
+      for (UploadPage page : new Uploads(scope, 0).list(bucket, "")) {
+        page.getUploadsList().stream()
+            .filter(open -> open.getContentType().startsWith(MARK))
+            .map(open -> new Upload(bucket, open.getKey().toStringUtf8(), open.getUploadId()))
+            .forEach(upload -> discard(scope, upload));
+      }
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.NO_SUCH_BUCKET) {
+        throw e;
+      }
     }
-    uploads.abort(upload);
   }
 
-  private void empty(Upload upload, Predicate<Part> which) {
-    store(
-        upload,
-        parts.stream()
-            .filter(which)
-            .map(part -> Part.newBuilder().setNumber(part.getNumber()).build())
-            .toList());
+  /**
+   * Ends an upload without announcing its blobs, which the row's store still needs. An abort would
+   * announce them, so an import's writes first replace the parts by empty ones. Those with bytes go
+   * first, since no put of another import can take an upload that has lost bytes.
+   */
+  static void discard(Scope scope, Upload upload) {
+    Uploads uploads = new Uploads(scope, 0);
+    try {
+      List<Part> stored = uploads.parts(upload).getPartsList();
+      store(scope.forImport(), upload, emptied(stored, part -> part.getSize() > 0));
+      store(scope.forImport(), upload, emptied(stored, part -> part.getSize() == 0));
+      uploads.abort(upload);
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.NO_SUCH_UPLOAD) {
+        throw e;
+      }
+    }
   }
 
-  private void store(Upload upload, List<Part> all) {
+  private static List<Part> emptied(List<Part> parts, Predicate<Part> which) {
+    return parts.stream()
+        .filter(which)
+        .map(part -> Part.newBuilder().setNumber(part.getNumber()).build())
+        .toList();
+  }
+
+  private static void store(Scope scope, Upload upload, List<Part> all) {
     for (int from = 0; from < all.size(); from += PARTS_IN_FLIGHT) {
       List<CompletableFuture<Receipt>> sent =
           all.subList(from, Math.min(all.size(), from + PARTS_IN_FLIGHT)).stream()

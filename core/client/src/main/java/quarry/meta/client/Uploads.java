@@ -81,12 +81,11 @@ public final class Uploads {
     return new SteppedPut(scope, bucket, put.wire).findUpload() != null;
   }
 
-  /** Ends that upload, if there is one. Its blobs are reported as free before this returns. */
+  /** Ends that upload, if there is one. Its blobs are not announced as free. */
   public void discardSteps(String bucket, PutOp put) {
-    SteppedPut steps = new SteppedPut(scope, bucket, put.wire);
-    Upload left = steps.findUpload();
+    Upload left = new SteppedPut(scope, bucket, put.wire).findUpload();
     if (left != null) {
-      steps.discard(left);
+      SteppedPut.discard(scope, left);
     }
   }
 

@@ -19,7 +19,6 @@ import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.Totals;
-import quarry.meta.namespace.state.ListingTimes;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.state.StorePosition;
@@ -110,9 +109,7 @@ public final class Loader {
 
   /** Drops the claim to know every removed bucket: those made after the backup are gone too. */
   public void addSetting(String name, ByteString value) {
-    if (ListingTimes.isOne(name)) {
-      ListingTimes.restore(name, value, settings);
-    } else if (!name.equals(RemovedBuckets.SINCE)) {
+    if (!name.equals(RemovedBuckets.SINCE)) {
       settings.put(name, value);
     }
   }

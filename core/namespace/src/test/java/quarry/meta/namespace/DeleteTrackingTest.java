@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.state.LastMigration;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ListingMark;
@@ -19,6 +20,7 @@ import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.DeleteBucket;
+import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.DeleteTracking.State;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.FinishMigration;
@@ -127,6 +129,52 @@ class DeleteTrackingTest {
     assertThat(node.write(put).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
     node.write(begin());
     assertThat(node.write(put).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void soDoesAMarker() {
+    node.write(begin());
+    Write.Builder marker = marker("stored", 5);
+    marker
+        .getDeleteBuilder()
+        .getIfDeletesBuilder()
+        .setTrackingVersion(read(node).getTracking().getVersion());
+    finish();
+    assertThat(node.write(marker).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+
+    node.write(begin());
+    assertThat(node.write(marker).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void aRemovedBucketsMigrationPassesToItsSuccessorAndEndsWithThat() {
+    TestNode empty = TestNode.with();
+    empty.write(Requests.deleteBucket());
+    Write.Builder ofNew =
+        Requests.write().setBeginMigration(BeginMigration.newBuilder().setOfNewBucket(true));
+    empty.write(ofNew);
+    assertThat(state(empty)).as("the name is not new").isEqualTo(State.UNTRACKED);
+
+    empty.write(begin());
+    DeleteTracking begun = read(empty).getTracking();
+    empty.write(Requests.createBucket());
+
+    assertThat(begun.getState()).isEqualTo(State.MIGRATING);
+    assertThat(read(empty).getTracking()).isEqualTo(begun);
+    empty.write(Requests.deleteBucket());
+    assertThat(state(empty)).isEqualTo(State.UNTRACKED);
+  }
+
+  @Test
+  void eachBeginLetsLaterExportsProveThatTheySawTheTombstones() {
+    node.write(begin());
+    node.write(Requests.delete("stored"));
+    long deleted = read(node, "stored").getTombstones(0).getVersion();
+    assertThat(LastMigration.in(node.namespace.settings().ofData()))
+        .isBetween(read(node).getTracking().getVersion(), deleted - 1);
+
+    node.write(begin());
+    assertThat(LastMigration.in(node.namespace.settings().ofData())).isGreaterThan(deleted);
   }
 
   @Test

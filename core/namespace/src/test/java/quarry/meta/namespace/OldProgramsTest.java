@@ -78,19 +78,6 @@ class OldProgramsTest {
     assertThat(node.stat("k").getAttributes()).isEmpty();
   }
 
-  @Test
-  void anImportAddsKeysOnlyUntilTheBucketsFirstDelete() {
-    Write.Builder imported =
-        Requests.write().setPut(plain("k").setIfAbsent(true).setKeepModified(true));
-    assertThat(write(BEFORE_LEVEL_THREE, imported).getError()).isEqualTo(ErrorCode.OK);
-    node.write(Requests.delete("k"));
-
-    assertThat(write(BEFORE_LEVEL_THREE, imported).getMessage()).contains("may have had deletes");
-    assertThat(node.read(Requests.stat("k")).getError()).isEqualTo(ErrorCode.NO_SUCH_KEY);
-    assertThat(write(BEFORE_LEVEL_THREE, Requests.putIfAbsent("k", "e")).getError())
-        .isEqualTo(ErrorCode.OK);
-  }
-
   private static FieldDescriptor attributes() {
     return ObjectRecord.getDescriptor().findFieldByNumber(ObjectRecord.ATTRIBUTES_FIELD_NUMBER);
   }

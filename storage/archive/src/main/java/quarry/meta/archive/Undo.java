@@ -55,7 +55,7 @@ final class Undo {
       }
       if (!clashes.isEmpty()) {
         deleted.scanOtherRows(clashes::findPart);
-        deleted.scanOtherRows(clashes::addPart);
+        addParts(deleted, clashes);
         addLiveHolders(clashes);
       }
       BucketRecord restored = followLog(deleted, clashes);
@@ -67,6 +67,21 @@ final class Undo {
       deleted.close();
       throw e;
     }
+  }
+
+  /** An upload holds a location from the moment that any part has it, even one that is replaced. */
+  private void addParts(ArchivedNamespace deleted, LocationClashes clashes) throws IOException {
+    deleted.readBaseOtherRows(clashes::addPart);
+    archive.forEachEntry(
+        base.index(),
+        end,
+        entry -> {
+          for (StoredRow row : entry.getOtherRowsList()) {
+            if (!row.getValue().isEmpty()) {
+              clashes.addPart(row);
+            }
+          }
+        });
   }
 
   private void addLiveHolders(LocationClashes clashes) throws IOException {

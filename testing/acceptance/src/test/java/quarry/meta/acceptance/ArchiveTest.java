@@ -86,7 +86,7 @@ class ArchiveTest {
             "2027-01-06T09:30:00Z", from.toString(),
             "2027-01-06T09:45:00Z", until.toString());
     List<String> commands = runbookCommands("## Undo a mass delete");
-    assertThat(commands).hasSize(3);
+    assertThat(commands).hasSize(5);
     for (String command : commands) {
       List<Object> words = new ArrayList<>();
       List.of(command.split(" +")).forEach(word -> words.add(names.getOrDefault(word, word)));
@@ -94,6 +94,8 @@ class ArchiveTest {
         // An application writes one of the keys again, too late for the export to know.
         client.put(bucket, PutOp.of("part-7", 77, "newer"));
         words.addAll(List.of("--dir", cluster.dir(), "--state-dir", temp));
+      } else if (command.startsWith("migration")) {
+        words.addAll(List.of("--dir", cluster.dir()));
       } else if (share && words.contains("--deleted")) {
         Cli.Run refused = Cli.PLAIN.run(words.toArray());
         assertThat(refused.code()).isNotZero();
@@ -101,6 +103,7 @@ class ArchiveTest {
         words.add("--shared-locations=keep");
       }
       Cli.PLAIN.ok(words.toArray());
+      awaitArchived(client);
     }
 
     List<String> untouched = List.of("part-7", "renamed", "renamed-to", "expired");
@@ -172,7 +175,8 @@ class ArchiveTest {
           .isEqualTo(client.stat("archived-old", "é").object());
       assertThat(restored.admin().storageClasses()).contains("ARCHIVED");
       Path revival =
-          Files.writeString(temp.resolve("old.csv"), "bucket,key,size\narchived-removed,key,1");
+          Files.writeString(
+              temp.resolve("old.csv"), "bucket,key,size,etag\narchived-removed,key,1,e");
       assertThat(Cli.PLAIN.run("import", revival, "--dir", dir, "--state-dir", temp).err())
           .contains("may have been removed");
       Path again = temp.resolve("again.jsonl");

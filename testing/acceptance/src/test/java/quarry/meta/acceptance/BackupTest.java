@@ -63,7 +63,7 @@ class BackupTest {
       assertThat(client.stat(bucket, marker.key()).object()).contains(marker);
       assertThat(client.statBucket(bucket).orElseThrow().complete()).isFalse();
       // The new log cannot show whether a key of an earlier inventory was deleted.
-      Path inventory = Files.writeString(temp.resolve("old.csv"), "key,size\ngone,1\n");
+      Path inventory = Files.writeString(temp.resolve("old.csv"), "key,size,etag\ngone,1,e\n");
       Cli.Run compared =
           new Cli(dir)
               .run(

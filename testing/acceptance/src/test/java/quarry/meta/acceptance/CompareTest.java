@@ -222,7 +222,7 @@ class CompareTest {
   @Test
   void theTimeOfAnImportExcusesNoUnlistedKey() throws IOException {
     Instant asOf = beginInventory();
-    Path stale = Files.writeString(dir.resolve("stale.csv"), "key,size\ngone,1\n");
+    Path stale = Files.writeString(dir.resolve("stale.csv"), "key,size,etag\ngone,1,e\n");
     cli.ok("import", stale, "--bucket", bucket, "--state-dir", dir);
 
     assertThat(run(manifest(bucket, asOf)).out()).contains("1 different");

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -277,6 +278,8 @@ class CopyInterfacesTest {
     client.createBucket("filled");
     client.put("filled", PutOp.of("old", 1, "e"));
     client.createBucket("empty", BucketUpdate.of().owner("ann"));
+    cli.ok("migration", "begin", "filled", "empty", to);
+    String asOf = "--as-of=" + Instant.now();
     String rows =
         """
         {"bucket":"%1$s","createdMs":1,"bucketConfig":{"%2$s":true}}
@@ -287,19 +290,21 @@ class CopyInterfacesTest {
     for (List<String> refused :
         List.of(List.of("filled", "countBlobs"), List.of(to, "objectModel"))) {
       Files.writeString(file, rows.formatted(refused.toArray()));
-      assertThat(cli.run("import", file, "--state-dir", dir, "--blobs-kept").err())
+      assertThat(cli.run("import", file, "--state-dir", dir, "--blobs-kept", asOf).err())
           .contains("No object was stored");
       assertThat(client.stat(refused.getFirst(), "k").exists()).isFalse();
     }
     Files.writeString(file, rows.formatted("empty", "countBlobs"));
-    cli.ok("import", file, "--state-dir", dir, "--blobs-kept");
+    cli.ok("import", file, "--state-dir", dir, "--blobs-kept", asOf);
+    cli.ok("migration", "finish", to);
 
     assertThat(client.describeBucket("empty").value().countsBlobs()).isTrue();
     assertThat(client.describeBucket("empty").value().owner()).isEqualTo("ann");
   }
 
   @Test
-  void anImportStoresNoCountedBlobUnlessTheUserVouchesForIt(@TempDir Path dir) throws Exception {
+  void anImportStoresCountedBlobsOnlyInAMigrationAndOldOnesOnlyIfTheUserVouches(@TempDir Path dir)
+      throws Exception {
     String blob = Base64.getEncoder().encodeToString(from.getBytes(UTF_8));
     String fresh = "fresh-" + start;
     String row = "{'bucket':'%s','key':'twin','size':5,'etag':'e',%s}\n";
@@ -311,13 +316,17 @@ class CopyInterfacesTest {
     JsonNode page = json.postOnly("changes", "'objectModel':true," + afterStart()).body();
     assertThat(page.findValue("frees").get(0).asText()).isEqualTo(blob);
 
+    Files.writeString(file, row.formatted(to, located).replace('\'', '"'));
+    assertThat(cli.run("import", file, "--state-dir", dir, "--blobs-kept").err())
+        .contains("counts blobs", "migration begin");
+    String asOf = "--as-of=" + client.migrations().begin(to);
     for (String rows :
         List.of(
             row.formatted(to, located),
             row.formatted(to, inParts),
             made + row.formatted(fresh, located))) {
       Files.writeString(file, rows.replace('\'', '"'));
-      Cli.Run run = cli.run("import", file, "--state-dir", dir);
+      Cli.Run run = cli.run("import", file, "--state-dir", dir, "--revive", asOf);
       assertThat(run.code()).as(rows).isEqualTo(2);
       assertThat(run.err()).contains("--blobs-kept");
     }
@@ -325,9 +334,10 @@ class CopyInterfacesTest {
     assertThat(client.statBucket(fresh)).isEmpty();
 
     Files.writeString(file, "{\"key\":\"no-blob\",\"size\":0}\n");
-    cli.ok("import", file, "--bucket", to, "--state-dir", dir);
+    cli.ok("import", file, "--bucket", to, "--state-dir", dir, "--revive", asOf);
     Files.writeString(file, row.formatted(to, located).replace('\'', '"'));
-    cli.ok("import", file, "--state-dir", dir, "--blobs-kept");
+    cli.ok("import", file, "--state-dir", dir, "--revive", asOf, "--blobs-kept");
+    cli.ok("migration", "finish", to);
     assertThat(stat(to, "twin").location().toStringUtf8()).isEqualTo(from);
   }
 

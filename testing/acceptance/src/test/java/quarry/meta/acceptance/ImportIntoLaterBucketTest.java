@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -62,32 +63,27 @@ class ImportIntoLaterBucketTest {
   }
 
   @Test
-  void aBucketThatIsMadeAgainDuringTheImportGetsNoObject(SharedCluster cluster) throws IOException {
+  void aNameThatIsTakenDuringItsMigrationGetsNoObject(SharedCluster cluster) throws IOException {
     QuarryClient client = cluster.client();
-    String bucket = cluster.newBucket() + "-undone";
-    client.createBucket(bucket);
+    String bucket = cluster.newBucket();
     client.deleteBucket(bucket);
-    Observer racer =
-        new Observer() {
-          @Override
-          public void onNotice(String message) {
-            if (message.startsWith("Keeping tombstones")) {
-              client.deleteBucket(bucket);
-              client.createBucket(bucket, STRANGERS);
-            }
-          }
+    Instant since = client.migrations().begin(bucket);
+    client.createBucket(bucket, STRANGERS);
 
-          @Override
-          public void onProgress(double fraction, long rows) {}
-        };
-
-    ImportReport report =
-        new Importer(List.of(exportOf(client, List.of(bucket))), ImportOptions.DEFAULTS, racer)
-            .load(client, dir, false);
+    Cli.Run run =
+        new Cli(cluster.dir())
+            .run(
+                "import",
+                exportOf(client, List.of(bucket)),
+                "--revive",
+                "--as-of",
+                since,
+                "--state-dir",
+                dir);
 
     assertThat(ownerOf(client, bucket)).isEqualTo("stranger");
     assertThat(client.stat(bucket, "secret").object()).isEmpty();
-    assertThat(report.unsettled()).isEqualTo(2);
+    assertThat(run.out()).contains("2 unsettled");
   }
 
   @Test

@@ -45,9 +45,6 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.protocol.wire.Change;
-import quarry.meta.protocol.wire.ChangeEntry;
-import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 
 /**
@@ -69,9 +66,6 @@ class ImportModelTest {
 
   /** The key of each line of each file. */
   private final Map<String, String> keysByPlace = new HashMap<>();
-
-  /** The parts' locations of each multipart object that {@link #records} has seen. */
-  private final Map<Long, List<ByteString>> blobsByUpload = new HashMap<>();
 
   private final StringBuilder notices = new StringBuilder();
   private final String bucket = "model-" + UUID.randomUUID();
@@ -145,7 +139,7 @@ class ImportModelTest {
       }
       Map<String, Item> before = records();
 
-      unsettled.addAll(load(paths, "--as-of", asOf, "--blobs-kept"));
+      unsettled.addAll(load(paths, "--as-of", asOf));
 
       files.clear();
       Map<String, Item> after = records();
@@ -169,8 +163,7 @@ class ImportModelTest {
       List<Event> last =
           unsettled.stream().map(key -> new Event(key, store.itemOf(key), pausedMs)).toList();
       Instant asOf = Instant.ofEpochMilli(Math.max(sinceMs, pausedMs));
-      assertThat(load(List.of(lines(last, unitMs, Set.of())), "--as-of", asOf, "--blobs-kept"))
-          .isEmpty();
+      assertThat(load(List.of(lines(last, unitMs, Set.of())), "--as-of", asOf)).isEmpty();
     }
     Map<String, Item> end = records();
     store.latest.keySet().stream()
@@ -318,8 +311,7 @@ class ImportModelTest {
       }
       Path file = lines(store.history.subList(from, store.history.size()), 1, Set.of());
 
-      assertThat(load(List.of(file), "--as-of", Instant.ofEpochMilli(sinceMs), "--blobs-kept"))
-          .isEmpty();
+      assertThat(load(List.of(file), "--as-of", Instant.ofEpochMilli(sinceMs))).isEmpty();
 
       assertThat(records())
           .isEqualTo(live(store).stream().collect(Collectors.toMap(Event::key, Event::item)));
@@ -328,16 +320,13 @@ class ImportModelTest {
         .doesNotContainAnyElementsOf(freedByTheEnd(stream));
   }
 
-  /** Each key's rows go into one of two commands. With an odd seed there is no migration. */
+  /** Each key's rows go into one of two commands. */
   @ParameterizedTest
   @MethodSource("fewSeeds")
   void changesSplitBetweenCommandsFreeExactlyTheDroppedBlobs(int seed) throws IOException {
     Random random = new Random(seed);
     client.createBucket(bucket, BucketUpdate.of().countBlobs(true));
-    Object[] options =
-        seed % 2 == 0
-            ? new Object[] {"--blobs-kept", "--as-of", client.migrations().begin(bucket)}
-            : new Object[] {"--blobs-kept"};
+    Object[] options = {"--as-of", client.migrations().begin(bucket)};
     ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
     OldStore store = new OldStore(random, LONG_AGO_MS);
     Set<String> dropped = new HashSet<>();
@@ -351,10 +340,7 @@ class ImportModelTest {
                   Collectors.partitioningBy(
                       event -> isFirst.computeIfAbsent(event.key(), _ -> random.nextBoolean())))
               .values()) {
-        Set<String> reported = load(List.of(lines(half, 1, Set.copyOf(half))), options);
-        if (seed % 2 == 0) { // Only a migration settles a move of an object's data.
-          assertThat(reported).isEmpty();
-        }
+        assertThat(load(List.of(lines(half, 1, Set.copyOf(half))), options)).isEmpty();
         records().values().forEach(item -> dropped.addAll(item.blobs()));
       }
     }
@@ -385,7 +371,7 @@ class ImportModelTest {
             new Event("old", item, LONG_AGO_MS + 1),
             new Event("old", null, LONG_AGO_MS + 3),
             new Event("new", item, LONG_AGO_MS + 3))) {
-      load(List.of(lines(List.of(event), 1, Set.of())), "--as-of", since, "--blobs-kept");
+      load(List.of(lines(List.of(event), 1, Set.of())), "--as-of", since);
     }
 
     assertThat(freed(stream)).doesNotContain("blob");
@@ -468,7 +454,7 @@ class ImportModelTest {
               : client.uploads().parts(bucketOf(object.key()), object.key()).getPartsList().stream()
                   .map(Part::getLocation)
                   .toList();
-      blobsByUpload.put(object.record().getUploadId(), blobs);
+
       long timeMs = object.modified().toEpochMilli();
       records.put(
           object.key(), new Item(object.etag(), timeMs, object.storageClass(), names(blobs)));
@@ -476,39 +462,9 @@ class ImportModelTest {
     return records;
   }
 
-  /**
-   * Returns what a leader of 0.4.0 would have freed so far: each blob that lost its last record.
-   */
-  private List<String> freedWithoutDeferral(ChangeStream stream) {
-    Map<ByteString, Integer> holders = new HashMap<>();
-    List<ByteString> freed = new ArrayList<>();
-    for (long end = client.readIndex(); stream.cursor().index() < end; ) {
-      for (ChangeEntry entry : stream.next(Duration.ZERO)) {
-        for (Change change : entry.getChangesList()) {
-          freed.addAll(change.getFreesList());
-          blobsOf(change.getBefore()).forEach(blob -> holders.merge(blob, -1, Integer::sum));
-          blobsOf(change.getAfter()).forEach(blob -> holders.merge(blob, 1, Integer::sum));
-        }
-        holders.remove(ByteString.EMPTY);
-        holders.keySet().stream()
-            .filter(blob -> holders.getOrDefault(blob, 0) <= 0)
-            .forEach(freed::add);
-        holders.values().removeIf(count -> count <= 0);
-      }
-    }
-    assertThat(freed).as("some blobs were dropped").isNotEmpty();
-    return names(freed);
-  }
-
-  private List<ByteString> blobsOf(ObjectRecord record) {
-    return record.getPartCount() == 0
-        ? List.of(record.getLocation())
-        : Objects.requireNonNull(blobsByUpload.get(record.getUploadId()));
-  }
-
   /** Finishes the migrations. Their blobs are then freed in order, so a last key shows the end. */
   private List<String> freedByTheEnd(ChangeStream stream) {
-    List<String> freed = new ArrayList<>(freedWithoutDeferral(stream));
+    List<String> freed = new ArrayList<>(freed(stream));
     client.updateBucket(bucketOfA, BucketUpdate.of().quotaObjects(Integer.MAX_VALUE));
     client.put(
         bucketOfA,

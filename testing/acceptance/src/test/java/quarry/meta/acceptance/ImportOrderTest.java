@@ -3,7 +3,6 @@ package quarry.meta.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -26,8 +25,6 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
-import quarry.meta.launcher.ClusterSpec;
-import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.wire.ErrorCode;
 
@@ -99,7 +96,7 @@ class ImportOrderTest {
 
     assertThat(load(file).code()).isZero();
     assertThat(stored()).containsExactly("filler e STANDARD", "twice new STANDARD");
-    assertThat(load(file, "--overwrite").code()).isZero();
+    assertThat(overwrite(file).code()).isZero();
     assertThat(stored()).containsExactly("filler e STANDARD", "twice new STANDARD");
   }
 
@@ -144,6 +141,9 @@ class ImportOrderTest {
     }
     client.delete(bucket, "early");
     // As an export of deleted objects does, it has a key that was gone by then.
+    Path stale = export(client.clusterId(), "early");
+    Instant since = client.migrations().begin(bucket);
+    assertThat(load(stale, "--as-of", since).err()).contains("from before the migration");
     Path file = export(client.clusterId(), "deleted", "early", "replaced", "tiered");
     client.delete(bucket, "deleted");
     client.put(bucket, PutOp.of("replaced", 5, "copied").modified(JANUARY));
@@ -155,36 +155,10 @@ class ImportOrderTest {
     assertThat(stored()).isEqualTo(kept);
     assertThat(run.code()).isEqualTo(4);
     assertThat(run.out()).contains("3 unsettled");
-    assertThat(run.err()).contains(":2: not imported: the key was deleted at index", "--revive");
+    assertThat(run.err()).contains(":2: not imported: a client has deleted the key");
 
-    assertThat(load(file, "--revive").out()).contains("Imported 1 objects", "2 unsettled");
-    assertThat(stored()).hasSize(4).containsAll(kept);
-  }
-
-  @Test
-  void anExportThatTheLogNoLongerReachesBringsBackNothingUnlessTheOperatorVouches()
-      throws Exception {
-    ClusterSpec spec = new ClusterSpec(dir.resolve("c")).voters(1).listeners(0);
-    try (LocalCluster small =
-            LocalCluster.start(spec.small().withoutLedgerview().logRetention(64L << 10));
-        QuarryClient own = QuarryClient.builder(small.describe().addresses()).build()) {
-      Cli ownCli = new Cli(dir.resolve("c"));
-      own.createBucket("logs");
-      own.put("logs", PutOp.of("a", 5, "e"));
-      Cursor exported = own.cursor();
-      Path file = dir.resolve("own.jsonl");
-      ownCli.ok("export", file);
-      own.delete("logs", "a");
-      await().atMost(MixedCluster.PATIENCE).until(() -> fillsLogPast(own, exported));
-
-      Cli.Run run = ownCli.run("import", file);
-
-      assertThat(own.stat("logs", "a").object()).isEmpty();
-      assertThat(run.code()).isEqualTo(4);
-      assertThat(run.err()).contains("log no longer goes back", "--revive");
-      ownCli.ok("import", file, "--revive");
-      assertThat(own.stat("logs", "a").object()).isPresent();
-    }
+    assertThat(load(file, "--revive", "--as-of", since).out()).contains("3 unsettled");
+    assertThat(stored()).isEqualTo(kept);
   }
 
   static boolean fillsLogPast(QuarryClient client, Cursor cursor) {
@@ -208,51 +182,41 @@ class ImportOrderTest {
   }
 
   @Test
-  void ofTwoExportsOfOneHistoryTheLaterWinsWhateverTheTimesSay() throws IOException {
-    Path monday = exportOf("another", 7, 100, row("a", "monday", JUNE), row("b", "monday", JUNE));
-    Path tuesday =
-        exportOf("another", 7, 200, row("a", "tuesday", JANUARY), row("b", "tuesday", JANUARY));
-
-    Cli.Run run = load(tuesday, monday);
-
-    assertThat(stored()).containsExactly("a tuesday STANDARD", "b tuesday STANDARD");
-    assertThat(run.code()).isZero();
-    assertThat(run.out()).contains("2 superseded");
-    assertThat(load(monday, tuesday, "--overwrite").code()).isZero();
-    assertThat(stored()).containsExactly("a tuesday STANDARD", "b tuesday STANDARD");
-  }
-
-  @Test
-  void theLaterExportGivesABucketItsTime() throws IOException {
-    bucket += "-new";
-    Path monday = exportOf("another", 7, 100, "{'createdMs':" + JANUARY.toEpochMilli() + "}");
-    Path tuesday = exportOf("another", 7, 200, "{'createdMs':" + MARCH.toEpochMilli() + "}");
-
-    assertThat(load(tuesday, monday).code()).isZero();
-
-    assertThat(client.statBucket(bucket).orElseThrow().created()).isEqualTo(MARCH);
-  }
-
-  @Test
-  void theIndexesOfTwoHistoriesShowNoOrder() throws IOException {
+  void twoExportsOfOneClusterAreRefused() throws IOException {
     Path first = exportOf("another", 7, 200, row("a", "old", JANUARY));
-    Path second = exportOf("another", 8, 100, row("a", "new", JUNE));
+    Path second = exportOf("another", 7, 100, row("b", "new", JUNE));
 
-    assertThat(load(first, second).code()).isZero();
+    Cli.Run run = load(first, second);
+
+    assertThat(run.code()).isEqualTo(2);
+    assertThat(run.err()).contains("two exports");
+    assertThat(stored()).isEmpty();
+    assertThat(load(first, first, exportOf("third", 7, 100, row("a", "new", JUNE))).code())
+        .isZero();
     assertThat(stored()).containsExactly("a new STANDARD");
   }
 
   @Test
-  void exportsThatNameNoHistoryAreReportedWhereTheirIndexesAndTimesDisagree() throws IOException {
-    Path monday = exportOf("another", 0, 100, row("a", "monday", JUNE), row("b", "monday", MARCH));
-    Path tuesday =
-        exportOf("another", 0, 200, row("a", "tuesday", JANUARY), row("b", "tuesday", JUNE));
+  void oldVersionsAreCountedAndFailTheImportUnlessTheyAreToBeSkipped() throws IOException {
+    String old = row("a", "old", JANUARY).replace("}", ",'isLatest':false}");
+    Path file = jsonl(old, old, old.replace("}", ",'isDeleteMarker':true}"), row("a", "e", JUNE));
 
-    Cli.Run run = load(monday, tuesday);
+    Cli.Run run = load(file);
 
-    assertThat(stored()).containsExactly("a tuesday STANDARD", "b tuesday STANDARD");
-    assertThat(run.out()).contains("1 superseded, 1 unsettled");
-    assertThat(run.err()).contains(monday + ":2: not imported", "names no history");
+    assertThat(run.code()).isEqualTo(4);
+    assertThat(run.out()).contains("Imported 1 objects", "1 superseded", "2 old versions");
+    assertThat(load(file, "--skip-old-versions").code()).isZero();
+  }
+
+  @Test
+  void anInventoryWithoutClassesNeedsAStatedOne() throws IOException {
+    Path manifest = inventory(JUNE, "IGNORED");
+    Files.writeString(manifest, Files.readString(manifest).replace("StorageClass", "Other"));
+
+    assertThat(load(manifest).err()).contains("--default-class");
+    assertThat(stored()).isEmpty();
+    assertThat(load(manifest, "--default-class", "GLACIER").code()).isZero();
+    assertThat(stored()).containsExactly("a e GLACIER");
   }
 
   @Test
@@ -291,7 +255,7 @@ class ImportOrderTest {
     assertThat(load(exportOf(cluster, ~client.historyId(), index, newer)).code()).isZero();
     assertThat(stored()).containsExactly("a new STANDARD");
     assertThat(load(exportOf(cluster, 0, index, row("a", "x", JUNE.plusSeconds(9)))).err())
-        .contains("names no history");
+        .contains("has been written since");
   }
 
   @Test
@@ -302,19 +266,6 @@ class ImportOrderTest {
 
     assertThat(run.out()).contains("0 superseded, 1 unsettled");
     assertThat(stored()).containsExactly("a monday STANDARD");
-  }
-
-  @Test
-  void aWholeExportOutdatesAllOfAnEarlierOne() throws IOException {
-    Path monday = exportOf("another", 7, 100, row("gone", "e", JUNE), row("kept", "e", JUNE));
-    Path tuesday = exportOf("another", 7, 200, row("kept", "e", JUNE));
-    for (Path file : List.of(monday, tuesday)) {
-      Files.writeString(
-          file, Files.readString(file).replace("\"rows\"", "\"digest\":\"0\",\"rows\""));
-    }
-
-    assertThat(load(tuesday, monday).out()).contains("2 superseded, 0 unsettled");
-    assertThat(stored()).containsExactly("kept e STANDARD");
   }
 
   @Test
@@ -344,9 +295,9 @@ class ImportOrderTest {
 
     assertThat(load(csv("a,,," + MARCH + ",,true", "a,5,e," + JUNE + ",,")).code()).isZero();
     assertThat(client.uploads().parts(bucket, "a").getPartsList()).isEmpty();
-    load(old, "--overwrite");
+    overwrite(old);
     assertThat(client.uploads().parts(bucket, "a").getPartsList()).hasSize(1);
-    load(jsonl(row("a", "e", JUNE)), "--overwrite");
+    overwrite(jsonl(row("a", "e", JUNE)));
     assertThat(client.uploads().parts(bucket, "a").getPartsList()).isEmpty();
   }
 
@@ -362,7 +313,7 @@ class ImportOrderTest {
     assertThat(load(dated).code()).isZero();
     assertThat(load(jsonl(away)).out()).contains("1 superseded");
     assertThat(stored()).containsExactly("a e STANDARD");
-    assertThat(load(dated, "--overwrite").code()).isZero();
+    assertThat(overwrite(dated).code()).isZero();
     assertThat(stored()).containsExactly("a e STANDARD");
   }
 
@@ -380,13 +331,11 @@ class ImportOrderTest {
   }
 
   @Test
-  void aListingThatChangedNothingStillOutranksAnOlderOneAfterTheMigration() throws IOException {
+  void aListingThatChangedNothingStillOutranksAnOlderOne() throws IOException {
     Path listing = csv("a,5,e," + JANUARY + ",,");
     Path deleted = csv("a,,," + MARCH + ",,true");
     load(listing, "--as-of", JANUARY);
     load(listing, "--as-of", JUNE);
-    client.migrations().begin(bucket);
-    client.migrations().finish(bucket);
 
     assertThat(load(deleted, "--as-of", MARCH).err()).contains("as late as " + JUNE);
     assertThat(stored()).containsExactly("a e STANDARD");
@@ -499,13 +448,15 @@ class ImportOrderTest {
       assertThat(client.statBucket(bucket)).isEmpty();
       assertThat(run.code()).isEqualTo(4);
       assertThat(run.out()).contains("1 unsettled");
-      assertThat(run.err()).contains(":2: not imported: the bucket was deleted at index");
+      assertThat(run.err()).contains(":2: not imported: the bucket may have been removed");
     }
-    assertThat(load(empty, "--revive").code()).isZero();
+    assertThat(load(empty, "--revive", "--as-of", client.migrations().begin(bucket)).code())
+        .isZero();
     assertThat(client.statBucket(bucket)).isPresent();
     assertThat(load(empty).code()).as("the bucket is there again").isZero();
 
     client.deleteBucket(bucket);
+    client.migrations().begin(bucket);
     Path undo = exportOf(cluster, history, client.readIndex(), row("a", "e", MARCH));
     assertThat(load(undo).code()).isZero();
     assertThat(stored()).containsExactly("a e STANDARD");
@@ -544,11 +495,12 @@ class ImportOrderTest {
       throws IOException {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "{'format':'quarry-meta-export','version':1,'clusterId':'%s',%s'index':%d}"
+        "{'format':'quarry-meta-export','version':1,'clusterId':'%s',%s'index':%d,'lastMigration':'%x'}"
             .formatted(
                 clusterId,
                 historyId == 0 ? "" : "'historyId':'%016x',".formatted(historyId),
-                index));
+                index,
+                client.migrations().tracking(bucket).getVersion()));
     lines.addAll(List.of(rows));
     lines.add("{'end':'quarry-meta-export','rows':" + rows.length + "}");
     return jsonl(lines.toArray(String[]::new));
@@ -586,6 +538,10 @@ class ImportOrderTest {
     List<Object> words = new ArrayList<>(List.of("import", "--bucket", bucket, "--state-dir", dir));
     words.addAll(List.of(arguments));
     return cli.run(words.toArray());
+  }
+
+  private Cli.Run overwrite(Path file) {
+    return load(file, "--overwrite", "--as-of", client.migrations().begin(bucket));
   }
 
   private String compare(Path file) {

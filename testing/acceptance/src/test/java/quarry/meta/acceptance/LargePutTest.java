@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,8 +17,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ChangeStream;
+import quarry.meta.client.Cursor;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -59,13 +61,14 @@ class LargePutTest {
 
   @Test
   void theUploadOfAKilledImportEndsIfItsRowIsNoLongerStored() throws Exception {
-    client.uploads().putInSteps(BUCKET, putOf(1001));
+    client.forImport().uploads().putInSteps(BUCKET, putOf(1001));
     List<Part> parts =
         client.uploads().parts(BUCKET, "talk").getPartsList().stream()
             .map(part -> part.toBuilder().clearOffset().build())
             .toList();
     Cli cli = new Cli(dir.resolve("c"));
     Path file = dir.resolve("all.jsonl");
+    client.migrations().begin(BUCKET);
     cli.ok("export", file);
     client.put(BUCKET, PutOp.of("talk", 1, "a client's"));
     UUID hash =
@@ -83,15 +86,15 @@ class LargePutTest {
   @Test
   void anImportThatWasKilledGoesOnWithItsOwnUpload() throws Exception {
     Cli cli = new Cli(dir.resolve("c"));
-    client.uploads().putInSteps(BUCKET, putOf(Limits.PARTS));
+    client.forImport().uploads().putInSteps(BUCKET, putOf(Limits.PARTS));
     List<Part> parts = client.uploads().parts(BUCKET, "talk").getPartsList();
     cli.ok("export", dir.resolve("all.jsonl"));
     client.delete(BUCKET, "talk");
     Upload ofClient = client.uploads().begin(BUCKET, PutOp.of("talk", 0, ""));
     String seeds = String.join(",", cluster.describe().addresses());
     String[] command =
-        "import %s --revive --blobs-kept --state-dir %s --seeds %s"
-            .formatted(dir.resolve("all.jsonl"), dir, seeds)
+        "import %s --as-of %s --revive --blobs-kept --state-dir %s --seeds %s"
+            .formatted(dir.resolve("all.jsonl"), client.migrations().begin(BUCKET), dir, seeds)
             .split(" ");
 
     Process killed = Commands.process(Commands.small(command)).start();
@@ -109,43 +112,62 @@ class LargePutTest {
     assertThat(uploads()).extracting(ObjectRecord::getUploadId).containsExactly(ofClient.id());
   }
 
-  /** A collector ignores what is freed during an import, but not what is freed after it. */
-  @Test
-  void aRefusedPutLeavesNoBlobToBeFreedLater() throws Exception {
-    assertFreesBeforeItsUploadEnds(putOf(300));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-leaves-its-upload-behind.md",
-      withExceptions = AssertionError.class)
-  void norDoesOneWhosePartsHaveNoBytes() throws Exception {
-    assertFreesBeforeItsUploadEnds(putOf(300, 0));
-  }
-
-  private void assertFreesBeforeItsUploadEnds(PutOp put) throws Exception {
-    assertThatThrownBy(() -> client.uploads().putInSteps(BUCKET, put.ifExists()))
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRefusedPutLeavesNoUploadAndFreesNoBlob(int bytesEach) {
+    assertThatThrownBy(
+            () -> client.forImport().uploads().putInSteps(BUCKET, putOf(300, bytesEach).ifExists()))
         .isInstanceOf(QuarryException.class);
 
     assertThat(uploads()).isEmpty();
-    JsonCaller json = new JsonCaller(cluster.describe().voters().getFirst(), BUCKET);
-    List<JsonNode> changes = new ArrayList<>();
-    String from = "'afterIndex':0";
-    while (changes.stream().noneMatch(LargePutTest::endsUpload)) {
-      JsonNode page = json.postOnly("changes", "'objectModel':true," + from).body();
-      page.get("entries").forEach(entry -> entry.get("changes").forEach(changes::add));
-      from = "'cursor':'" + page.get("cursor").asText() + "'";
-    }
-    assertThat(
-            changes.stream()
-                .takeWhile(change -> !endsUpload(change))
-                .mapToInt(change -> change.path("frees").size())
-                .sum())
-        .isEqualTo(300);
+    assertThatNoBlobIsFreed();
   }
 
-  private static boolean endsUpload(JsonNode change) {
-    return change.get("kind").asText().equals("upload") && !change.has("after");
+  @Test
+  void finishingAMigrationEndsOnlyImportsUploadsAndFreesNoBlob() {
+    client.migrations().begin(BUCKET);
+    String mark = "application/x-quarry-meta-import; parts=" + UUID.randomUUID();
+    Upload left = client.uploads().begin(BUCKET, PutOp.of("talk", 0, "").contentType(mark));
+    client
+        .forImport()
+        .uploads()
+        .putPart(
+            left,
+            Part.newBuilder()
+                .setNumber(1)
+                .setSize(1)
+                .setLocation(ByteString.copyFromUtf8("blob"))
+                .build());
+    Upload ofClient = client.uploads().begin(BUCKET, PutOp.of("talk", 0, ""));
+
+    client.migrations().finish(BUCKET);
+
+    assertThat(uploads()).extracting(ObjectRecord::getUploadId).containsExactly(ofClient.id());
+    assertThatNoBlobIsFreed();
+  }
+
+  /** Removals go by key, so that of a last key shows the end. */
+  private void assertThatNoBlobIsFreed() {
+    ByteString last = ByteString.copyFromUtf8("~");
+    Upload upload = client.uploads().begin(BUCKET, PutOp.of("~", 0, ""));
+    client
+        .forImport()
+        .uploads()
+        .putPart(upload, Part.newBuilder().setNumber(1).setLocation(last).build());
+    client.uploads().abort(upload);
+    ChangeStream stream =
+        client
+            .withObjectModel()
+            .changesAfter(new Cursor(client.clusterId(), client.historyId(), 0, 0));
+    List<ByteString> freed = new ArrayList<>();
+    while (!freed.contains(last)) {
+      stream
+          .next(Duration.ofSeconds(1))
+          .forEach(
+              entry ->
+                  entry.getChangesList().forEach(change -> freed.addAll(change.getFreesList())));
+    }
+    assertThat(freed).containsExactly(last);
   }
 
   private List<ObjectRecord> uploads() {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +52,7 @@ class LoadTest {
     try (QuarryClient expected = QuarryClient.builder(model.describe().addresses()).build();
         QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
       Cli.Run imported =
-          new Cli(temp.resolve("model"))
-              .run(with(files, "import", "--revive", "--json", "--state-dir", temp));
+          new Cli(temp.resolve("model")).run(with(files, "import", "--json", "--state-dir", temp));
       assertThat(loaded.code()).as(loaded.err()).isEqualTo(imported.code()).isEqualTo(2);
       for (String count : List.of("written", "superseded", "unsettled", "bad")) {
         assertThat(loaded.json().get(count).asLong())
@@ -81,10 +81,11 @@ class LoadTest {
   @Test
   void anOlderListingUndoesNothingThatWasLoaded() throws Exception {
     Path dir = temp.resolve("loaded");
-    String header = "bucket,key,size,modified,isDeleteMarker\n";
-    Path newer = Files.writeString(temp.resolve("a.csv"), header + "aaa,k,5,2020-01-01T10:00:30Z,");
+    String header = "bucket,key,size,etag,modified,isDeleteMarker\n";
+    Path newer =
+        Files.writeString(temp.resolve("a.csv"), header + "aaa,k,5,e,2020-01-01T10:00:30Z,");
     Path older =
-        Files.writeString(temp.resolve("b.csv"), header + "aaa,k,,2020-03-01T10:00:30Z,true");
+        Files.writeString(temp.resolve("b.csv"), header + "aaa,k,,,2020-03-01T10:00:30Z,true");
     Cli.PLAIN.ok(load(dir, List.of(newer)));
     LocalCluster cluster = start(new ClusterSpec(dir).withoutLedgerview());
     try {
@@ -92,7 +93,8 @@ class LoadTest {
       assertThat(
               cli.run("import", older, "--as-of=2020-04-01T00:00:00Z", "--state-dir", temp).out())
           .contains("Imported 0 objects;", "1 unsettled");
-      assertThat(cli.ok("import", older, "--as-of=2026-01-02T00:00:00Z", "--state-dir", temp).out())
+      cli.ok("migration", "begin", "aaa");
+      assertThat(cli.ok("import", older, "--as-of=" + Instant.now(), "--state-dir", temp).out())
           .contains("1 delete markers");
     } finally {
       cluster.discard();
@@ -103,7 +105,8 @@ class LoadTest {
   void anExportKeepsItsBucketsOwnersAndClasses() throws Exception {
     Path dir = temp.resolve("first");
     Path csv =
-        Files.writeString(temp.resolve("a.csv"), "bucket,key,size,storageClass\naaa,k,5,TAPE\n");
+        Files.writeString(
+            temp.resolve("a.csv"), "bucket,key,size,etag,storageClass\naaa,k,5,e,TAPE\n");
     Cli.PLAIN.ok(load(dir, List.of(csv, "--storage-class=TAPE")));
     Path export = temp.resolve("all.jsonl");
     LocalCluster first = start(new ClusterSpec(dir).withoutLedgerview());
@@ -168,12 +171,12 @@ class LoadTest {
   @Test
   void badInputCreatesNothing() throws IOException {
     Path dir = temp.resolve("new");
-    Path good = Files.writeString(temp.resolve("good.csv"), "bucket,key,size\naaa,k,1\n");
+    Path good = Files.writeString(temp.resolve("good.csv"), "bucket,key,size,etag\naaa,k,1,e\n");
     Map<String, String> errors =
         Map.of(
             "bucket,key,size\naaa,\"open,1\n", "not closed",
             "bucket,key,size\naaa,k,many\n", "Stopped at bad row",
-            "bucket,key,size,storageClass\naaa,k,1,TYPO\n", "Stopped at bad row");
+            "bucket,key,size,etag,storageClass\naaa,k,1,e,TYPO\n", "Stopped at bad row");
     for (Map.Entry<String, String> each : errors.entrySet()) {
       Path bad = Files.writeString(temp.resolve("bad.csv"), each.getKey());
       Cli.Run run = Cli.PLAIN.run(load(dir, List.of(good, bad, "--max-bad-rows=0")));

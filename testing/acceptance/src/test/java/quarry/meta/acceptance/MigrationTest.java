@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
@@ -79,7 +78,10 @@ class MigrationTest {
     cli.ok("migration", "finish", bucket);
     assertRefused(load(file, "--as-of", begun), "migration begin");
     assertThat(keys()).containsExactly("kept", "target");
-    assertThat(load(file, "--revive").code()).isZero();
+    assertRefused(load(file, "--revive", "--as-of", begun), "migration begin");
+    Instant again = client.migrations().begin(bucket);
+    assertRefused(load(file, "--revive", "--as-of", begun), "begun earlier");
+    assertThat(load(file, "--revive", "--as-of", again).code()).isZero();
     assertThat(keys()).hasSize(4);
   }
 
@@ -121,7 +123,10 @@ class MigrationTest {
                 "b,,," + JANUARY + ",,true",
                 "c,6,f," + later + ",,"));
 
-    assertThat(run.out()).contains("Imported 1 objects", "2 superseded");
+    assertThat(run.out()).contains("2 superseded, 1 unsettled");
+    assertThat(
+            load(csv("c,6,f," + later + ",,"), "--as-of", client.migrations().begin(bucket)).out())
+        .contains("Imported 1 objects");
     assertThat(client.stat(bucket, "a").object().orElseThrow().modified()).isEqualTo(kept);
     assertThat(keys()).containsExactly("a", "b", "c");
   }
@@ -153,11 +158,12 @@ class MigrationTest {
             "tiered,5,e," + later + ",STANDARD,",
             "unrecorded,5,e," + later + ",,");
 
-    assertThat(load(file, "--as-of", since).out()).contains("Imported 1 objects;", "4 unsettled");
+    assertThat(load(file, "--as-of", since, "--without-etags").out())
+        .contains("Imported 1 objects;", "4 unsettled");
 
     Path other = csv("tiered,6,f," + later + ",,");
-    assertThat(load(file, listing("z"), "--as-of", since, "--reclassify").out())
-        .contains("Imported 2 objects;", "3 unsettled");
+    assertThat(load(file, listing("z"), "--as-of", since, "--reclassify", "--without-etags").out())
+        .contains("Imported 1 objects;", "4 unsettled");
     assertRefused(load(other, "--as-of", since), "a client has written the key");
   }
 
@@ -174,11 +180,13 @@ class MigrationTest {
               .modified(JANUARY)
               .newLocation(ByteString.copyFromUtf8("1"), own.birthToken()));
       Instant later = JANUARY.plusSeconds(1);
+      assertRefused(load(csv("a,,," + later + ",,true"), "--blobs-kept"), "migration begin");
+      String asOf = "--as-of=" + own.migrations().begin(bucket);
 
-      assertRefused(load(csv("a,5,," + later + ",,"), "--blobs-kept"), "no etag");
-      assertRefused(load(csv("a,6,f," + later + ",,")), "--blobs-kept");
-      assertRefused(load(csv("a,,," + later + ",,true")), "--blobs-kept");
-      assertRefused(load(listing("a"), "--overwrite"), "--blobs-kept");
+      assertRefused(
+          load(csv("a,5,," + later + ",,"), "--blobs-kept", "--without-etags", asOf), "no etag");
+      assertRefused(load(csv("a,6,f," + later + ",,"), asOf), "--blobs-kept");
+      assertRefused(load(csv("a,6,f," + later + ",,"), "--overwrite", asOf), "--blobs-kept");
 
       assertThat(own.stat(bucket, "a").object().orElseThrow().location()).isNotEmpty();
     }
@@ -304,7 +312,8 @@ class MigrationTest {
   void aRestoredClusterRevivesNeitherAKeyNorABucket() throws Exception {
     String removed = bucket + "-removed";
     Path file = listing("a");
-    Path other = Files.writeString(dir.resolve("b.csv"), "bucket,key,size\n" + removed + ",a,1");
+    Path other =
+        Files.writeString(dir.resolve("b.csv"), "bucket,key,size,etag\n" + removed + ",a,1,e");
     assertThat(load(file, other).code()).isZero();
     Instant since = client.migrations().begin(bucket);
     client.delete(bucket, "a");
@@ -325,7 +334,7 @@ class MigrationTest {
       assertRefused(load(file, other, "--as-of", since), "been deleted", "been removed");
       assertThat(keys()).isEmpty();
       assertThat(client.statBucket(removed)).isEmpty();
-      // Or an import below format level 3 would take a restored cluster's log for its whole past.
+
       Cursor start = new Cursor(client.clusterId(), client.historyId(), 0, 0);
       assertThatThrownBy(() -> client.changesAfter(start).next(Duration.ZERO))
           .isInstanceOfSatisfying(
@@ -335,9 +344,6 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-frees-a-renamed-objects-blob.md",
-      withExceptions = AssertionError.class)
   void aRestoredClusterShowsThatBlobsWaitForAFinish() throws Exception {
     ByteString blob = ByteString.copyFromUtf8(bucket);
     Path backup = dir.resolve("backup");
@@ -380,43 +386,6 @@ class MigrationTest {
   }
 
   @Test
-  void aRestoredClusterKnowsItsLatestListing() throws Exception {
-    load(csv("a,5,e," + JANUARY + ",,"), "--as-of", JANUARY.plusSeconds(300));
-    Path backup = dir.resolve("backup");
-    Path home = dir.resolve("restored");
-    cli.ok("backup", backup);
-    int port = LoopbackPorts.findFree(18);
-    Cli.PLAIN.ok("restore", backup, "--dir", home, "--voters", 1, "--base-port", port);
-    ClusterSpec spec = new ClusterSpec(home).listeners(1).small().withoutLedgerview();
-    try (LocalCluster cluster = LocalCluster.start(spec);
-        QuarryClient restored = QuarryClient.builder(cluster.describe().addresses()).build()) {
-      client = restored;
-      cli = new Cli(home);
-
-      load(csv("a,,," + JANUARY.plusSeconds(100) + ",,true"), "--as-of", JANUARY.plusSeconds(200));
-
-      assertThat(keys()).containsExactly("a");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-misorders-files-without-times.md",
-      withExceptions = AssertionError.class)
-  void aClusterBelowLevelThreeKnowsItsLatestListing() throws Exception {
-    try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
-      client = old.client;
-      cli = new Cli(dir.resolve("c"));
-      load(
-          csv("a,5,e," + JANUARY + ",,"), "--as-of", JANUARY.plusSeconds(300), "--writers-stopped");
-
-      load(csv("a,,," + JANUARY.plusSeconds(100) + ",,true"), "--as-of", JANUARY.plusSeconds(200));
-
-      assertThat(keys()).containsExactly("a");
-    }
-  }
-
-  @Test
   void aBucketThatWasMadeAfterTheBackupIsNotNewToTheRestoredCluster() throws Exception {
     Path backup = dir.resolve("backup");
     Path home = dir.resolve("restored");
@@ -442,80 +411,17 @@ class MigrationTest {
     }
   }
 
-  @Test
-  void aClusterOfThePreviousReleaseTakesNewKeysOnlyInBucketsThatTheImportMade() throws Exception {
-    try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
-      client = old.client;
-      cli = new Cli(dir.resolve("c"));
-      // The bad row stops the first run after it has stored the others.
-      Path file = csv("a,5,e,,,", "b,5,e,,TAPE,", "c,5,e,,,");
-      assertRefused(load(file), "quarry-meta upgrade", "--writers-stopped");
-      assertThat(client.statBucket(bucket)).isEmpty();
-      assertThat(load(file, "--writers-stopped", "--max-bad-rows", 0).err())
-          .contains("--max-bad-rows");
-      assertThat(keys()).containsExactly("a", "c");
-      client.delete(bucket, "a");
-      client.admin().addStorageClass("TAPE");
-
-      assertRefused(load(file, "--writers-stopped"), "Resuming", "after the import began");
-      assertRefused(load(file, "--writers-stopped"), "quarry-meta upgrade");
-      old.stop("voter-1");
-      old.start("voter-1", MixedCluster.Build.NEW);
-      old.awaitReady("voter-1");
-      assertRefused(load(file, "--writers-stopped"), "quarry-meta upgrade");
-      assertThat(cli.run("migration", "begin", bucket).err()).contains("format level 3");
-      client.admin().upgrade();
-      assertRefused(load(file), "made; run 'quarry-meta migration begin");
-      assertThat(keys()).containsExactly("b", "c");
-    }
-  }
-
-  @Test
-  void aBucketThatThePreviousReleaseRemovedStaysRemoved() throws Exception {
-    try (MixedCluster old = new MixedCluster(dir, 1, 0)) {
-      cli = new Cli(dir.resolve("c"));
-      Path file = listing("a");
-      assertThat(load(file, "--writers-stopped").code()).isZero();
-      old.client.delete(bucket, "a");
-      old.client.deleteBucket(bucket);
-
-      Instant early = Instant.now();
-
-      assertRefused(load(file), "may have been removed", "--revive");
-      old.stop("voter-1");
-      old.start("voter-1", MixedCluster.Build.NEW);
-      old.awaitReady("voter-1");
-      assertRefused(load(file), "may have been removed");
-      client = old.client;
-      client.admin().upgrade();
-      client.createBucket("other");
-      assertRefused(load(file), "before format level 3", "--as-of");
-      assertRefused(load(file, "--as-of", early), "later inventory");
-      assertThat(client.statBucket(bucket)).isEmpty();
-
-      client.createBucket(bucket);
-      load(csv("b,,,2020-03-01T10:00:30Z,,true"));
-      assertRefused(load(file, "--as-of", early), "later inventory");
-      assertThat(keys()).isEmpty();
-      assertThat(load(listing("c"), "--as-of", Instant.now()).code()).isZero();
-      Path other = Files.writeString(dir.resolve("b.csv"), "bucket,key,size\nunused,a,1");
-      assertThat(load(other, "--as-of", Instant.now()).code()).isZero();
-      assertThat(keys()).containsExactly("c");
-      assertThat(client.stat("unused", "a").object()).isPresent();
-    }
-  }
-
   private static void assertRefused(Cli.Run run, String... reasons) {
     assertThat(run.err()).contains(reasons);
     assertThat(run.code()).isEqualTo(4);
   }
 
   private Path manifest(Instant begun) throws IOException {
-    Files.writeString(dir.resolve("data.csv"), bucket + ",a,5\n");
+    Files.writeString(dir.resolve("data.csv"), bucket + ",a,5,STANDARD\n");
     return Files.writeString(
         dir.resolve("manifest.json"),
         """
-        {"creationTimestamp":"%d","fileFormat":"CSV","fileSchema":"Bucket, Key, Size",
+        {"creationTimestamp":"%d","fileFormat":"CSV","fileSchema":"Bucket, Key, Size, StorageClass",
          "files":[{"key":"data.csv"}]}
         """
             .formatted(begun.toEpochMilli()));

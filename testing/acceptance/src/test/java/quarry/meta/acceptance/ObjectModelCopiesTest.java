@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.Archive;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
@@ -159,6 +158,14 @@ class ObjectModelCopiesTest {
                 }
                 client.async().createBucket("counted-1", created).join();
                 cli.ok("rm", "-r", "parts", "--object-model");
+                cli.ok(
+                    "migration",
+                    "begin",
+                    "remade",
+                    "counted-1",
+                    "uncounted",
+                    "over-quota",
+                    "parts");
               });
 
           assertThat(exportDeleted(archive, "remade")).contains("removed and made again");
@@ -178,6 +185,7 @@ class ObjectModelCopiesTest {
             }
             cli.ok("import", file, "--blobs-kept");
           }
+          cli.ok("migration", "finish", "--all");
 
           cli.ok("export", dir.resolve("after.jsonl"));
           assertThat(rowsOf("after.jsonl")).isEqualTo(rowsOf("before.jsonl"));
@@ -259,6 +267,7 @@ class ObjectModelCopiesTest {
                               DeleteOp.of("b"),
                               DeleteOp.of("c")));
                   client.withObjectModel().delete(bucket, "b2");
+                  client.migrations().begin(bucket);
                 }
               });
 
@@ -362,7 +371,8 @@ class ObjectModelCopiesTest {
           PartPage before = client.uploads().parts("parts", "talk");
           client.withObjectModel().delete("parts", "talk");
 
-          cli.ok("import", dir.resolve("all.jsonl"), "--revive", "--blobs-kept");
+          Instant since = client.migrations().begin("parts");
+          cli.ok("import", dir.resolve("all.jsonl"), "--revive", "--as-of", since, "--blobs-kept");
 
           PartPage after = client.uploads().parts("parts", "talk");
           assertThat(after.getPartsList()).isEqualTo(before.getPartsList());
@@ -427,9 +437,6 @@ class ObjectModelCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/undone-delete-guesses-moves.md",
-      withExceptions = AssertionError.class)
   void aMoveIntoAPartThatWasThenReplacedIsNoticed() throws Exception {
     assertThat(exportAfterAMoveIntoAPart(1)).doesNotContain("\"key\":\"old\"");
   }
@@ -619,6 +626,7 @@ class ObjectModelCopiesTest {
     assertThat(client.stat("plain", "c").object().orElseThrow().attributes().toStringUtf8())
         .isEqualTo("later");
     assertThat(client.describeBucket("over-quota").value().quotaBytes()).isEmpty();
+    cli.ok("migration", "finish", "--all");
     checkCounts(client);
   }
 

@@ -10,11 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +41,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StorageOptions;
+import quarry.meta.transfer.ImportChanges;
 import quarry.meta.transfer.ImportOptions;
 import quarry.meta.transfer.Importer;
 import quarry.meta.transfer.Observer;
@@ -166,25 +167,16 @@ class OldDisksTest {
 
       assertThat(cli.run("import", lost, "--state-dir", dir).code()).isEqualTo(4);
       assertThat(fresh.stat(BUCKET, "deleted").exists()).isFalse();
-      assertThat(cli.run("import", lost, later, "--state-dir", dir).code()).isEqualTo(4);
+      assertThat(cli.run("import", lost, later, "--state-dir", dir).err()).contains("two exports");
+      assertThat(cli.run("import", lost, later, "--dry-run", "--state-dir", dir).code())
+          .isEqualTo(2);
       cli.ok("import", later, "--state-dir", dir);
-      // Without a cluster, only the files can show that the later one does not outdate the other.
-      assertThat(
-              cli.run("import", lost, later, "--dry-run", "--json", "--state-dir", dir)
-                  .json()
-                  .required("written")
-                  .asLong())
-          .isGreaterThan(
-              cli.ok("import", later, "--dry-run", "--json", "--state-dir", dir)
-                  .json()
-                  .required("written")
-                  .asLong());
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anImportResumesOnlyIfItsRowsAreStillThere(boolean losesRows) throws Exception {
+  void aRepeatedImportStoresTheRowsThatWereLost(boolean losesRows) throws Exception {
     start(0);
     takeImage();
     int rows = 250_000;
@@ -193,11 +185,12 @@ class OldDisksTest {
       text.append(BUCKET + ",").append(1_000_000 + row).append(",1,e,1767225601500\n");
     }
     List<Path> files = List.of(Files.writeString(dir.resolve("keys.csv"), text));
+    AtomicReference<ImportChanges> changes = new AtomicReference<>(new ImportChanges());
     Observer stopping =
         new Observer() {
           @Override
           public void onProgress(double fraction, long done) {
-            if (Arrays.toString(dir.toFile().list()).matches(".*quarry-import-\\w+\\.json.*")) {
+            if (changes.get().written() > 0) {
               throw new CancellationException();
             }
           }
@@ -205,16 +198,16 @@ class OldDisksTest {
           @Override
           public void onNotice(String notice) {}
         };
-    assertThatThrownBy(
-            () -> new Importer(files, ImportOptions.DEFAULTS, stopping).load(client, dir, false))
+    Importer importer = new Importer(files, ImportOptions.DEFAULTS, stopping);
+    changes.set(importer.changes());
+    assertThatThrownBy(() -> importer.load(client, dir, false))
         .isInstanceOf(CancellationException.class);
     if (losesRows) {
       goBackToImage();
     }
 
-    Cli.Run run = new Cli(dir.resolve("c")).ok("import", files.getFirst(), "--state-dir", dir);
+    new Cli(dir.resolve("c")).ok("import", files.getFirst(), "--state-dir", dir);
 
-    assertThat(run.err()).contains(losesRows ? "may have lost the rows" : "Resuming");
     try (QuarryClient fresh = connect()) {
       assertThat(OperationsTest.objects(fresh, BUCKET).size()).isEqualTo(rows);
     }

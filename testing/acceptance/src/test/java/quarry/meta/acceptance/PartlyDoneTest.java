@@ -86,7 +86,8 @@ class PartlyDoneTest {
   @Test
   void anImportThatStopsSaysHowManyItStored() throws IOException {
     Path file =
-        Files.writeString(dir.resolve("k.csv"), "key,size,storageClass\na,1,\nb,1,NO_SUCH\n");
+        Files.writeString(
+            dir.resolve("k.csv"), "key,size,etag,storageClass\na,1,e,\nb,1,e,NO_SUCH\n");
     Object[] load = {"import", file, "--bucket", bucket, "--max-bad-rows", 0, "--json"};
 
     Cli.Run run = cli.run(load);

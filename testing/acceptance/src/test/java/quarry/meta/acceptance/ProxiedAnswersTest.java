@@ -19,14 +19,7 @@ class ProxiedAnswersTest {
     try (ProxySite site = new ProxySite(dir)) {
       site.startRecording();
       Path inventory = Files.writeString(dir.resolve("inventory.csv"), site.answers("fill"));
-      site.admin(
-          "import",
-          inventory,
-          "--bucket",
-          ProxySite.BUCKET,
-          "--state-dir",
-          dir,
-          "--writers-stopped");
+      site.admin("import", inventory, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
 
       assertThat(site.answers("compare_heads"))
           .isEqualTo("imported: store\nrecorded: listener store\n");

@@ -64,7 +64,8 @@ class TransferTest {
     before.forEach(record -> client.delete(bucket, record.getKey().toStringUtf8()));
     client.deleteBucket(bucket);
     client.deleteBucket(empty);
-    cli.ok("import", ownPartOf(file), "--revive");
+    cli.ok("migration", "begin", bucket, empty);
+    cli.ok("import", ownPartOf(file), "--revive", "--as-of", Instant.now());
 
     assertThat(records()).isEqualTo(before);
     assertThat(client.statBucket(empty)).isEqualTo(emptyBefore);
@@ -91,13 +92,20 @@ class TransferTest {
 
     assertThat(cli.ok("import", file, "--bucket", bucket, "--json").out())
         .isEqualTo(
-            "{\"written\":2,\"unchanged\":1,\"superseded\":1,\"bad\":0,\"removed\":0,\"unsettled\":0}\n");
+            "{\"written\":2,\"unchanged\":1,\"superseded\":1,\"bad\":0,\"removed\":0,\"unsettled\":0,\"oldVersions\":0}\n");
     assertThat(records())
         .extracting(ObjectRecord::getEtag)
         .containsExactly("row", "live", "row", "row");
     assertThat(records().getLast().getLocation().toStringUtf8()).isEqualTo("disk-7");
 
-    cli.ok("import", file, "--bucket", bucket, "--overwrite");
+    cli.ok(
+        "import",
+        file,
+        "--bucket",
+        bucket,
+        "--overwrite",
+        "--as-of",
+        client.migrations().begin(bucket));
     assertThat(records()).allMatch(record -> record.getModifiedMs() == in2020.toEpochMilli());
   }
 
@@ -115,7 +123,7 @@ class TransferTest {
             dir.resolve("keys.csv"),
             "key,size,etag,storageClass\nbare,2,,\nother,2,f,\nthawed,2,e,STANDARD\n");
 
-    Cli.Run run = cli.run("import", file, "--reclassify", "--bucket", bucket);
+    Cli.Run run = cli.run("import", file, "--reclassify", "--without-etags", "--bucket", bucket);
 
     assertThat(run.code()).isEqualTo(4);
     assertThat(run.out()).contains("1 objects; 1 rows were already stored", "1 unsettled");
@@ -171,7 +179,14 @@ class TransferTest {
         .startsWith("{\"written\":0,\"unchanged\":1,\"superseded\":1,\"bad\":0,\"removed\":1,");
     assertThat(records()).extracting(r -> r.getKey().toStringUtf8()).containsExactly("kept");
 
-    cli.ok("import", file, "--bucket", bucket, "--overwrite");
+    cli.ok(
+        "import",
+        file,
+        "--bucket",
+        bucket,
+        "--overwrite",
+        "--as-of",
+        client.migrations().begin(bucket));
     assertThat(records()).isEmpty();
   }
 
@@ -204,38 +219,6 @@ class TransferTest {
         .allMatch(record -> record.getStorageClass().equals("GLACIER"))
         .filteredOn(record -> record.getLocation().equals(newDisk))
         .hasSameSizeAs(moved);
-  }
-
-  @Test
-  void resumedImportReportsAKeyThatWasDeletedBehindIt() throws IOException {
-    // Repeated keys fill a chunk without filling the shared cluster.
-    Path file = dir.resolve("keys.csv");
-    Files.writeString(
-        file, "key,size,storageClass\nlast,2,\nlater,3,NO_SUCH\n" + "first,1,\n".repeat(100_000));
-    Cli.Run stopped =
-        cli.run(
-            "import",
-            file,
-            "--bucket",
-            bucket,
-            "--state-dir",
-            dir,
-            "--revive",
-            "--max-bad-rows",
-            0);
-    assertThat(stopped.err()).contains("keys.csv:3: the cluster knows no storage class");
-    assertThat(records()).hasSize(2);
-    client.delete(bucket, "last");
-
-    client.delete(bucket, "first");
-    Cli.Run resumed =
-        cli.run("import", file, "--revive", "--bucket", bucket, "--state-dir", dir, "--json");
-    assertThat(resumed.code()).isEqualTo(2);
-    assertThat(resumed.out())
-        .isEqualTo(
-            "{\"written\":1,\"unchanged\":0,\"superseded\":99999,\"bad\":1,\"removed\":0,\"unsettled\":1}\n");
-    assertThat(records()).extracting(ObjectRecord::getSize).containsExactly(2L);
-    assertThat(dir).isDirectoryNotContaining("glob:**.json");
   }
 
   @Test

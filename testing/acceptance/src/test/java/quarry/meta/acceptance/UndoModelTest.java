@@ -98,6 +98,7 @@ class UndoModelTest {
       histories.subList(SEEDS / 2, SEEDS).forEach(UndoHistory::fill);
       histories.forEach(UndoHistory::massDelete);
       histories.forEach(history -> history.goOn(true));
+      histories.forEach(history -> history.buckets.forEach(client.migrations()::begin));
       long index = client.readIndex();
       await()
           .atMost(MixedCluster.PATIENCE)

@@ -32,26 +32,6 @@ final class BucketConfigWriter {
   }
 
   /**
-   * Fails if the bucket counts blobs, or is going to. The leader counts a row's reference only once
-   * it is stored. If the blob's other holders go before that, by a client's write or by another
-   * row, the blob is announced free, and nothing tells the import so.
-   */
-  CompletableFuture<?> requireUncounted(String name, boolean exists, UpdateBucket config) {
-    CompletableFuture<Boolean> counts =
-        exists && !config.getCountBlobs()
-            ? cluster.describeBucket(name).thenApply(found -> found.value().countsBlobs())
-            : CompletableFuture.completedFuture(config.getCountBlobs());
-    return counts.thenAccept(
-        isCounted -> {
-          if (isCounted) {
-            throw new IllegalArgumentException(
-                "%s counts blobs, so a blob can be announced free before a row that names it is stored. Make sure that none is freed meanwhile, and add --blobs-kept. No object was stored"
-                    .formatted(name));
-          }
-        });
-  }
-
-  /**
    * Call it before any object is stored. If one holder of a blob were counted and another not, the
    * first to go would free it, so this fails unless the bucket counts exactly if the row's did.
    */

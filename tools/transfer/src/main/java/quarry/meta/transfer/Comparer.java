@@ -161,7 +161,7 @@ public final class Comparer {
   private void takeRecord(@Nullable Row listed) {
     int parts = listed == null ? 0 : listed.state().record().getPartListCount();
     if (parts > 0 && ahead != null && ahead.getPartCount() == parts) {
-      ahead = StoredKeys.withParts(client, results.getLast().bucket(), aheadKey, ahead, parts);
+      ahead = StoredKeys.withParts(client, results.getLast().bucket(), aheadKey, ahead);
     }
     count(aheadKey, listed, ahead);
     advance();

@@ -36,6 +36,7 @@ final class CsvRows implements RowReader {
   private final List<@Nullable ImportColumn> columns = new ArrayList<>();
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
+  private final boolean needsEtags;
   private final TextFile file;
   private final KeySpelling spelling;
   private final LinesOfTotals totals = new LinesOfTotals();
@@ -50,11 +51,13 @@ final class CsvRows implements RowReader {
       Reader rest,
       CsvHeader header,
       ImportRow.Dialect dialect,
+      boolean needsEtags,
       Consumer<String> unknownName)
       throws IOException {
     this.file = file;
     this.header = header;
     this.dialect = dialect;
+    this.needsEtags = needsEtags;
     int named = 0;
     for (String name : header.names()) {
       ImportColumn column = ImportColumn.named(name);
@@ -133,6 +136,7 @@ final class CsvRows implements RowReader {
           "the row looks like a spreadsheet's line of totals. Delete it, or if it is an object,"
               + " give it an etag");
     }
+    row.needsEtag = needsEtags;
     return row;
   }
 

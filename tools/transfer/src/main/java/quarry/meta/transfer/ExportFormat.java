@@ -6,9 +6,10 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import quarry.meta.backup.BackupSource;
+import quarry.meta.backup.Branch;
 import quarry.meta.client.Cursor;
-import quarry.meta.namespace.state.SkippedVersions;
-import quarry.meta.namespace.state.SkippedVersions.Descent;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.namespace.state.LastMigration;
 import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.MetadataEntry;
@@ -30,56 +31,35 @@ final class ExportFormat {
    *
    * @param historyId 0 if the export names none
    * @param hash of the log at the index; 0 if the export names none
-   * @param deletesKnownThrough its rows reflect the deletes of absent keys only up to this index
-   * @param isLost whether the cluster has the export's history, but no longer its place in the log
-   * @param newestVersion of its objects, if it has {@code gaps}
+   * @param lastMigration see {@link LastMigration}; 0 if the export names none
+   * @param mayMissDeletes whether an old node has kept some deletes of absent keys from it
+   * @param isOwn whether it is known to be of the log of the cluster that is importing it
    */
   record Origin(
       String clusterId,
       long historyId,
       long index,
       long hash,
-      long deletesKnownThrough,
-      boolean isLost,
-      SkippedVersions gaps,
-      long newestVersion) {
-    Origin(String clusterId, long historyId, long index) {
-      this(clusterId, historyId, index, 0, index, false, SkippedVersions.UNKNOWN, 0);
-    }
-
-    Cursor cursor() {
-      return new Cursor(clusterId, historyId, index, hash);
-    }
-
-    Origin asLost() {
-      return new Origin(
-          clusterId, historyId, index, hash, deletesKnownThrough, true, gaps, newestVersion);
-    }
-
-    /** Whether nothing shows that the two are of different logs. */
-    boolean mayShareLogWith(Origin other) {
-      return clusterId.equals(other.clusterId)
-          && isLost == other.isLost
-          && (historyId == other.historyId || historyId == 0 || other.historyId == 0)
-          && descent(other) != Descent.OTHER_BRANCH;
-    }
-
-    /** Whether, of the two, the log at the higher index has had all the other's objects. */
-    Descent descent(Origin other) {
-      return index < other.index
-          ? other.descent(this)
-          : gaps.descentFrom(other.gaps, other.newestVersion);
-    }
-
-    boolean sharesLogWith(Origin other) {
-      return mayShareLogWith(other) && historyId != 0 && historyId == other.historyId;
+      long lastMigration,
+      boolean mayMissDeletes,
+      boolean isOwn) {
+    /**
+     * Finds out whether it is the cluster's own. Another history, or a branch that the voters have
+     * lost, is as good as another cluster. An export that names no history counts as of this one.
+     */
+    Origin placedIn(QuarryClient cluster) {
+      boolean own =
+          clusterId.equals(cluster.clusterId())
+              && (historyId == 0 || historyId == cluster.historyId())
+              && Branch.of(new Cursor(clusterId, cluster.historyId(), index, hash), cluster)
+                  != Branch.LOST;
+      return new Origin(clusterId, historyId, index, hash, lastMigration, mayMissDeletes, own);
     }
   }
 
   private ExportFormat() {}
 
-  static void writeStart(
-      JsonGenerator out, BackupSource source, boolean hasNewData, long newestVersion)
+  static void writeStart(JsonGenerator out, BackupSource source, boolean hasNewData)
       throws IOException {
     out.writeStartObject();
     out.writeStringField("format", NAME);
@@ -99,10 +79,9 @@ final class ExportFormat {
     if (source.deletesKnownThrough() != source.index()) {
       out.writeNumberField("deletesKnownThrough", source.deletesKnownThrough());
     }
-    SkippedVersions gaps = SkippedVersions.of(source.settings().get(SkippedVersions.SETTING));
-    if (!gaps.equals(SkippedVersions.UNKNOWN)) {
-      out.writeStringField("newestVersion", HexFormat.of().toHexDigits(newestVersion));
-      out.writeStringField("skippedVersions", gaps.text());
+    long lastMigration = LastMigration.in(source.settings());
+    if (lastMigration != 0) {
+      out.writeStringField("lastMigration", HexFormat.of().toHexDigits(lastMigration));
     }
     endLine(out);
   }
@@ -120,19 +99,14 @@ final class ExportFormat {
 
   static Origin originOf(JsonNode start) throws IOException {
     long index = Math.max(0, start.path(start.has("hashIndex") ? "hashIndex" : "index").asLong());
-    SkippedVersions gaps = new SkippedVersions(start.path("skippedVersions").asText(""));
-    if (!gaps.isWellFormed()) {
-      throw new IOException("the export's skippedVersions is damaged");
-    }
     return new Origin(
         start.path("clusterId").asText(),
         hexOf(start, "historyId"),
         index,
         hexOf(start, "hash"),
-        Math.clamp(start.path("deletesKnownThrough").asLong(index), 0, index),
-        false,
-        gaps,
-        hexOf(start, "newestVersion"));
+        hexOf(start, "lastMigration"),
+        start.has("deletesKnownThrough"),
+        false);
   }
 
   private static long hexOf(JsonNode start, String field) throws IOException {
@@ -165,11 +139,6 @@ final class ExportFormat {
           "the export was written with " + line.path("rows") + " rows, but has " + rowsRead);
     }
     return true;
-  }
-
-  /** Only an export of everything has the log's digest in its last line. */
-  static boolean isOfWhole(JsonNode end) {
-    return end.has("digest");
   }
 
   static void writeBucket(JsonGenerator out, BucketRecord bucket) throws IOException {

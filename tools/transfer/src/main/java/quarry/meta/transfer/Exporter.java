@@ -68,7 +68,6 @@ public final class Exporter {
   private List<BucketObjects> page = new ArrayList<>();
   private int pageBytes;
   private boolean hasNewData;
-  private long newestVersion;
 
   private Exporter(ExportFile file, boolean gzip, PartSpool spool, @Nullable PinnedParts pinned) {
     this.spool = spool;
@@ -108,7 +107,7 @@ public final class Exporter {
       throws IOException {
     Path folder = target.toAbsolutePath().resolveSibling("");
     boolean gzip = TextFile.isGzipped(target);
-    int startBytes = start(source, gzip, false, 0).length;
+    int startBytes = start(source, gzip, false).length;
     return WholeFile.ORDINARY.make(
         target,
         mayReplace,
@@ -151,7 +150,7 @@ public final class Exporter {
         out ->
             ExportFormat.writeEnd(out, buckets.size() + objects, objects, source.loggedDigest()));
     drainTo(0);
-    file.finish(start(source, gzip, hasNewData, newestVersion));
+    file.finish(start(source, gzip, hasNewData));
     return new Result(source.index(), buckets.size(), objects);
   }
 
@@ -211,9 +210,6 @@ public final class Exporter {
 
   private void addWhole(BucketObjects run) throws IOException {
     hasNewData = hasNewData || NewData.isIn(run);
-    for (ObjectRecord object : run.getObjectsList()) {
-      newestVersion = Math.max(newestVersion, object.getVersion());
-    }
     page.add(run);
     pageBytes += run.getSerializedSize();
     if (pageBytes >= PAGE_BYTES) {
@@ -249,12 +245,9 @@ public final class Exporter {
   }
 
   /** It is not compressed, so that its length is known before the objects are. */
-  private static byte[] start(
-      BackupSource source, boolean gzip, boolean hasNewData, long newestVersion) {
+  private static byte[] start(BackupSource source, boolean gzip, boolean hasNewData) {
     return encode(
-        out -> ExportFormat.writeStart(out, source, hasNewData, newestVersion),
-        gzip,
-        Deflater.NO_COMPRESSION);
+        out -> ExportFormat.writeStart(out, source, hasNewData), gzip, Deflater.NO_COMPRESSION);
   }
 
   private static byte[] encode(Lines lines, boolean gzip, int level) {

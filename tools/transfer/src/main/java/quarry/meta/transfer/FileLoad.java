@@ -57,6 +57,7 @@ public final class FileLoad implements BulkSource {
       Observer observer)
       throws IOException {
     List<Source> sources = Source.resolveAll(files, options, observer);
+    sources.forEach(source -> source.requireClasses(options));
     this.inputs = Source.inputsOf(sources);
     this.options = options;
     this.scratch = scratch;
@@ -206,7 +207,7 @@ public final class FileLoad implements BulkSource {
             "unknown storage class " + Texts.quote(name) + ". Correct it, or give --storage-class");
       }
     }
-    return new KeyRows(rows, false);
+    return new KeyRows(rows);
   }
 
   private synchronized void count(ImportCounts counts, long allRows) {

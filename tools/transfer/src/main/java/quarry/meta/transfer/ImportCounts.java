@@ -71,16 +71,6 @@ final class ImportCounts {
     alike.merge(NOT_IMPORTED + reason, new Alike(place, 1), Alike::plus);
   }
 
-  /** Counts as unsettled too a row that was counted as written. */
-  void storedInDoubt(Place place, String reason) {
-    unsettled++;
-    alike.merge("imported, but " + reason, new Alike(place, 1), Alike::plus);
-  }
-
-  void takeBackOneWritten() {
-    written--;
-  }
-
   void bad(Place place, String cause) {
     bad++;
     notices.add(new Notice(place, cause));
@@ -98,7 +88,7 @@ final class ImportCounts {
   }
 
   ImportReport report() {
-    return new ImportReport(written, removed, unchanged, superseded, unsettled, bad);
+    return new ImportReport(written, removed, unchanged, superseded, unsettled, bad, 0);
   }
 
   /** Returns the messages by file and line, whatever order the batches ended in. */

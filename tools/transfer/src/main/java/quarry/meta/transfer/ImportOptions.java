@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param bucket for rows that name none
  * @param encoding of files without a byte-order mark
  * @param timeZone for times that name none; without it, such a time is a bad row
- * @param overwrite whether a row replaces or removes whatever is stored under its key
- * @param revive whether rows take free keys that were deleted, or may have been
+ * @param overwrite whether a row replaces or removes whatever was stored before the migration
+ * @param revive whether the files count as true at {@code asOf}, whatever they say themselves
  * @param maxBadRows the import stops once it has met more than this many
  * @param asOf when the files were begun, for those that do not say
  * @param reclassify whether a row changes an object's class, though it is not provably newer
- * @param writersStopped whether the user vouches that nothing else writes to the buckets meanwhile
+ * @param withoutEtags whether a CSV row that has no etag is an object
+ * @param defaultClass for rows that name no storage class, or empty
  */
 public record ImportOptions(
     @Nullable Format format,
@@ -31,7 +32,8 @@ public record ImportOptions(
     long maxBadRows,
     @Nullable Instant asOf,
     boolean reclassify,
-    boolean writersStopped) {
+    boolean withoutEtags,
+    String defaultClass) {
   /** Past this many, the file is more likely misread than flawed. */
   public static final long DEFAULT_MAX_BAD_ROWS = 1000;
 
@@ -47,7 +49,7 @@ public record ImportOptions(
       boolean overwrite,
       boolean revive,
       long maxBadRows) {
-    this(format, bucket, encoding, timeZone, overwrite, revive, maxBadRows, null, false, false);
+    this(format, bucket, encoding, timeZone, overwrite, revive, maxBadRows, null, false, false, "");
   }
 
   /** Adds what the user says of the files' age. */
@@ -62,11 +64,12 @@ public record ImportOptions(
         maxBadRows,
         asOf,
         reclassify,
-        writersStopped);
+        withoutEtags,
+        defaultClass);
   }
 
-  /** Adds what the user says of other writers. */
-  public ImportOptions withWritersStopped(boolean writersStopped) {
+  /** Adds what the user says of fields that rows lack. */
+  public ImportOptions withMissingFields(boolean withoutEtags, String defaultClass) {
     return new ImportOptions(
         format,
         bucket,
@@ -77,11 +80,8 @@ public record ImportOptions(
         maxBadRows,
         asOf,
         reclassify,
-        writersStopped);
-  }
-
-  boolean revives() {
-    return revive || overwrite;
+        withoutEtags,
+        defaultClass);
   }
 
   /** Is 0 if the time is not given. */
@@ -95,22 +95,6 @@ public record ImportOptions(
       throw new IllegalArgumentException(
           "Stopped at bad row number " + badRows + ". Correct the file, or raise --max-bad-rows");
     }
-  }
-
-  /** The options that decide what is stored, as text. */
-  String reading() {
-    return new ImportOptions(
-            format,
-            bucket,
-            encoding,
-            timeZone,
-            overwrite,
-            revive,
-            0,
-            asOf,
-            reclassify,
-            writersStopped)
-        .toString();
   }
 
   /** A kind of input. */

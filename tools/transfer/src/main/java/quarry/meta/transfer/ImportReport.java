@@ -6,17 +6,24 @@ package quarry.meta.transfer;
  * @param written objects that were stored; in a dry run, rows that are good
  * @param removed delete markers that were applied; in a dry run, all that are current
  * @param unchanged rows that were already stored exactly so
- * @param superseded rows that lost to a newer object or to another row for the same key, and old
- *     versions
+ * @param superseded rows that lost to a newer object or to another row for the same key
  * @param unsettled rows that differ from what is stored, but could not safely replace it
  * @param bad rows that could not be read, or that the cluster cannot hold
+ * @param oldVersions versions of objects that are not the latest, for which the cluster has no
+ *     place
  */
 public record ImportReport(
-    long written, long removed, long unchanged, long superseded, long unsettled, long bad) {
-  static final ImportReport EMPTY = new ImportReport(0, 0, 0, 0, 0, 0);
+    long written,
+    long removed,
+    long unchanged,
+    long superseded,
+    long unsettled,
+    long bad,
+    long oldVersions) {
+  static final ImportReport EMPTY = new ImportReport(0, 0, 0, 0, 0, 0, 0);
 
   long rows() {
-    return written + removed + unchanged + superseded + unsettled + bad;
+    return written + removed + unchanged + superseded + unsettled + bad + oldVersions;
   }
 
   ImportReport plus(ImportReport other) {
@@ -26,6 +33,7 @@ public record ImportReport(
         unchanged + other.unchanged,
         superseded + other.superseded,
         unsettled + other.unsettled,
-        bad + other.bad);
+        bad + other.bad,
+        oldVersions + other.oldVersions);
   }
 }

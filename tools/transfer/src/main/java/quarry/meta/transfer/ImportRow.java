@@ -17,6 +17,10 @@ final class ImportRow {
 
   final Dialect dialect;
   final ExportFormat.@Nullable Origin export;
+
+  /** Whether only an etag can show that the row is an object, and no line of totals. */
+  boolean needsEtag;
+
   private final @Nullable String[] fields = new String[ImportColumn.COUNT];
   private int chars;
 

@@ -1,24 +1,24 @@
 package quarry.meta.transfer;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.apache.commons.io.function.Uncheck;
 import quarry.meta.client.QuarryClient;
 
 /**
  * Loads files into a cluster in bounded memory. It reads and sorts all of them first, since any row
- * may supersede any other. Then it stores chunks of keys in order, and a checkpoint follows each.
+ * may supersede any other. Then it stores chunks of keys in order. It keeps no state between runs:
+ * what an earlier run or a client has done is known from the cluster alone.
  */
 public final class Importer {
   /** What this run has made of the first so many rows. */
   private record Progress(long rows, ImportReport report) {}
 
-  /** Enough to show why a chunk had too many bad rows. They are all met again on resuming. */
+  /** Enough to show why a chunk had too many bad rows. The next run meets them all again. */
   private static final int NOTICES_AT_STOP = 1000;
 
   private final List<Input> inputs;
@@ -30,7 +30,9 @@ public final class Importer {
   public Importer(List<Path> files, ImportOptions options, Observer observer) throws IOException {
     this.options = options;
     this.observer = observer;
-    this.inputs = Source.inputsOf(Source.resolveAll(files, options, observer));
+    List<Source> sources = Source.resolveAll(files, options, observer);
+    sources.forEach(source -> source.requireClasses(options));
+    this.inputs = Source.inputsOf(sources);
   }
 
   /**
@@ -69,34 +71,18 @@ public final class Importer {
   }
 
   /**
-   * Stores every good row, making buckets as needed. After a failure, the same call resumes.
+   * Stores every good row whose bucket has an {@link Admission}, making buckets as needed. After a
+   * failure, the same call goes on.
    *
-   * @param stateFolder where the sorted rows and the checkpoint are kept until the import ends
-   * @param blobsKept whether the caller vouches that no blob of the rows is freed before the import
-   *     is complete. If not, rows that name blobs in a bucket that counts them end it at once, and
-   *     no row takes such a blob from a record
+   * @param scratch has room for the sorted rows
+   * @param blobsKept whether the caller vouches that no blob of the rows has been freed. Counted
+   *     blobs need that if they come from an export, or are being revived
    */
-  public ImportReport load(QuarryClient client, Path stateFolder, boolean blobsKept)
+  public ImportReport load(QuarryClient client, Path scratch, boolean blobsKept)
       throws IOException {
-    String history = client.clusterId() + "/" + client.historyId();
-    Path stateFile = ResumePoint.fileFor(stateFolder, history, inputs, options);
-    ResumePoint start = ResumePoint.read(stateFile);
-    if (!start.equals(ResumePoint.START) && !start.holdsIn(client)) {
-      observer.onNotice("The cluster may have lost the rows of an earlier run; starting again");
-      start = ResumePoint.START;
-    } else if (!start.equals(ResumePoint.START)) {
-      observer.onNotice("Resuming from " + stateFile + ", after checking the rows that are done");
-    }
-    try (SortedInput input = new SortedInput(stateFolder)) {
-      InputReader.read(
-          inputs, options, observer, input, export -> OwnExports.place(export, client));
-      ImportReport report;
-      try (OwnMigrations migrations =
-          new OwnMigrations(client.migrations(), stateFile, input.buckets.keySet())) {
-        report = store(client.forImport(), input, start, stateFile, blobsKept, migrations);
-      }
-      Files.deleteIfExists(stateFile);
-      return report.plus(input.dropped());
+    try (SortedInput input = new SortedInput(scratch)) {
+      InputReader.read(inputs, options, observer, input, export -> export.placedIn(client));
+      return store(client.forImport(), input, blobsKept).plus(input.dropped());
     }
   }
 
@@ -106,26 +92,15 @@ public final class Importer {
   }
 
   /** One chunk is cut while the one before is stored. */
-  private ImportReport store(
-      QuarryClient client,
-      SortedInput input,
-      ResumePoint saved,
-      Path stateFile,
-      boolean blobsKept,
-      OwnMigrations migrations)
+  private ImportReport store(QuarryClient client, SortedInput input, boolean blobsKept)
       throws IOException {
+    ImportBuckets buckets = new ImportBuckets(client, input.buckets, options, changes);
+    Map<String, Admission> admissions = buckets.prepare(blobsKept);
+    BatchWriter batches =
+        new BatchWriter(
+            client, admissions, new ListingMarks(client, input.buckets), options, blobsKept);
+    ChunkWriter writer = new ChunkWriter(client, batches, admissions, changes, observer::onNotice);
     SortedKeys keys = input.keys();
-    ResumePoint start = saved.equals(ResumePoint.START) ? ResumePoint.startIn(client) : saved;
-    DeletedKeys deletes =
-        new DeletedKeys(client, inputs, input.buckets, options, start.firstIndex(), migrations);
-    if (!deletes.areTracked) {
-      // A later run learns from the log which buckets this import has made.
-      start.write(stateFile);
-    }
-    ChunkWriter writer =
-        new ChunkWriter(client, input, options, blobsKept, deletes, changes, observer::onNotice);
-    ImportCounts buckets = writer.makeBuckets();
-    buckets.notices().forEach(observer::onNotice);
     CompletableFuture<Progress> stored =
         CompletableFuture.completedFuture(new Progress(0, ImportReport.EMPTY));
     try (ExecutorService writing = Executors.newSingleThreadExecutor()) {
@@ -137,23 +112,18 @@ public final class Importer {
         stored =
             CompletableFuture.supplyAsync(
                 () -> {
-                  writer.follow(start, rows);
                   ImportCounts tally = writer.write(chunk, rows == input.size());
                   ImportReport report = before.report().plus(tally.report());
                   announce(tally, report.bad() + input.dropped().bad());
-                  if (rows > start.rows() && rows < input.size()) {
-                    Uncheck.run(
-                        () -> start.advancedTo(rows, writer.waiting(), client).write(stateFile));
-                  }
                   return new Progress(rows, report);
                 },
                 writing);
       }
     }
     ImportReport objects = stored.join().report();
-    ImportCounts configs = writer.finishBuckets();
+    ImportCounts configs = buckets.finish(observer::onNotice);
     configs.notices().forEach(observer::onNotice);
-    return objects.plus(buckets.report()).plus(configs.report());
+    return objects.plus(configs.report());
   }
 
   /** Gives a chunk's notices, and stops the import if so many bad rows are too many. */

@@ -54,7 +54,11 @@ record Input(
     }
   }
 
-  RowReader rows(TextFile text, Observer observer, UnaryOperator<ExportFormat.Origin> placing)
+  RowReader rows(
+      TextFile text,
+      ImportOptions options,
+      Observer observer,
+      UnaryOperator<ExportFormat.Origin> placing)
       throws IOException {
     Consumer<String> unknown =
         name -> observer.onNotice(file + ": ignoring the field " + Texts.quote(name));
@@ -68,6 +72,7 @@ record Input(
               lines,
               new CsvHeader(",", schema, 0, false),
               ImportRow.Dialect.INVENTORY,
+              false,
               _ -> {});
       case CSV -> {
         CsvHeader header = CsvHeader.find(lines);
@@ -75,7 +80,8 @@ record Input(
           observer.onNotice(
               file + ": ignoring what is above the header in line " + header.linesBefore());
         }
-        yield new CsvRows(text, lines, header, ImportRow.Dialect.PLAIN, unknown);
+        yield new CsvRows(
+            text, lines, header, ImportRow.Dialect.PLAIN, !options.withoutEtags(), unknown);
       }
     };
   }

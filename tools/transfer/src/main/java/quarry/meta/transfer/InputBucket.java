@@ -1,6 +1,7 @@
 package quarry.meta.transfer;
 
 import java.util.HashSet;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,10 @@ final class InputBucket {
   /** Whether a row outside any export names it. */
   boolean namedElsewhere;
 
-  boolean hasExportedObjects;
+  boolean hasObjects;
+
+  /** The least and the greatest {@link Begun#earliestMs} of the files that name it. */
+  final LongSummaryStatistics begunMs = new LongSummaryStatistics();
 
   /** Whether a row names a blob, as its location or in a part. */
   boolean namesBlobs;
@@ -30,35 +34,28 @@ final class InputBucket {
   long createdMs;
 
   private Supplier<UpdateBucket> config = UpdateBucket::getDefaultInstance;
-  private ExportFormat.@Nullable Origin rowsExport;
 
   /** Its owner, quotas and settings, from its own row. May read the disk. */
   UpdateBucket config() {
     return config.get();
   }
 
-  /** Keeps the last row, unless an earlier one is from a later export of the same log. */
-  void addRow(
-      Place place,
-      long createdMs,
-      Supplier<UpdateBucket> config,
-      ExportFormat.@Nullable Origin export) {
-    nameIn(export);
-    if (export != null
-        && rowsExport != null
-        && rowsExport.sharesLogWith(export)
-        && rowsExport.index() > export.index()) {
-      return;
-    }
+  /** The importing cluster's own export, if nothing else names the bucket. */
+  ExportFormat.@Nullable Origin ownExport() {
+    return namedElsewhere || exports.size() != 1
+        ? null
+        : exports.stream().filter(ExportFormat.Origin::isOwn).findAny().orElse(null);
+  }
+
+  void setRow(Place place, long createdMs, Supplier<UpdateBucket> config) {
     this.row = place;
     this.createdMs = createdMs;
     this.config = config;
-    this.rowsExport = export;
   }
 
   void addObject(Row object) {
-    nameIn(object.export());
-    hasExportedObjects |= object.export() != null;
+    nameIn(object.export(), object.begun());
+    hasObjects = true;
     listedMs = Math.max(listedMs, object.listedMs());
     ObjectRecord record = object.state().record();
     namesBlobs |= !record.getLocation().isEmpty() || record.getPartListCount() > 0;
@@ -67,12 +64,14 @@ final class InputBucket {
   void addObjectsOf(InputBucket other) {
     exports.addAll(other.exports);
     namedElsewhere |= other.namedElsewhere;
-    hasExportedObjects |= other.hasExportedObjects;
+    hasObjects |= other.hasObjects;
+    begunMs.combine(other.begunMs);
     listedMs = Math.max(listedMs, other.listedMs);
     namesBlobs |= other.namesBlobs;
   }
 
-  void nameIn(ExportFormat.@Nullable Origin export) {
+  void nameIn(ExportFormat.@Nullable Origin export, Begun begun) {
+    begunMs.accept(begun.earliestMs());
     if (export == null) {
       namedElsewhere = true;
     } else {

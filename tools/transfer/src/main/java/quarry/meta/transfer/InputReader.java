@@ -3,7 +3,9 @@ package quarry.meta.transfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,6 +22,7 @@ final class InputReader {
   private final UnaryOperator<ExportFormat.Origin> placing;
   private final AtomicLong bytesSeen = new AtomicLong();
   private final AtomicLong rowsSeen = new AtomicLong();
+  private final Map<String, ExportFormat.Origin> exports = new ConcurrentHashMap<>();
   private long totalBytes;
   private long badRows;
 
@@ -40,7 +43,7 @@ final class InputReader {
     read(inputs, options, observer, target, UnaryOperator.identity());
   }
 
-  /** Likewise, with a cluster that can tell which exports are of a log that it has lost. */
+  /** Likewise, with a cluster that can tell which exports are its own. */
   static void read(
       List<Input> inputs,
       ImportOptions options,
@@ -80,10 +83,21 @@ final class InputReader {
                 + ": the gzip file ends in zeros, which a crash may have left in place of rows;"
                 + " if they are only padding, unpack the file and import that");
       }
-      target.addWholeExports(rows.wholeExports());
+
       bytesSeen.addAndGet(text.bytesRead() - shownBytes);
       rowsSeen.addAndGet(count % ROWS_PER_PROGRESS);
     }
+  }
+
+  /** An index does not order two exports, since the voters may have gone back to old disks. */
+  private ExportFormat.Origin onlyOfItsCluster(ExportFormat.Origin export) {
+    ExportFormat.Origin first = exports.computeIfAbsent(export.clusterId(), _ -> export);
+    if (!first.equals(export)) {
+      throw new IllegalArgumentException(
+          "The files have two exports of one cluster, at index %s and %s. Name only the later, or if they have different buckets, give each its own command"
+              .formatted(first.index(), export.index()));
+    }
+    return export;
   }
 
   private void advance(long bytes, long rows) {
@@ -93,7 +107,7 @@ final class InputReader {
 
   private RowReader open(Input input, TextFile text) throws IOException {
     try {
-      return input.rows(text, observer, placing);
+      return input.rows(text, options, observer, export -> placing.apply(onlyOfItsCluster(export)));
     } catch (IOException e) {
       throw new IOException(input.file() + ": " + e.getMessage(), e);
     }

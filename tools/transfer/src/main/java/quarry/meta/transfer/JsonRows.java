@@ -11,9 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -37,7 +35,7 @@ final class JsonRows implements RowReader {
   private final Consumer<String> unknownName;
   private final UnaryOperator<ExportFormat.Origin> placing;
   private final Map<String, Optional<ImportColumn>> columns = new HashMap<>();
-  private final List<ExportFormat.Origin> wholeExports = new ArrayList<>();
+
   private long line;
 
   private boolean endsWithExport;
@@ -101,11 +99,6 @@ final class JsonRows implements RowReader {
   }
 
   @Override
-  public List<ExportFormat.Origin> wholeExports() {
-    return wholeExports;
-  }
-
-  @Override
   public boolean hasLastLine() {
     return endsWithExport;
   }
@@ -124,9 +117,6 @@ final class JsonRows implements RowReader {
       export = placing.apply(ExportFormat.originOf(mark));
       return true;
     } else if (ExportFormat.isEnd(mark, exportRows)) {
-      if (export != null && ExportFormat.isOfWhole(mark)) {
-        wholeExports.add(export);
-      }
       exportRows = -1;
       export = null;
       return true;

@@ -16,15 +16,10 @@ import org.jspecify.annotations.Nullable;
  * be newer than some of them.
  *
  * @param rows in the order of the files; empty only once all have been left out
- * @param found whether the import has seen an object under the key
  */
-record KeyRows(List<Row> rows, boolean found) {
+record KeyRows(List<Row> rows) {
   ByteString key() {
     return rows.getFirst().state().record().getKey();
-  }
-
-  KeyRows asFound() {
-    return new KeyRows(rows, true);
   }
 
   /**

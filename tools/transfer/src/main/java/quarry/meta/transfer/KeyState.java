@@ -1,10 +1,8 @@
 package quarry.meta.transfer;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Part;
 
 /**
  * What a row, or the cluster, says of a key: that it holds an object, or that it was deleted.
@@ -79,13 +77,6 @@ record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toT
 
   boolean hasBlobs() {
     return !record.getLocation().isEmpty() || partCount() > 0;
-  }
-
-  /** Leaves out those of parts that have not been read. */
-  List<ByteString> blobs() {
-    return record.getLocation().isEmpty()
-        ? record.getPartListList().stream().map(Part::getLocation).toList()
-        : List.of(record.getLocation());
   }
 
   boolean hasData() {

@@ -12,8 +12,8 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.ListingMark;
 
 /**
- * Carries files' times from one import to the next, in each bucket's {@link ListingMark}. Needs
- * format level 3. Thread-safe.
+ * Carries files' times from one import to the next, in each bucket's {@link ListingMark}.
+ * Thread-safe.
  */
 final class ListingMarks {
   private record Raise(long fromMs, long toMs) {}
@@ -53,7 +53,7 @@ final class ListingMarks {
 
   /** Returns the mark, or 0, without this import's files, which are judged key by key. Blocks. */
   long ofOthers(String bucket) {
-    long timeMs = read(bucket).join();
+    long timeMs = Calls.await(read(bucket));
     Raise own = raised.get(bucket);
     return own != null && own.toMs == timeMs ? own.fromMs : timeMs;
   }

@@ -7,39 +7,24 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
-import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Tombstone;
 
 /**
  * One attempt at a batch of keys: the writes that carry out their {@link Settlement}s. Each is
- * conditional on exactly the record or tombstone that it was planned against, so none can undo a
- * write made since.
+ * conditional on the bucket's {@link Admission}, and on exactly the record and tombstone that it
+ * was planned against. None changes a key that a client has written during the migration.
  */
 final class Plan {
-  private static final String DELETED_MEANWHILE =
-      "the key may have been deleted while the import ran; import the file again to find out";
+  private static final String WRITTEN_BY_CLIENT =
+      "a client has written the key since the migration began";
 
-  private static final String REMOVED_MEANWHILE =
-      "the bucket may have been removed while the import ran; import the file again to find out";
-
-  private static final String CHANGED_BETWEEN_RUNS =
-      "a client may have changed the key since the interrupted run; if the row is still right, and"
-          + " its data still there, import the file again once this run has ended";
+  private static final String DELETED_BY_CLIENT =
+      "a client has deleted the key since the migration began";
 
   private static final String FREES_BLOB =
-      "the row would take a counted blob from its record, and so announce it as free; if that is"
-          + " right, add --blobs-kept";
-
-  /** What becomes of a write that takes a blob from a record. */
-  enum Drops {
-    MADE,
-    HELD_BACK,
-    REFUSED
-  }
-
-  /** The keys that are to be planned again once the import's other writes are made. */
-  final List<HeldBack.Change> heldBack = new ArrayList<>();
+      "the row has no data, and would take a counted blob from its record; if that is right, add"
+          + " --blobs-kept";
 
   final List<Op> ops = new ArrayList<>();
 
@@ -49,91 +34,64 @@ final class Plan {
   /** Those of them that need a second write, and are planned again after this one. */
   final List<KeyRows> unfinished = new ArrayList<>();
 
-  /** The rows that take free keys. */
-  final List<Row> takers = new ArrayList<>();
-
   /** The rows of keys that need no write. They are done with, whatever becomes of the others. */
   final ImportCounts settled = new ImportCounts();
 
   /** Counts once the writes have succeeded. */
   final ImportCounts ifStored = new ImportCounts();
 
-  private final String bucket;
-  private final DeletedKeys deletes;
-  private final DeleteTracking tracking;
-  private final boolean overwrite;
-  private EarlierRun earlier = EarlierRun.NONE;
+  private final Admission admission;
+  private final ImportOptions options;
+  private final boolean blobsKept;
+  private final long listedMs;
 
-  Plan(String bucket, DeletedKeys deletes, DeleteTracking tracking, boolean overwrite) {
-    this.bucket = bucket;
-    this.deletes = deletes;
-    this.tracking = tracking;
-    this.overwrite = overwrite;
-  }
-
-  /** Keeps the keys that an earlier run has finished as they are. */
-  Plan after(EarlierRun earlier) {
-    this.earlier = earlier;
-    return this;
-  }
-
-  /**
-   * Plans as if every key were free and had no unknown tombstone. Only the writes can show that, so
-   * all keys need one.
-   */
-  Plan unseen(List<KeyRows> keys) {
-    keys.forEach(key -> settleFree(key, deletes.watch.tombstoneOf(bucket, key), 0));
-    return this;
-  }
-
-  /** Plans each key against what was read of it. */
-  Plan against(List<StoredKeys.Key> keys, Drops drops) {
+  /** Takes {@link Settlement.Evidence#listedMs}. */
+  Plan(
+      Admission admission,
+      ImportOptions options,
+      boolean blobsKept,
+      long listedMs,
+      List<StoredKeys.Key> keys) {
+    this.admission = admission;
+    this.options = options;
+    this.blobsKept = blobsKept;
+    this.listedMs = listedMs;
     for (StoredKeys.Key key : keys) {
       Present object = key.object();
-      if (object != null) {
-        settleStored(key, object, drops);
-      } else if (key.rows().found() && !overwrite && !key.tombstone().getMarker()) {
-        settled.superseded(key.rows().rows().size()); // A client has deleted it meanwhile.
+      if (object == null) {
+        settleFree(key);
       } else {
-        settleFree(key.rows(), key.tombstone(), key.listedMs());
+        settleStored(key, object);
       }
     }
-    return this;
   }
 
-  private void settleStored(StoredKeys.Key key, Present object, Drops drops) {
-    KeyState stored = object.state();
-    Settlement settlement = settle(object, key.rows(), key.version(), key.listedMs());
+  private void settleStored(StoredKeys.Key key, Present object) {
+    Settlement settlement = settle(object, key);
     Settlement.Winner winner = settlement.winner();
     if (winner == null) {
       leave(settlement);
       return;
     }
+    KeyState stored = object.state();
     KeyState state = winner.state();
-    boolean dropsBlobs = stored.hasBlobs() && !state.hasBlobsOf(stored);
-    boolean isFinished = earlier.finished(bucket, key.rows(), key.version());
-    if (overwrite ? isFinished && state.isStoredAs(stored) : state.equals(stored)) {
+    Place place = winner.row().place();
+    if (options.overwrite() ? state.isStoredAs(stored) : state.equals(stored)) {
       leave(settlement).unchanged();
-    } else if (isFinished) {
-      leave(settlement).unsettledAlike(winner.row().place(), CHANGED_BETWEEN_RUNS);
-    } else if (dropsBlobs && drops == Drops.REFUSED) {
-      leave(settlement).unsettledAlike(winner.row().place(), FREES_BLOB);
-    } else if (dropsBlobs && drops == Drops.HELD_BACK) {
-      heldBack.add(HeldBack.Change.of(bucket, key.rows(), key.version(), stored, state));
+    } else if (admission.refusal() != null) {
+      leave(settlement).unsettledAlike(place, admission.refusal());
+    } else if (key.isClients()) {
+      leave(settlement).unsettled(place, WRITTEN_BY_CLIENT);
     } else if (state.deleted()) {
-      add(key.rows(), settlement, delete(state).ifVersion(key.version())).stored(state);
-    } else if (!wouldInheritParts(state, stored.record())) {
-      PutOp put = put(winner).ifVersion(key.version());
-      // A client's record that gets another class stays the client's.
-      boolean earnsReceipt = isMigrating() && (overwrite || !key.isClients());
-      put = earnsReceipt ? put.ifNotDeletedSince(tracking, key.tombstone()) : put;
-      add(key.rows(), settlement, put).stored(state);
-    } else if (deletes.foreign.admit(bucket, winner.row(), tracking, settled)) {
-      ops.add(delete(stored).ifVersion(key.version()));
+      add(key, settlement, delete(state, key).ifVersion(key.version())).stored(state);
+    } else if (admission.countsBlobs() && stored.hasBlobs() && !state.hasData() && !blobsKept) {
+      leave(settlement).unsettledAlike(place, FREES_BLOB);
+    } else if (wouldInheritParts(state, stored.record())) {
+      ops.add(delete(stored, key).ifVersion(key.version()));
       pending.add(key.rows());
-      unfinished.add(new KeyRows(key.rows().rows(), false));
+      unfinished.add(key.rows());
     } else {
-      leave(settlement);
+      add(key, settlement, put(winner, key).ifVersion(key.version())).stored(state);
     }
   }
 
@@ -145,84 +103,61 @@ final class Plan {
         && state.record().getEtag().equals(stored.getEtag());
   }
 
-  private void settleFree(KeyRows key, Tombstone tombstone, long listedMs) {
-    Settlement settlement = settle(null, key, 0, listedMs);
+  private void settleFree(StoredKeys.Key key) {
+    Tombstone tombstone = key.tombstone();
+    Settlement settlement = settle(null, key);
     Settlement.Winner winner = settlement.winner();
     // Rows that end in a delete marker bring nothing back, whatever is known of deletes.
-    if (winner == null || !winner.state().deleted()) {
-      settlement = afterDeletes(settlement, key, tombstone, listedMs);
+    if (admission.heeds(tombstone) && (winner == null || !winner.state().deleted())) {
+      // Times cannot overrule a client's delete of a key that the user means to have back.
+      if (winner != null
+          && !tombstone.getMarker()
+          && (options.overwrite() || options.revive() || winner.row().isOwn())) {
+        leave(settlement).unsettled(winner.row().place(), DELETED_BY_CLIENT);
+        return;
+      }
+      settlement = settle(Present.ofTombstone(tombstone), key);
       winner = settlement.winner();
     }
     if (winner == null) {
       leave(settlement);
-    } else if (deletes.needsWatch(winner.row())
-        && !deletes.watch.isAsNoted(bucket, key, tracking, tombstone)) {
-      leave(settlement).unsettled(winner.row().place(), DELETED_MEANWHILE);
-    } else if (deletes.needsSameBucket(winner.row())
-        && !deletes.watch.isAsPrepared(bucket, tracking)) {
-      leave(settlement).unsettledAlike(winner.row().place(), REMOVED_MEANWHILE);
-    } else if (!winner.state().deleted() && deletes.vetoOfFreeKeys != null) {
-      leave(settlement).unsettledAlike(winner.row().place(), deletes.vetoOfFreeKeys);
-    } else if (!winner.state().deleted()
-        && deletes.revives
-        && earlier.forbidsReviving(bucket, key, winner.state())) {
-      leave(settlement).unsettledAlike(winner.row().place(), CHANGED_BETWEEN_RUNS);
-    } else if (!winner.state().deleted()) {
-      takers.add(winner.row());
-      PutOp put = put(winner).ifAbsent();
-      boolean isGuarded =
-          isMigrating()
-              || deletes.needsWatch(winner.row())
-              || deletes.needsSameBucket(winner.row())
-              || (deletes.areTracked && deletes.foreign.govern(winner.row()));
-      add(key, settlement, isGuarded ? put.ifNotDeletedSince(tracking, tombstone) : put)
-          .stored(winner.state());
-    } else if (tracking.getState() == DeleteTracking.State.UNTRACKED) {
+    } else if (admission.refusal() != null && winner.state().deleted()) {
       leave(settlement).unchanged();
-    } else {
+    } else if (admission.refusal() != null) {
+      leave(settlement).unsettledAlike(winner.row().place(), admission.refusal());
+    } else if (winner.state().deleted()) {
       // Its tombstone keeps out the rows of an older file that is imported later.
-      add(key, settlement, delete(winner.state()).ifAbsent()).unchanged();
+      add(key, settlement, delete(winner.state(), key).ifAbsent()).unchanged();
+    } else {
+      add(key, settlement, put(winner, key).ifAbsent()).stored(winner.state());
     }
   }
 
-  /** Settles a free key again, over its tombstone, without the rows that may have been deleted. */
-  private Settlement afterDeletes(
-      Settlement ofAll, KeyRows key, Tombstone tombstone, long listedMs) {
-    ImportCounts leftOut = new ImportCounts();
-    List<Row> rows = new ArrayList<>(key.rows());
-    rows.removeIf(row -> !deletes.foreign.admit(bucket, row, tracking, leftOut));
-    Present deleted = Present.ofTombstone(tombstone, tracking);
-    if (deleted == null && rows.size() == key.rows().size()) {
-      return ofAll;
-    }
-    boolean heedsIt = rows.stream().anyMatch(deletes.foreign::govern);
-    Settlement ofRest = settle(heedsIt ? deleted : null, new KeyRows(rows, false), 0, listedMs);
-    ofRest.others.add(leftOut);
-    return ofRest;
-  }
-
-  /** Takes the version of the key's record, or 0 if it has none. */
-  private Settlement settle(@Nullable Present stored, KeyRows key, long version, long listedMs) {
+  private Settlement settle(@Nullable Present stored, StoredKeys.Key key) {
     Settlement.Evidence evidence =
         new Settlement.Evidence() {
           @Override
           public @Nullable String veto(Row row) {
-            return deletes.exports.veto(bucket, row, version != 0 && !overwrite);
+            return row.isOwn() && key.object() != null && !options.overwrite()
+                ? "the key has been written since this cluster made the export"
+                : null;
           }
 
           @Override
           public boolean isEarlier(Row row) {
-            return deletes.exports.include(row);
+            return row.isOwn();
           }
 
+          // Only a migration's start can lie provably between a record and a file.
           @Override
           public boolean isLater(Row row) {
-            return deletes.foreign.isFromAfter(row, version, tracking);
+            return options.reclassify()
+                || (!options.revive() && key.version() < admission.tracking().getVersion());
           }
 
           @Override
           public boolean isVouchedFor() {
-            return deletes.foreign.areVouchedFor();
+            return options.reclassify();
           }
 
           @Override
@@ -230,11 +165,7 @@ final class Plan {
             return listedMs;
           }
         };
-    return Settlement.of(stored, key, evidence, overwrite);
-  }
-
-  private boolean isMigrating() {
-    return tracking.getState() == DeleteTracking.State.MIGRATING;
+    return Settlement.of(stored, key.rows(), evidence, options.overwrite());
   }
 
   /** Plans no write for a key, and returns where its winner counts. */
@@ -244,29 +175,29 @@ final class Plan {
   }
 
   /** Plans a write for a key, and returns where its winner counts. */
-  private ImportCounts add(KeyRows key, Settlement settlement, Op op) {
+  private ImportCounts add(StoredKeys.Key key, Settlement settlement, Op op) {
     ops.add(op);
-    pending.add(key);
+    pending.add(key.rows());
     ifStored.add(settlement.others);
     return ifStored;
   }
 
-  private DeleteOp delete(KeyState marker) {
-    DeleteOp delete = DeleteOp.of(marker.key());
-    return deletes.areTracked ? delete.asMarker(Instant.ofEpochMilli(marker.arrivalMs())) : delete;
+  private DeleteOp delete(KeyState marker, StoredKeys.Key key) {
+    return DeleteOp.of(marker.key())
+        .asMarker(Instant.ofEpochMilli(marker.arrivalMs()))
+        .ifNotDeletedSince(admission.tracking(), key.tombstone());
   }
 
-  private PutOp put(Settlement.Winner winner) {
+  private PutOp put(Settlement.Winner winner, StoredKeys.Key key) {
     ObjectRecord.Builder record = winner.state().record().toBuilder();
     if (record.getUploadId() != 0) {
       record.clearPartList(); // Parts that are stored already are kept by their upload's id.
     }
     long timeMs = winner.state().dated() ? record.getModifiedMs() : winner.row().standInMs();
-    if (winner.state().dated() || timeMs != 0) {
-      return PutOp.of(record.build()).modified(Instant.ofEpochMilli(timeMs));
-    } else if (deletes.areTracked) {
-      record.setPlacedMs(KeyState.PLACED_EARLIER);
-    }
-    return PutOp.of(record.build());
+    PutOp put =
+        winner.state().dated() || timeMs != 0
+            ? PutOp.of(record.build()).modified(Instant.ofEpochMilli(timeMs))
+            : PutOp.of(record.setPlacedMs(KeyState.PLACED_EARLIER).build());
+    return put.ifNotDeletedSince(admission.tracking(), key.tombstone());
   }
 }

@@ -1,7 +1,6 @@
 package quarry.meta.transfer;
 
 import com.google.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Tombstone;
@@ -38,15 +37,9 @@ record Present(KeyState state, Writer writer, KeyState located) {
     return new Present(KeyState.stored(key, record), hasReceipt ? Writer.IMPORT : other);
   }
 
-  /**
-   * Returns null if there is none that counts. One from before the migration is older than every
-   * file that the migration admits, and may be of an earlier bucket.
-   */
-  static @Nullable Present ofTombstone(Tombstone tombstone, DeleteTracking tracking) {
-    return tombstone.getVersion() <= tracking.getVersion()
-        ? null
-        : new Present(
-            KeyState.marker(tombstone.getTimeMs()),
-            tombstone.getMarker() ? Writer.IMPORT : Writer.CLIENT);
+  static Present ofTombstone(Tombstone tombstone) {
+    return new Present(
+        KeyState.marker(tombstone.getTimeMs()),
+        tombstone.getMarker() ? Writer.IMPORT : Writer.CLIENT);
   }
 }

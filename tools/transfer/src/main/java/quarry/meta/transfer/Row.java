@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param begun the time of its file
  */
 record Row(Place place, KeyState state, ExportFormat.@Nullable Origin export, Begun begun) {
+  /** Whether it is of an export that the importing cluster made. */
+  boolean isOwn() {
+    return export != null && export.isOwn();
+  }
+
   /** The time by which files are ordered, or 0 if its file has none. */
   long fileMs() {
     return begun.latestMs();

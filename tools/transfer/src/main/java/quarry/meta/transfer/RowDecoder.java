@@ -54,9 +54,11 @@ final class RowDecoder {
           Validation.check(
               newBucket(
                   bucket, BucketConfigs.isEmpty(config) ? create : create.setInitial(config))));
-      return input -> input.addBucket(bucket, create.build(), place, row.export);
+      return input -> input.addBucket(bucket, create.build(), place, row.export, begun);
     } else if (!flag(row, ImportColumn.IS_LATEST, true)) {
-      return SortedInput.FileRows::countOldVersion;
+      return flag(row, ImportColumn.IS_DELETE_MARKER, false)
+          ? SortedInput.FileRows::countOldMarker
+          : SortedInput.FileRows::countOldVersion;
     }
     boolean deleted = flag(row, ImportColumn.IS_DELETE_MARKER, false);
     ObjectRecord.Builder record = ObjectRecord.newBuilder().setKey(key(row));
@@ -97,17 +99,23 @@ final class RowDecoder {
     return options.bucket();
   }
 
-  private static void readObject(ImportRow row, ObjectRecord.Builder record) throws BadRow {
+  private void readObject(ImportRow row, ObjectRecord.Builder record) throws BadRow {
     record
         .setSize(number(row, ImportColumn.SIZE, "size"))
         .setEtag(etag(row))
         .setContentType(row.text(ImportColumn.CONTENT_TYPE))
         .setAttributes(base64(row, ImportColumn.ATTRIBUTES, "attributesBase64"))
         .setLocation(base64(row, ImportColumn.LOCATION, "location"));
-    String storageClass = row.text(ImportColumn.STORAGE_CLASS);
+    if (row.needsEtag && record.getEtag().isEmpty()) {
+      throw new BadRow(
+          "the row has no etag, so it may be a line of totals. If every such row is an object, add"
+              + " --without-etags");
+    }
     // An export leaves the standard class out. Elsewhere, a row without a class does not know it.
-    boolean implied = storageClass.isEmpty() && row.dialect == ImportRow.Dialect.EXPORT;
-    record.setStorageClass(implied ? StorageClasses.STANDARD : storageClass);
+    String implied =
+        row.dialect == ImportRow.Dialect.EXPORT ? StorageClasses.STANDARD : options.defaultClass();
+    String storageClass = row.text(ImportColumn.STORAGE_CLASS);
+    record.setStorageClass(storageClass.isEmpty() ? implied : storageClass);
     if (row.exact(ImportColumn.BODY) != null) {
       record.setBody(base64(row, ImportColumn.BODY, "body"));
     }

@@ -1,7 +1,6 @@
 package quarry.meta.transfer;
 
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one file, in order. An {@link IOException} means that the rest cannot be read. */
@@ -15,10 +14,5 @@ interface RowReader {
   /** Whether the file, which has been read to its end, says itself that nothing more follows. */
   default boolean hasLastLine() {
     return false;
-  }
-
-  /** The exports read so far that list everything that their cluster held. */
-  default List<ExportFormat.Origin> wholeExports() {
-    return List.of();
   }
 }

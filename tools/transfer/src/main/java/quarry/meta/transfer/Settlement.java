@@ -88,13 +88,13 @@ final class Settlement {
   static Settlement of(
       @Nullable Present stored, KeyRows key, Evidence evidence, boolean overwrite) {
     Settlement settlement = new Settlement(overwrite ? null : stored, evidence);
-    KeyRows current = LaterExports.withoutOutdated(key, settlement.others);
-    if (overwrite || (stored == null && current.rows().size() == 1)) {
-      settlement.take(current.newest());
-      settlement.others.superseded(current.rows().size() - 1);
+
+    if (overwrite || (stored == null && key.rows().size() == 1)) {
+      settlement.take(key.newest());
+      settlement.others.superseded(key.rows().size() - 1);
     } else {
-      current.inOrder().forEach(settlement::take);
-      settlement.conclude(current);
+      key.inOrder().forEach(settlement::take);
+      settlement.conclude(key);
     }
     return settlement;
   }
@@ -169,8 +169,8 @@ final class Settlement {
         doubts.add(new Doubt(later, rival() + LISTED_LATER));
       }
     }
-    String remedy = stored != null && stored.state().deleted() ? OwnExports.REMEDY : "";
-    doubts.forEach(doubt -> others.unsettled(doubt.row.place(), doubt.reason + remedy));
+
+    doubts.forEach(doubt -> others.unsettled(doubt.row.place(), doubt.reason));
     String reason = winner == null ? null : objectionTo(winner);
     if (winner != null && reason != null) {
       others.unsettled(winner.row.place(), reason);

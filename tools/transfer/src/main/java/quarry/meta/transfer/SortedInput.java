@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +19,6 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.files.Parallel;
-import quarry.meta.namespace.state.SkippedVersions.Descent;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.sort.StableSort;
@@ -41,11 +39,7 @@ final class SortedInput implements Closeable {
   private static final int ROW_BITS = 40;
 
   private record BucketRow(
-      String name,
-      long createdMs,
-      Supplier<UpdateBucket> config,
-      Place place,
-      ExportFormat.@Nullable Origin export) {}
+      String name, long createdMs, Supplier<UpdateBucket> config, Place place) {}
 
   /**
    * What one file's good rows list, with old versions aside.
@@ -68,11 +62,6 @@ final class SortedInput implements Closeable {
   private final RowPacking packing = new RowPacking();
   private final Deque<Integer> freeLanes = new ArrayDeque<>();
   private final SortedMap<Integer, List<BucketRow>> bucketRowsByFile = new TreeMap<>();
-  private final Set<ExportFormat.Origin> wholeExports = new HashSet<>();
-
-  /** Those of them that a later one replaces, even where it has no row. */
-  private final Set<ExportFormat.Origin> outdated = new HashSet<>();
-
   private ImportReport dropped = ImportReport.EMPTY;
   private long size;
 
@@ -97,6 +86,7 @@ final class SortedInput implements Closeable {
     private int source;
     private long rows;
     private long oldVersions;
+    private long oldMarkers;
     private long bad;
     private long latestMs;
     private final long nowMs = System.currentTimeMillis();
@@ -125,9 +115,18 @@ final class SortedInput implements Closeable {
     }
 
     void addBucket(
-        String name, CreateBucket made, Place place, ExportFormat.@Nullable Origin origin) {
+        String name,
+        CreateBucket made,
+        Place place,
+        ExportFormat.@Nullable Origin origin,
+        Begun begun) {
+      named.computeIfAbsent(name, _ -> new InputBucket()).nameIn(origin, begun);
       bucketRows.add(
-          new BucketRow(name, made.getCreatedMs(), configs.keep(made.getInitial()), place, origin));
+          new BucketRow(name, made.getCreatedMs(), configs.keep(made.getInitial()), place));
+    }
+
+    void countOldMarker() {
+      oldMarkers++;
     }
 
     void countOldVersion() {
@@ -151,51 +150,20 @@ final class SortedInput implements Closeable {
 
   private synchronized void include(FileRows file) {
     file.named.forEach((name, found) -> bucket(name).addObjectsOf(found));
-    Set<String> names = new HashSet<>(file.named.keySet());
-    file.bucketRows.forEach(row -> names.add(row.name));
-    listed.put(file.file, new Listed(names, file.latestMs));
+    listed.put(file.file, new Listed(Set.copyOf(file.named.keySet()), file.latestMs));
     bucketRowsByFile.put(file.file, file.bucketRows);
-    dropped = dropped.plus(new ImportReport(0, 0, 0, file.oldVersions, 0, file.bad));
+    dropped =
+        dropped.plus(new ImportReport(0, 0, 0, file.oldMarkers, 0, file.bad, file.oldVersions));
     size += file.rows;
     freeLanes.add(file.lane);
   }
 
-  synchronized void addWholeExports(List<ExportFormat.Origin> exports) {
-    wholeExports.addAll(exports);
-  }
-
-  /** Ends the filling. */
+  /** Ends the filling. Of a bucket's own rows, the last counts. */
   void finish() {
-    wholeExports.stream()
-        .filter(
-            export ->
-                wholeExports.stream()
-                    .anyMatch(
-                        other -> other.sharesLogWith(export) && other.index() > export.index()))
-        .forEach(outdated::add);
     for (List<BucketRow> rows : bucketRowsByFile.values()) {
-      rows.forEach(
-          row -> bucket(row.name).addRow(row.place, row.createdMs, row.config, row.export));
+      rows.forEach(row -> bucket(row.name).setRow(row.place, row.createdMs, row.config));
     }
-    buckets.values().stream().map(bucket -> bucket.exports).distinct().forEach(this::requireOrder);
-    buckets.values().forEach(bucket -> bucket.exports.removeAll(outdated));
-    buckets.values().removeIf(bucket -> bucket.exports.isEmpty() && !bucket.namedElsewhere);
     bucketRowsByFile.clear();
-  }
-
-  /** Refuses a bucket's exports if nothing shows whether one of them outdates another. */
-  private void requireOrder(Set<ExportFormat.Origin> exports) {
-    Set<ExportFormat.Origin> rivals = new HashSet<>(exports);
-    rivals.addAll(wholeExports);
-    for (ExportFormat.Origin export : exports) {
-      for (ExportFormat.Origin other : rivals) {
-        if (export.sharesLogWith(other) && export.descent(other) == Descent.FORGOTTEN) {
-          throw new IllegalArgumentException(
-              "Too many elections lie between the exports at index %s and %s to show that the cluster never went back to old disks; name only the one that you want"
-                  .formatted(export.index(), other.index()));
-        }
-      }
-    }
   }
 
   /** The rows that were left out as they were read. */
@@ -209,7 +177,7 @@ final class SortedInput implements Closeable {
   }
 
   SortedKeys keys() throws IOException {
-    return new SortedKeys(sorter.all(), packing, outdated, CHUNK_ROWS);
+    return new SortedKeys(sorter.all(), packing, CHUNK_ROWS);
   }
 
   /** In place of {@link #keys}: hands on ranges of them, on all cores. */
@@ -218,9 +186,7 @@ final class SortedInput implements Closeable {
     Parallel.run(
         ranges.size(),
         Math.min(Parallel.cores(), sorter.mostReaders()),
-        i ->
-            reader.accept(
-                new SortedKeys(ranges.get(i).read(), packing, outdated, RANGE_CHUNK_ROWS)));
+        i -> reader.accept(new SortedKeys(ranges.get(i).read(), packing, RANGE_CHUNK_ROWS)));
   }
 
   private InputBucket bucket(String name) {

@@ -3,7 +3,6 @@ package quarry.meta.transfer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.sort.StableSort;
 
@@ -21,20 +20,16 @@ final class SortedKeys {
 
   private final StableSort.Values values;
   private final RowPacking packing;
-  private final Set<ExportFormat.Origin> outdated;
+
   private final int chunkRows;
   private StableSort.@Nullable Value ahead;
   private long taken;
 
-  SortedKeys(
-      StableSort.Values values,
-      RowPacking packing,
-      Set<ExportFormat.Origin> outdated,
-      int chunkRows)
-      throws IOException {
+  SortedKeys(StableSort.Values values, RowPacking packing, int chunkRows) throws IOException {
+
     this.values = values;
     this.packing = packing;
-    this.outdated = outdated;
+
     this.chunkRows = chunkRows;
     this.ahead = values.next();
   }
@@ -73,11 +68,7 @@ final class SortedKeys {
       }
     }
     if (count == rows.size()) {
-      rows.removeIf(row -> outdated.contains(row.export()));
-      chunk.leftOut.superseded(count - rows.size());
-      if (!rows.isEmpty()) {
-        chunk.add(first.bucket(), new KeyRows(rows, false));
-      }
+      chunk.add(first.bucket(), new KeyRows(rows));
     } else {
       chunk.leftOut.unsettled(
           rows.getFirst().place(),

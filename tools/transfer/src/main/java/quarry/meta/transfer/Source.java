@@ -44,6 +44,23 @@ record Source(
     return sources;
   }
 
+  /** A record always has a class, so storing an inventory that has none would invent them. */
+  void requireClasses(ImportOptions options) {
+    if (isManifest
+        && options.defaultClass().isEmpty()
+        && inputs.stream()
+            .anyMatch(
+                input ->
+                    input.schema().stream()
+                        .map(ImportColumn::named)
+                        .noneMatch(ImportColumn.STORAGE_CLASS::equals))) {
+      throw new IllegalArgumentException(
+          file
+              + " has no StorageClass in its fileSchema. Add that field to the inventory, or if all"
+              + " its objects have one class, name it with --default-class");
+    }
+  }
+
   static List<Input> inputsOf(List<Source> sources) {
     return sources.stream().flatMap(source -> source.inputs.stream()).toList();
   }

@@ -28,7 +28,6 @@ import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /** From files to the puts that would be stored. */
@@ -344,7 +343,9 @@ class ReadingTest {
     Path latin = Files.writeString(dir.resolve("latin.csv"), rows, ISO_8859_1);
     Path utf8 = Files.writeString(dir.resolve("utf8.csv"), rows);
     Path export = Files.writeString(dir.resolve("all.jsonl"), export("café"));
-    ImportOptions options = new ImportOptions(null, null, ISO_8859_1, null, false, false, 0);
+    ImportOptions options =
+        new ImportOptions(null, null, ISO_8859_1, null, false, false, 0)
+            .withMissingFields(true, "");
 
     assertThat(read(options, export, latin))
         .containsExactly("logs|café|1||STANDARD|0", "logs|über|1|||0");
@@ -443,12 +444,12 @@ class ReadingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/import-guesses-facts-about-files.md",
-      withExceptions = AssertionError.class)
   void aLineOfTotalsInAnyWordsIsNotStored() throws IOException {
-    String text = "bucket,key,size\nlogs,a,1\nlogs,b,2\nlogs,Razem,3\n";
-    assertThat(read("k.csv", text.getBytes(UTF_8))).hasSize(2);
+    String text = "bucket,key,size,etag\nlogs,a,1,e\nlogs,b,2,e\nlogs,Razem,4,\n";
+
+    assertThat(read(ImportOptions.DEFAULTS, Files.writeString(dir.resolve("k.csv"), text)))
+        .hasSize(2);
+    assertThat(notices).singleElement().asString().contains("k.csv:4", "--without-etags");
   }
 
   @Test
@@ -490,7 +491,9 @@ class ReadingTest {
   }
 
   private List<String> read(String name, byte[] content) throws IOException {
-    return read(ImportOptions.DEFAULTS, Files.write(dir.resolve(name), content));
+    return read(
+        ImportOptions.DEFAULTS.withMissingFields(true, ""),
+        Files.write(dir.resolve(name), content));
   }
 
   private List<String> read(ImportOptions options, Path... files) throws IOException {

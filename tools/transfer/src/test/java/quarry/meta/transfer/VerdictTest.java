@@ -85,11 +85,11 @@ class VerdictTest {
     Row row = row(state("size:5 etag:'e' storage_class:'STANDARD' modified_ms:" + rowMs));
 
     Settlement settlement =
-        Settlement.of(stored, new KeyRows(List.of(row), true), Settlement.Evidence.NONE, false);
+        Settlement.of(stored, new KeyRows(List.of(row)), Settlement.Evidence.NONE, false);
 
     assertThat(settlement.winner()).isNull();
     assertThat(settlement.others.report())
-        .isEqualTo(new ImportReport(0, 0, 0, superseded, unsettled, 0));
+        .isEqualTo(new ImportReport(0, 0, 0, superseded, unsettled, 0, 0));
   }
 
   private static RowOutcome outcome(KeyState row, String stored) throws IOException {

@@ -2,13 +2,12 @@ package quarry.meta.namespace.read;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.TombstoneRows;
 import quarry.meta.namespace.codec.Totals;
-import quarry.meta.namespace.state.ListingTimes;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.store.StoreView;
-import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.ReadTombstones;
@@ -22,9 +21,11 @@ record TombstonesRead(ReadTombstones asked) implements Read {
     StoreView rows = context.view().rows();
     ByteString bucket = asked.getBucketBytes();
     Tombstones.Builder found = Tombstones.newBuilder();
-    if (rows.get(Keys.bucket(bucket)) != null) {
-      byte[] tracking = rows.get(TombstoneRows.trackingKey(bucket).bytes());
-      found.setBucketExists(true).setTracking(TombstoneRows.decodeTracking(tracking));
+    found.setBucketExists(rows.get(Keys.bucket(bucket)) != null);
+    found.setBlobsWait(BlobRows.isDeferring(rows.get(BlobRows.markKey(bucket).bytes())));
+    byte[] tracking = rows.get(TombstoneRows.trackingKey(bucket).bytes());
+    if (found.getBucketExists() || tracking != null) {
+      found.setTracking(TombstoneRows.decodeTracking(tracking));
     } else if (context.view().position().totals().equals(Totals.EMPTY)) {
       found.getTrackingBuilder().setState(DeleteTracking.State.NO_DELETES);
     } else {
@@ -36,11 +37,6 @@ record TombstonesRead(ReadTombstones asked) implements Read {
       for (byte[] value : rows.getAll(keys)) {
         found.addTombstones(TombstoneRows.decode(value));
       }
-    }
-    int mark = asked.getKeysList().indexOf(ListingMark.KEY_BYTES);
-    long restoredMs = ListingTimes.beforeRestoreMs(context.view().settings(), bucket);
-    if (mark >= 0 && found.getTombstones(mark).getTimeMs() < restoredMs) {
-      found.getTombstonesBuilder(mark).setTimeMs(restoredMs);
     }
     return Replies.ok(context.index(), found.build());
   }

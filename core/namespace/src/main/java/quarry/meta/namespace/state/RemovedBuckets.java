@@ -88,11 +88,6 @@ public final class RemovedBuckets {
     return settings.with(blockName(filter, hash), ByteString.copyFrom(block.toByteArray()));
   }
 
-  /** Returns the name of the setting, among a few with this prefix, that covers the bucket. */
-  static String blockName(String prefix, ByteString bucket) {
-    return blockName(prefix, hashOf(bucket));
-  }
-
   private static String blockName(String filter, long hash) {
     return filter + (hash >>> (Long.SIZE - BLOCK_NUMBER_BITS));
   }

@@ -82,6 +82,7 @@ public final class Settings {
     return name.startsWith(CLASSES)
         || name.startsWith(TimeReset.PREFIX)
         || name.startsWith(RemovedBuckets.PREFIX)
+        || name.equals(LastMigration.SETTING)
         || name.equals(RestoreTime.SETTING)
         || name.equals(ClockDoubt.SETTING);
   }

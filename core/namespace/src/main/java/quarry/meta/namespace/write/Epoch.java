@@ -58,7 +58,6 @@ public final class Epoch {
     this.answers = new LeaderAnswers(host, settings);
     this.old = new OldRecordBytes(limits.oldRecordBytes());
     this.surveys = newSurveys.start(start, this::submit);
-    VersionGaps.Recorder gap = new VersionGaps.Recorder(settings, start.totals(), totals);
     this.accounts = new BucketAccounts(state, limits, pending, surveys);
     this.drafts =
         new Drafts(
@@ -72,7 +71,6 @@ public final class Epoch {
               sessions.startEntry(draft, host.nanoTime());
               settings.set(surveys.startEntry(settings.decided(), draft.timeMs()), draft);
               answers.startEntry(draft);
-              gap.startEntry(draft);
             },
             accounts::closeEntry);
     this.withheld = new WithheldBlobs(state, host, limits, accounts);

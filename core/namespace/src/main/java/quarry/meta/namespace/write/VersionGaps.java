@@ -1,10 +1,7 @@
 package quarry.meta.namespace.write;
 
-import com.google.protobuf.ByteString;
 import java.util.function.LongSupplier;
 import quarry.meta.namespace.codec.Totals;
-import quarry.meta.namespace.state.Settings;
-import quarry.meta.namespace.state.SkippedVersions;
 
 /**
  * How many versions a new leader skips. It cannot tell whether another log once went on from the
@@ -55,31 +52,6 @@ public final class VersionGaps {
             + (isNewLog ? 0 : gap(last, nowMs, random))
             + (last.payloads() == firstLedAt ? drawnGap : 0);
     return new Totals(last.payloads(), last.timeMs(), serial, last.objects(), last.digest());
-  }
-
-  /** Logs a leader's gap, in its first entry. */
-  static final class Recorder {
-    private final LeaderSettings settings;
-    private final long lastUsed;
-    private final long lastSkipped;
-    private boolean isLogged;
-
-    Recorder(LeaderSettings settings, Totals last, Totals skipped) {
-      this.settings = settings;
-      this.lastUsed = last.serial();
-      this.lastSkipped = skipped.serial();
-    }
-
-    void startEntry(Draft draft) {
-      if (!isLogged) {
-        isLogged = true;
-        Settings decided = settings.decided();
-        SkippedVersions gaps =
-            SkippedVersions.of(decided.get(SkippedVersions.SETTING)).plus(lastUsed, lastSkipped);
-        settings.set(
-            decided.with(SkippedVersions.SETTING, ByteString.copyFromUtf8(gaps.text())), draft);
-      }
-    }
   }
 
   private static long gap(Totals last, long nowMs, LongSupplier random) {

@@ -17,14 +17,12 @@ import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.OutcomeUnknownException;
 import quarry.meta.client.PutOp;
-import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Event.Import.Row;
 import quarry.meta.faults.history.History;
-import quarry.meta.protocol.wire.ErrorCode;
 
 /**
  * Imports files of new, newer and older rows into a bucket of its own, while puts and deletes race
@@ -88,13 +86,15 @@ final class Imports implements Chore {
     if (!isLast && !witness.await(desk.recorder().highestIndex())) {
       return;
     }
-    if (given.isEmpty() && files > 0 && migratingSince == null) {
-      beginMigration();
+    if (given.isEmpty() && files > 0 && migratingSince == null && !beginsMigration()) {
+      return;
     }
-    // No key is deleted before the migration.
-    String age = migratingSince == null ? "--revive" : "--as-of=" + migratingSince;
     List<String> command =
-        List.of("import", file.toString(), age, "--state-dir=" + file.getParent(), desk.seeds());
+        new ArrayList<>(
+            List.of("import", file.toString(), "--state-dir=" + file.getParent(), desk.seeds()));
+    if (migratingSince != null) {
+      command.add("--as-of=" + migratingSince);
+    }
     if (given.isEmpty()) {
       writeFile();
       if (desk.random().nextBoolean()) {
@@ -109,16 +109,13 @@ final class Imports implements Chore {
     }
   }
 
-  /** If it fails, it is tried again before the next file. */
-  private void beginMigration() {
+  /** No file is imported until this is known, since the import needs the migration's time. */
+  private boolean beginsMigration() {
     try {
       migratingSince = session.migrations().begin(bucket);
+      return true;
     } catch (UnavailableException | OutcomeUnknownException _) {
-      // This file goes without deletes.
-    } catch (QuarryException e) {
-      if (e.code() != ErrorCode.UPGRADE_REQUIRED) {
-        throw e;
-      }
+      return false;
     }
   }
 

@@ -7,6 +7,7 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteOp;
+import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.ErrorCode;
 
@@ -14,8 +15,10 @@ import quarry.meta.protocol.wire.ErrorCode;
 final class BeginMigrationOp implements WriteOp {
   private final RowKey bucket;
   private final DeleteTracker deletes;
+  private final boolean isOfNewBucket;
 
-  BeginMigrationOp(ByteString bucket) {
+  BeginMigrationOp(ByteString bucket, BeginMigration begin) {
+    this.isOfNewBucket = begin.getOfNewBucket();
     this.bucket = new RowKey(Keys.bucket(bucket));
     this.deletes = new DeleteTracker(bucket);
   }
@@ -28,7 +31,13 @@ final class BeginMigrationOp implements WriteOp {
 
   @Override
   public Outcome decide(Transaction txn) {
-    if (txn.get(bucket) == null) {
+    boolean exists = txn.get(bucket) != null;
+    if (isOfNewBucket) {
+      if (!exists) {
+        deletes.beginIfNameIsNew(txn);
+      }
+      return new Outcome(ErrorCode.OK, 0, txn.timeMs());
+    } else if (!exists && !deletes.mayHaveBeenRemoved(txn)) {
       return Outcome.refused(ErrorCode.NO_SUCH_BUCKET);
     }
     DeleteTracking migration = deletes.begin(txn);

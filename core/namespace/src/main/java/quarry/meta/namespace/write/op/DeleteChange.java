@@ -36,7 +36,9 @@ final class DeleteChange implements ObjectChange {
     if (ListingMark.isRaisedBy(delete)) {
       deletes.onListed(txn, version, delete.getMarkerMs());
       return ErrorCode.OK;
-    } else if (delete.getIfAbsent() && old != null) {
+    } else if ((delete.getIfAbsent() && old != null)
+        || (delete.hasIfDeletes()
+            && !deletes.isAsSeen(txn, delete.getKey(), delete.getIfDeletes()))) {
       return ErrorCode.PRECONDITION_FAILED;
     }
     ErrorCode error =

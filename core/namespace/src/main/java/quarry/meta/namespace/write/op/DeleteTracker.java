@@ -4,24 +4,22 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.TombstoneRows;
-import quarry.meta.namespace.state.ListingTimes;
+import quarry.meta.namespace.state.LastMigration;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
-import quarry.meta.namespace.write.WriteRefusal;
-import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.ImportReceipts;
 import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.DeleteTracking.State;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.SeenDeletes;
 import quarry.meta.protocol.wire.Tombstone;
 
 /**
  * Keeps one bucket's {@link DeleteTracking} true. The invariant: while that row exists, every key
  * that was deleted since the row's time has a tombstone. A delete that leaves no tombstone removes
- * the row. So a bucket that was restored, or made below format level 3, claims nothing.
+ * the row. So a bucket that was restored, or made below format level 3, claims nothing. A migration
+ * may begin while its bucket is missing, and the bucket that is then created takes it over.
  */
 final class DeleteTracker {
   private final ByteString bucket;
@@ -43,15 +41,17 @@ final class DeleteTracker {
 
   void onBucketCreated(Transaction txn) {
     DeleteTracking tracking = RemovedBuckets.trackingOfNew(txn.settings(), bucket);
-    if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel())
-        && tracking.getState() != State.UNTRACKED) {
+    if (state(txn) != State.MIGRATING && tracking.getState() != State.UNTRACKED) {
       set(txn, tracking.toBuilder());
     }
   }
 
+  boolean mayHaveBeenRemoved(Transaction txn) {
+    return RemovedBuckets.mayInclude(txn.settings(), bucket);
+  }
+
   void onBucketDeleted(Transaction txn) {
-    if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel())
-        && !RemovedBuckets.mayInclude(txn.settings(), bucket)) {
+    if (!mayHaveBeenRemoved(txn)) {
       txn.setSettings(RemovedBuckets.with(txn.settings(), bucket));
     }
     txn.delete(listingMark());
@@ -67,14 +67,12 @@ final class DeleteTracker {
     }
   }
 
-  /** Leaves a trace in the log, so that the cluster's own exports do not bring the key back. */
+  /** Leaves a trace in the log, so that undoing an earlier delete does not bring the key back. */
   void onAbsentKeyDeleted(Transaction txn, ByteString key) {
-    if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel())) {
-      txn.delete(TombstoneRows.absentDeleteKey(bucket, key));
-      if (txn.settings().get(RemovedBuckets.ABSENT_DELETES) == null) {
-        txn.setSettings(
-            txn.settings().with(RemovedBuckets.ABSENT_DELETES, ByteString.copyFromUtf8("1")));
-      }
+    txn.delete(TombstoneRows.absentDeleteKey(bucket, key));
+    if (txn.settings().get(RemovedBuckets.ABSENT_DELETES) == null) {
+      txn.setSettings(
+          txn.settings().with(RemovedBuckets.ABSENT_DELETES, ByteString.copyFromUtf8("1")));
     }
   }
 
@@ -86,8 +84,6 @@ final class DeleteTracker {
   /** Raises that mark, which says nothing of deletes. */
   void onListed(Transaction txn, long version, long timeMs) {
     if (tombstone(txn, ListingMark.KEY_BYTES).getTimeMs() < timeMs) {
-      // Other buckets share the setting, so a time in the future must not reach it.
-      txn.setSettings(ListingTimes.with(txn.settings(), bucket, Math.min(timeMs, txn.timeMs())));
       putTombstone(
           txn,
           ListingMark.KEY_BYTES,
@@ -143,27 +139,31 @@ final class DeleteTracker {
             || tombstone(txn, key).getVersion() == seen.getTombstoneVersion());
   }
 
-  /** Refuses an import that cannot look at tombstones, unless there is nothing to look for. */
-  void requireNoDeletes(Transaction txn) throws WriteRefusal {
-    if (Feature.DELETE_TRACKING.isOnAt(txn.formatLevel()) && state(txn) != State.NO_DELETES) {
-      throw new WriteRefusal(
-          ErrorCode.INVALID_ARGUMENT,
-          "the bucket may have had deletes, which this program would undo; use the cluster's own"
-              + " release of it");
+  /** Begins a migration unless one is under way, and returns it. */
+  DeleteTracking begin(Transaction txn) {
+    long version = txn.newVersion();
+    txn.setSettings(LastMigration.with(txn.settings(), version));
+    if (state(txn) != State.MIGRATING) {
+      setMigrating(txn, txn.timeMs(), version);
+    }
+    return tracking(txn);
+  }
+
+  /** The bucket must be missing. Its migration then misses no delete under the name. */
+  void beginIfNameIsNew(Transaction txn) {
+    DeleteTracking ofName = RemovedBuckets.trackingOfNew(txn.settings(), bucket);
+    if (state(txn) != State.MIGRATING && ofName.getState() == State.NO_DELETES) {
+      setMigrating(txn, ofName.getSinceMs(), txn.newVersion());
     }
   }
 
-  /** Begins a migration unless one is under way, and returns it. */
-  DeleteTracking begin(Transaction txn) {
-    if (state(txn) != State.MIGRATING) {
-      set(
-          txn,
-          DeleteTracking.newBuilder()
-              .setState(State.MIGRATING)
-              .setSinceMs(txn.timeMs())
-              .setVersion(txn.newVersion()));
-    }
-    return tracking(txn);
+  private void setMigrating(Transaction txn, long sinceMs, long version) {
+    set(
+        txn,
+        DeleteTracking.newBuilder()
+            .setState(State.MIGRATING)
+            .setSinceMs(sinceMs)
+            .setVersion(version));
   }
 
   /** Withdraws every claim that rests on tombstones, so that they may be removed. */

@@ -41,15 +41,10 @@ final class PutChange implements ObjectChange {
             : null;
     this.put = put;
     this.hasData = !put.getRecord().getLocation().isEmpty() || put.getRecord().hasBody();
-    this.deletes = put.hasIfDeletes() || isOfOldImport(put, age) ? new DeleteTracker(bucket) : null;
+    this.deletes = put.hasIfDeletes() ? new DeleteTracker(bucket) : null;
     this.key = new RowKey(Keys.object(bucket, put.getRecord().getKey()));
     this.record = Records.encode(put.getRecord(), 0, 0);
     this.hasClassOfS3 = StorageClasses.OF_S3.contains(StorageClasses.of(put.getRecord()));
-  }
-
-  /** The import of release 0.3.0 adds a key in this way, without asking whether it was deleted. */
-  private static boolean isOfOldImport(Put put, CallerAge age) {
-    return age == CallerAge.BEFORE_LEVEL_THREE && put.getIfAbsent() && put.getKeepModified();
   }
 
   @Override
@@ -69,12 +64,7 @@ final class PutChange implements ObjectChange {
       KnownClasses.require(txn.settings(), put.getRecord().getStorageClass());
     }
     byte[] old = txn.get(key);
-    if (deletes != null && !put.hasIfDeletes()) {
-      if (old == null) {
-        deletes.requireNoDeletes(txn);
-      }
-    } else if (deletes != null
-        && !deletes.isAsSeen(txn, put.getRecord().getKey(), put.getIfDeletes())) {
+    if (deletes != null && !deletes.isAsSeen(txn, put.getRecord().getKey(), put.getIfDeletes())) {
       return ErrorCode.PRECONDITION_FAILED;
     }
     ErrorCode error = Conditions.check(put, old);

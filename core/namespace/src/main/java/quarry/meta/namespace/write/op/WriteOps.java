@@ -51,7 +51,7 @@ public final class WriteOps {
       case CREATE_BUCKET -> new CreateBucketOp(bucket, write.getCreateBucket());
       case DELETE_BUCKET -> new DeleteBucketOp(bucket, request.getCallerBucketsCount() > 0);
       case UPDATE_BUCKET -> new UpdateBucketOp(bucket, write.getUpdateBucket());
-      case BEGIN_MIGRATION -> new BeginMigrationOp(bucket);
+      case BEGIN_MIGRATION -> new BeginMigrationOp(bucket, write.getBeginMigration());
       case FINISH_MIGRATION -> new FinishMigrationOp(bucket, write.getFinishMigration());
       case OPEN_SESSION -> new OpenSessionOp();
       case CLOSE_SESSION -> new CloseSessionOp(write.getCloseSession().getSession());
