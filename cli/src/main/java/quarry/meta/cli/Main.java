@@ -63,6 +63,7 @@ public final class Main {
     commands.put("rm", RemoveCommand.class);
     commands.put("upload", UploadCommand.class);
     commands.put("birth-token", BirthTokenCommand.class);
+    commands.put("check-blobs", CheckBlobsCommand.class);
     commands.put("patch", PatchCommand.class);
     commands.put("batch", BatchCommand.class);
     commands.put("watch", WatchCommand.class);

@@ -69,7 +69,7 @@ public final class ChangeFilter {
           : ScanPosition.toArray(Keys.bucketOf(row.bytes()).toStringUtf8(), absent);
     }
     byte[] key = row.bytes();
-    if (row.kind() == RowKind.UPLOAD || row.kind() == RowKind.PART_REMOVAL) {
+    if (row.kind() == RowKind.UPLOAD || row.kind().isRemoval()) {
       return UploadRows.positionOf(key);
     }
     boolean isOfBucket = row.kind() == RowKind.BUCKET || row.kind() == RowKind.BUCKET_CONFIG;

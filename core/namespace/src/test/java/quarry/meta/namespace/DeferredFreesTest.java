@@ -1,5 +1,7 @@
 package quarry.meta.namespace;
 
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.delete;
 import static quarry.meta.namespace.Requests.request;
@@ -92,6 +94,39 @@ class DeferredFreesTest {
     drain();
 
     assertThat(freed()).hasSize(5000).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevel.THIRD, FormatLevel.FOURTH})
+  void aWaitFromEitherLevelEndsAtTheNewestAndFreesEveryPartOnce(int level) {
+    node.formatLevel = level;
+    begin();
+    Write.Builder large = put("k", "part1", true);
+    IntStream.rangeClosed(2, 300)
+        .forEach(
+            number ->
+                large
+                    .getPutBuilder()
+                    .getRecordBuilder()
+                    .addPartListBuilder()
+                    .setNumber(number)
+                    .setLocation(utf8("part" + number)));
+    ok(large);
+    ok(put("k", "whole", false));
+    ok(delete("k"));
+    assertThat(node.log.stream().flatMap(entry -> Payload.decode(entry.bytes()).effects().stream()))
+        .filteredOn(effect -> effect.key().kind().isRemoval())
+        .extracting(effect -> effect.key().kind().level())
+        .containsExactly(level, level);
+
+    node.formatLevel = FormatLevel.NEWEST;
+    node.flushAndRestart();
+    drain();
+    assertThat(freed()).isEmpty();
+    ok(Requests.write().setFinishMigration(FinishMigration.getDefaultInstance()));
+    drain();
+
+    assertThat(freed()).hasSize(301).doesNotHaveDuplicates();
   }
 
   @Test

@@ -39,7 +39,7 @@ class RowKindsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Znew", "anew", "knew", "qnew", "ynew"})
+  @ValueSource(strings = {"Znew", "anew", "mnew", "qnew", "ynew"})
   void aRowOfANewKindIsNoChangeAndNoObjectAndPassesTheAudit(String key) {
     LoggedPayload entry = apply(new Row(key.getBytes(UTF_8), new byte[] {1}));
 
@@ -53,7 +53,7 @@ class RowKindsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"anew", "knew", "qnew"})
+  @ValueSource(strings = {"anew", "mnew", "qnew"})
   void theAuditMissesNoLostRowOfData(String key) {
     apply(new Row(key.getBytes(UTF_8), new byte[] {1}));
     node.store.write(List.of(new Row(key.getBytes(UTF_8), null)));
@@ -73,13 +73,13 @@ class RowKindsTest {
 
   @Test
   void aScanAndThenFullEntriesGiveEveryRowOfDataAndNoOther() throws IOException {
-    for (String key : List.of("Z1", "a1", "k1", "k2", "q1", "y1")) {
+    for (String key : List.of("Z1", "a1", "m1", "m2", "q1", "y1")) {
       apply(new Row(key.getBytes(UTF_8), new byte[3000]));
     }
     Pin pin = pin();
     LoggedPayload later =
         apply(
-            new Row("k1".getBytes(UTF_8), null),
+            new Row("m1".getBytes(UTF_8), null),
             new Row("y1".getBytes(UTF_8), null),
             new Row("q2".getBytes(UTF_8), "new".getBytes(UTF_8)));
 
@@ -96,10 +96,10 @@ class RowKindsTest {
         .hasSizeGreaterThan(1)
         .flatExtracting(ScanPage::getOtherRowsList)
         .extracting(row -> row.getKey().toStringUtf8())
-        .containsExactly("a1", "k1", "k2", "q1");
+        .containsExactly("a1", "m1", "m2", "q1");
     assertThat(ChangePage.parseFrom(full.finish()).getEntries(0).getOtherRowsList())
         .extracting(row -> row.getKey().concat(row.getValue()).toStringUtf8())
-        .containsExactly("k1", "q2new");
+        .containsExactly("m1", "q2new");
   }
 
   @Test
@@ -108,17 +108,17 @@ class RowKindsTest {
     apply(new Row("y1".getBytes(UTF_8), new byte[1]));
     assertThat(read(copy.setPinId(pin().getPinId())).getError()).isEqualTo(ErrorCode.OK);
 
-    apply(new Row("k1".getBytes(UTF_8), new byte[1]));
+    apply(new Row("m1".getBytes(UTF_8), new byte[1]));
     assertThat(read(copy.setPinId(pin().getPinId())).getMessage()).contains("would leave out");
     assertThat(read(copy.setKnowsOtherRows(true)).getError()).isEqualTo(ErrorCode.OK);
   }
 
   @Test
   void aTenantGetsNoOtherRows() {
-    apply(new Row("k1".getBytes(UTF_8), new byte[1]));
+    apply(new Row("m1".getBytes(UTF_8), new byte[1]));
     Request.Builder scan = Request.newBuilder().setScan(Scan.newBuilder().setOtherRows(true));
 
-    assertThat(node.read(scan.addCallerBuckets("k*").build()).getError())
+    assertThat(node.read(scan.addCallerBuckets("m*").build()).getError())
         .isEqualTo(ErrorCode.ACCESS_DENIED);
   }
 

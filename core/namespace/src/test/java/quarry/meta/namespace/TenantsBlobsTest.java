@@ -1,5 +1,6 @@
 package quarry.meta.namespace;
 
+import quarry.meta.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.BUCKET;
 import static quarry.meta.namespace.Requests.delete;
@@ -90,16 +91,18 @@ class TenantsBlobsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/tenant-announces-a-foreign-location.md",
-      withExceptions = AssertionError.class)
-  void aForeignLocationThatCameThroughAnOldNodeIsNotAnnounced() {
+  void blobsThatWereWithheldAtLevelThreeAreJudgedAtLevelFour() {
+    node.formatLevel = FormatLevel.THIRD;
     node.write(put("theirs", "L").setBucket(PLAIN));
-    node.write(request(put("a", "L")).toBuilder().setCaller("tenant").build());
-    node.write(delete("a"));
+    List.of(put("a", "L"), put("a", "own"), delete("a")).forEach(this::asTenant);
+    assertThat(freed()).isEmpty();
+
+    node.formatLevel = FormatLevel.NEWEST;
+    node.scans.clear();
+    node.flushAndRestart();
     drain();
 
-    assertThat(freed()).isEmpty();
+    assertThat(freed()).containsExactly("own");
   }
 
   @Test

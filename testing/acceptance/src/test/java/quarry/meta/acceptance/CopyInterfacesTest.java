@@ -1,5 +1,7 @@
 package quarry.meta.acceptance;
 
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.client.Upload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -132,6 +134,24 @@ class CopyInterfacesTest {
             token);
     assertThat(late.err()).contains("announced as free");
     assertThat(late.code()).isEqualTo(2);
+  }
+
+  /** Release 0.4.0 stored a tenant's location as it stores an operator's, which this test uses. */
+  @Test
+  void checkBlobsFindsEachUncountedHolderOfACountedBlob() {
+    String plain = "plain-" + start;
+    ByteString planted = ByteString.copyFromUtf8(from);
+    client.createBucket(plain);
+    client.put(plain, PutOp.of("safe", 1, "e").location(ByteString.copyFromUtf8(plain)));
+    assertThat(cli.ok("check-blobs").out()).contains("Found 0");
+    client.put(plain, PutOp.of("victim", 1, "e").location(planted));
+    Upload upload = client.uploads().begin(plain, PutOp.of("open", 0, ""));
+    client.uploads().putPart(upload, Part.newBuilder().setNumber(3).setLocation(planted).build());
+
+    Cli.Run run = cli.run("check-blobs");
+
+    assertThat(run.out()).contains(plain + "/victim", "part 3 of the upload " + upload.id(), "Found 2");
+    assertThat(run.code()).isEqualTo(4);
   }
 
   @Test

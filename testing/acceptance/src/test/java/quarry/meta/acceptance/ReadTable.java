@@ -112,6 +112,7 @@ final class ReadTable {
     command("upload list " + BUCKET, Kind.DEFAULT_OR_STALE);
     command("upload parts " + BUCKET + "/" + PARTED, Kind.DEFAULT_OR_STALE);
     command("birth-token", Kind.ALWAYS_DEFAULT);
+    command("check-blobs", Kind.ALWAYS_DEFAULT);
     command("watch --limit 0", Kind.ALWAYS_DEFAULT);
     command("export FILE", Kind.ALWAYS_DEFAULT);
     command("backup FILE", Kind.ALWAYS_DEFAULT);

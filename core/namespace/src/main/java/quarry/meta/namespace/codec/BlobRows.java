@@ -17,8 +17,7 @@ public final class BlobRows {
   }
 
   /**
-   * The mark of a bucket whose {@linkplain PartRows.Removal#ofDeferred deferred} blobs must wait.
-   * Release 0.4.0 takes it for the plain one.
+   * The mark of a bucket whose removals wait {@linkplain RemovalWait#FOR_MIGRATION for a migration}.
    */
   public static byte[] deferringMark() {
     return new byte[] {2};
@@ -36,7 +35,7 @@ public final class BlobRows {
     return new ByteWriter(Long.BYTES).varint(holders).toArray();
   }
 
-  /** A last byte says that a tenant brought the location. Release 0.4.0 ignores it. */
+  /** A last byte says that a tenant brought the location. */
   public static byte[] encodeCount(long holders, boolean isFromTenant) {
     return isFromTenant
         ? new ByteWriter(Long.BYTES).varint(holders).u8(1).toArray()

@@ -81,6 +81,16 @@ public final class OtherRows {
     return kindOf(row) == RowKind.PART;
   }
 
+  /**
+   * Returns the location that a row counts, unless the leader knows that a tenant brought it. Empty
+   * for any other row.
+   */
+  public static ByteString trustedLocation(StoredRow row) {
+    return kindOf(row) == RowKind.BLOB_COUNT && !BlobRows.isFromTenant(row.getValue().toByteArray())
+        ? row.getKey().substring(1)
+        : ByteString.EMPTY;
+  }
+
   /** Whether it is a part or a {@link PartRows.PartSet}. */
   public static boolean isOfParts(StoredRow row) {
     return isPart(row) || kindOf(row) == RowKind.PART_SET;
@@ -90,7 +100,7 @@ public final class OtherRows {
    * Whether it only keeps track of other rows, so that a cluster that is given those needs none.
    */
   public static boolean isDerived(StoredRow row) {
-    return kindOf(row) == RowKind.BLOB_COUNT || kindOf(row) == RowKind.PART_REMOVAL;
+    return kindOf(row) == RowKind.BLOB_COUNT || kindOf(row).isRemoval();
   }
 
   private static RowKind kindOf(StoredRow row) {

@@ -42,32 +42,8 @@ public final class PartRows {
    * @param kept the numbers to spare
    */
   public record Removal(int from, BitSet kept) {
-    /** No part has this number, so sparing it means nothing to release 0.4.0. */
-    private static final int WITHHELD = 0;
-
     public static byte[] ofAll() {
       return new Removal(1, new BitSet()).encode();
-    }
-
-    /** Returns the removal of parts that only keep blobs from being announced. */
-    public static byte[] ofWithheld() {
-      return new Removal(1, BitSet.valueOf(new long[] {1L << WITHHELD})).encode();
-    }
-
-    /**
-     * Returns the removal of parts whose blobs an import may yet name. It starts below the first
-     * part, which means nothing to release 0.4.0.
-     */
-    public static byte[] ofDeferred() {
-      return new Removal(0, new BitSet()).encode();
-    }
-
-    public static boolean isDeferred(byte[] value) {
-      return decode(value).from == 0;
-    }
-
-    public static boolean isWithheld(byte[] value) {
-      return decode(value).kept.get(WITHHELD);
     }
 
     public static Removal decode(byte[] value) {

@@ -38,6 +38,8 @@ public enum RowKind {
   PART_SET('i', Owner.CLUSTER, RowCodec.OPAQUE, FormatLevel.THIRD),
   /** Parts that are yet to be removed. It may outlast its bucket. */
   PART_REMOVAL('j', Owner.BUCKET, new UploadRows.RemovalCodec(), FormatLevel.THIRD),
+  /** The same, until a {@link RemovalWait} ends. Searches read both kinds as one range. */
+  WAITING_REMOVAL('k', Owner.BUCKET, new UploadRows.RemovalCodec(), FormatLevel.FOURTH),
   OBJECT(Keys.OBJECT, Owner.BUCKET, new ObjectCodec(), FormatLevel.FIRST),
 
   // RowScope.REPLICAS: 'r' to 'z'.
@@ -115,6 +117,10 @@ public enum RowKind {
   /** Returns the format level that a release must know to restore data of this kind. */
   public int level() {
     return level;
+  }
+
+  public boolean isRemoval() {
+    return this == PART_REMOVAL || this == WAITING_REMOVAL;
   }
 
   public RowCodec codec() {

@@ -92,6 +92,11 @@ public final class UploadRows {
     return key(RowKind.PART_REMOVAL, bucket, key, id);
   }
 
+  /** Returns the key of a removal of either kind. */
+  public static RowKey removalKey(RowKind kind, ByteString bucket, ByteString key, long id) {
+    return key(kind, bucket, key, id);
+  }
+
   /** Returns how the rows of the uploads under a prefix begin. */
   public static byte[] start(ByteString bucket, ByteString prefix) {
     return shifted(RowKind.UPLOAD.key(bucket, prefix));

@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import quarry.meta.namespace.codec.RemovalWait;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,10 +44,7 @@ final class BlobCounts {
 
   private final List<Effect> changes;
   private final boolean isByTenant;
-
-  /** An import empties its own parts to give up an object, whose blobs the old store still has. */
-  private final boolean givesBlobBack;
-
+  private final boolean isByImport;
   private final WithheldBlobs withheld;
   private final DeferredFrees deferral;
   private final BucketAccounts accounts;
@@ -71,8 +69,7 @@ final class BlobCounts {
     this.changes = List.copyOf(changes);
     this.accounts = accounts;
     this.isByTenant = request.getCallerBucketsCount() > 0;
-    this.givesBlobBack =
-        request.getWriteSource() == WriteSource.FROM_IMPORT && request.getWrite().hasPutPart();
+    this.isByImport = request.getWriteSource() == WriteSource.FROM_IMPORT;
     this.deferral = new DeferredFrees(request);
     this.withheld = withheld;
     tally();
@@ -82,9 +79,9 @@ final class BlobCounts {
   void count(Transaction txn, List<RowKey> otherRows) {
     write(txn, otherRows);
     unproven.forEach(
-        (change, blobs) -> withhold(change, blobs, PartRows.Removal.ofWithheld(), txn));
+        (change, blobs) -> withhold(change, blobs, RemovalWait.FOR_PROOF, txn));
     deferred.forEach(
-        (change, blobs) -> withhold(change, blobs, PartRows.Removal.ofDeferred(), txn));
+        (change, blobs) -> withhold(change, blobs, RemovalWait.FOR_MIGRATION, txn));
   }
 
   boolean gainsHolders(ByteString location) {
@@ -187,7 +184,8 @@ final class BlobCounts {
         (id, tally) -> {
           rows.add(PartRows.PartSet.key(id));
           if (tally.gained < 0) {
-            rows.add(removalOf(id, tally.lastDrop));
+            rows.add(removalOf(RowKind.PART_REMOVAL, id, tally.lastDrop));
+ rows.add(removalOf(RemovalWait.kindAt(txn.formatLevel()), id, tally.lastDrop));
           }
         });
     dropped()
@@ -208,13 +206,14 @@ final class BlobCounts {
     boolean isFromTenant = count == null ? isByTenant : BlobRows.isFromTenant(count);
     if (holders > 0) {
       txn.put(row, BlobRows.encodeCount(holders, isFromTenant));
-    } else if (holders == 0 && givesBlobBack) {
+    } else if (holders == 0 && isByImport && changes.get(tally.lastDrop).key().kind() == RowKind.PART) {
+      // An import empties its own parts to give up an object, whose blobs the old store still has.
       txn.delete(row);
     } else if (holders == 0 && deferral.defer(droppedFrom(tally), txn)) {
       txn.put(row, BlobRows.encodeCount(1, isFromTenant || isByTenant));
       deferred.computeIfAbsent(announcer(tally.lastDrop), _ -> new ArrayList<>()).add(location);
     } else if (holders == 0) {
-      // A count that release 0.4.0 wrote does not say who brought the location.
+      // A stored count from before 0.5.0 does not say who brought the location.
       Verdict verdict = isFromTenant || isByTenant ? withheld.verdictOn(location) : Verdict.FREE;
       if (verdict == Verdict.UNKNOWN) {
         txn.put(row, BlobRows.encodeCount(1, true));
@@ -237,7 +236,7 @@ final class BlobCounts {
    * Keeps the blobs in parts of no object, which are announced as they are removed. That happens
    * under the change's key, since a collector may follow only a prefix.
    */
-  private void withhold(int change, List<ByteString> blobs, byte[] removal, Transaction txn) {
+  private void withhold(int change, List<ByteString> blobs, RemovalWait wait, Transaction txn) {
     long id = txn.newVersion();
     int number = 0;
     for (ByteString location : blobs) {
@@ -247,7 +246,8 @@ final class BlobCounts {
       txn.insert(row, part);
       withheldBytes += row.bytes().length + part.length;
     }
-    txn.insert(removalOf(id, change), removal);
+    RowKey removal = removalOf(RemovalWait.kindAt(txn.formatLevel()), id, change);
+    txn.insert(removal, wait.valueIn(removal));
   }
 
   private void writePartSet(long id, Tally tally, Transaction txn) {
@@ -262,9 +262,9 @@ final class BlobCounts {
       boolean waits =
           accounts.of(changes.get(tally.lastDrop).key()).countsBlobs
               && deferral.defer(droppedFrom(tally), txn);
-      txn.put(
-          removalOf(id, tally.lastDrop),
-          waits ? PartRows.Removal.ofDeferred() : PartRows.Removal.ofAll());
+      RowKind kind = waits ? RemovalWait.kindAt(txn.formatLevel()) : RowKind.PART_REMOVAL;
+      RowKey removal = removalOf(kind, id, tally.lastDrop);
+      txn.put(removal, waits ? RemovalWait.FOR_MIGRATION.valueIn(removal) : PartRows.Removal.ofAll());
     }
   }
 
@@ -272,13 +272,13 @@ final class BlobCounts {
     return Keys.bucketOf(changes.get(announcer(tally.lastDrop)).key().bytes());
   }
 
-  private RowKey removalOf(long id, int change) {
+  private RowKey removalOf(RowKind kind, long id, int change) {
     byte[] row = changes.get(change).key().bytes();
     ByteString key =
         RowKind.of(row) == RowKind.OBJECT
             ? ByteString.copyFrom(row).substring(Keys.nameOffset(row, row.length))
             : UploadRows.keyOf(row);
-    return UploadRows.removalKey(Keys.bucketOf(row), key, id);
+    return UploadRows.removalKey(kind, Keys.bucketOf(row), key, id);
   }
 
   /**

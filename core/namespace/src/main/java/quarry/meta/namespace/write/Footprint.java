@@ -17,9 +17,9 @@ final class Footprint {
   /** Takes a change with its whole old value. */
   void add(Effect change) {
     hold(change);
-    // A removal's row is only a note to free more.
+    // A removal's row lists parts that the leader will delete, so it counts as no growth.
     if (!RowScope.DATA.includes(change.key().bytes())
-        || change.key().kind() == RowKind.PART_REMOVAL) {
+        || change.key().kind().isRemoval()) {
       return;
     }
     byte[] before = change.before();

@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import quarry.meta.namespace.codec.RemovalWait;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +36,7 @@ final class HolderSearch {
   /** Reads whole removals from this key on, until they have so many locations. */
   static Withheld withheld(StoreView store, RowKey from, int enough) {
     Withheld found = new Withheld(new ArrayList<>(), new ArrayList<>());
-    try (StoreCursor removals = store.cursor(from.bytes(), RowKind.PART_REMOVAL.end())) {
+    try (StoreCursor removals = store.cursor(from.bytes(), RowKind.WAITING_REMOVAL.end())) {
       while (found.locations.size() < enough && removals.next()) {
         if (isWithheld(removals)) {
           byte[] key = removals.copyKey();
@@ -54,7 +55,7 @@ final class HolderSearch {
   }
 
   private static boolean isWithheld(StoreCursor removal) {
-    return PartRows.Removal.isWithheld(valueOf(removal));
+    return RemovalWait.of(new RowKey(removal.copyKey()), valueOf(removal)) == RemovalWait.FOR_PROOF;
   }
 
   static Step uncounted(StoreView store, RowKey from) {

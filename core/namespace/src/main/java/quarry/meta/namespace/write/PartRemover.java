@@ -1,5 +1,7 @@
 package quarry.meta.namespace.write;
 
+import quarry.meta.namespace.codec.RemovalWait;
+import quarry.meta.namespace.codec.Keys;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,12 +64,12 @@ final class PartRemover {
     byte[] after = effect.after();
     if (effect.key().kind() == RowKind.OBJECT_MODEL_MARK && BlobRows.isDeferring(effect.before())) {
       search.wantPassAt(draft.number());
-    } else if (effect.key().kind() != RowKind.PART_REMOVAL) {
+    } else if (!effect.key().kind().isRemoval()) {
       return;
-    } else if (after == null || PartRows.Removal.isDeferred(after)) {
+    } else if (after == null || RemovalWait.of(effect.key(), after) == RemovalWait.FOR_MIGRATION) {
       due.remove(effect.key());
       found.remove(effect.key());
-    } else if (effect.before() == null && PartRows.Removal.isWithheld(after)) {
+    } else if (effect.before() == null && RemovalWait.of(effect.key(), after) == RemovalWait.FOR_PROOF) {
       withheld.onWithheld();
     } else if (due.size() < MAX_KNOWN) {
       due.add(effect.key());
@@ -115,13 +117,16 @@ final class PartRemover {
   }
 
   private static Outcome step(RowKey row, Transaction txn) {
-    txn.load(List.of(row, RemovalSearch.markOf(row)));
+    long id = UploadRows.idOf(row.bytes());
+    RowKey begun = UploadRows.removalKey(Keys.bucketOf(row.bytes()), UploadRows.keyOf(row.bytes()), id);
+    txn.load(List.of(row, begun, RemovalSearch.markOf(row)));
     byte[] stored = txn.get(row);
+    RemovalWait wait = stored == null ? null : RemovalWait.of(row, stored);
     if (stored != null
-        && !(PartRows.Removal.isDeferred(stored)
+        && !(wait == RemovalWait.FOR_MIGRATION
             && BlobRows.isDeferring(txn.get(RemovalSearch.markOf(row))))) {
-      PartRows.Removal removal = PartRows.Removal.decode(stored);
-      long id = UploadRows.idOf(row.bytes());
+      PartRows.Removal removal =
+          PartRows.Removal.decode(wait == null ? stored : PartRows.Removal.ofAll());
       NavigableMap<RowKey, byte[]> parts =
           txn.range(
               new KeyRange(PartRows.key(id, removal.from()), PartRows.end(id)), PARTS_PER_STEP);
@@ -132,10 +137,12 @@ final class PartRemover {
           txn.delete(part.getKey());
         }
       }
-      if (parts.size() < PARTS_PER_STEP || number == Limits.PARTS) {
+      boolean isDone = parts.size() < PARTS_PER_STEP || number == Limits.PARTS;
+      if (isDone || !row.equals(begun)) {
         txn.delete(row);
-      } else {
-        txn.put(row, new PartRows.Removal(number + 1, removal.kept()).encode());
+      }
+      if (!isDone) {
+        txn.put(begun, new PartRows.Removal(number + 1, removal.kept()).encode());
       }
     }
     return new Outcome(ErrorCode.OK, 0, 0);

@@ -1,5 +1,6 @@
 package quarry.meta.namespace.write;
 
+import quarry.meta.namespace.codec.RemovalWait;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -93,15 +94,15 @@ final class RemovalSearch {
   private static Found read(StoreView store, RowKey from) {
     List<RowKey> ready = new ArrayList<>();
     boolean hasWithheld = false;
-    try (StoreCursor rows = store.cursor(from.bytes(), RowKind.PART_REMOVAL.end())) {
+    try (StoreCursor rows = store.cursor(from.bytes(), RowKind.WAITING_REMOVAL.end())) {
       for (int seen = 0; rows.next(); seen++) {
         RowKey key = new RowKey(rows.copyKey());
-        byte[] value = Arrays.copyOf(rows.valueBuffer(), rows.valueLength());
+        RemovalWait wait = RemovalWait.of(key, Arrays.copyOf(rows.valueBuffer(), rows.valueLength()));
         if (seen == ROWS_PER_STEP) {
           return new Found(ready, hasWithheld, key);
-        } else if (PartRows.Removal.isWithheld(value)) {
+        } else if (wait == RemovalWait.FOR_PROOF) {
           hasWithheld = true;
-        } else if (!PartRows.Removal.isDeferred(value)
+        } else if (wait == null
             || !BlobRows.isDeferring(store.get(markOf(key).bytes()))) {
           ready.add(key);
         }
