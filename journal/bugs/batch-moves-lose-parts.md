@@ -1,7 +1,7 @@
 # A batch that moved a multipart object had its blobs freed
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of upgrades, and of untried leads
 
 ## How it showed
@@ -29,11 +29,11 @@ Refusing the put itself would need an index of objects by etag, and records with
 
 A batch that puts locations into one bucket may drop at most 10,000 parts in others, unless the buckets count blobs. Every batch looks at each old record's flags once more.
 
-## What remains
+## The second fix
 
-A move in two calls still loses the parts if it deletes first, takes over 15 minutes, changes credentials, or goes to a bucket that is not marked `objectModel`. Noting puts in every bucket would add a row to each JSON put without a location.
-The new record also lacks the attributes. See [old programs](old-programs-drop-what-they-cannot-see.md).
+A move in two calls still lost the parts if it deleted first, took over 15 minutes, changed credentials, or went to a bucket that was not marked. That needed no old release, since no node can tell a JSON caller's age.
+From format level 4 [the delete needs `objectModel`](../birth-tokens.md#freeing-a-live-blob). The S3 port cannot declare it, so `SplitMoves` stays for a delete that comes that way.
 
 ## Tests
 
-`BlobMovesTest` tries every pair of kinds of bucket, of record and of dropping. `SplitMovesTest` has the move in two calls, and its `partsOutlastAMoveIntoABucketThatSharesNoBlobs` is expected to fail.
+`BlobMovesTest` tries every pair of kinds of bucket, of record and of dropping. `BlobGuardTest.onlyACallerThatKnowsBlobsDropsARecordThatHoldsOne` and `BlobLivesTest` have the move in two calls, and `SplitMovesTest` the older guard.

@@ -1,7 +1,7 @@
 # A tenant can have another tenant's live location announced as free
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of security
 
 ## How it showed
@@ -17,12 +17,11 @@ A location is opaque, and the leader indexes only those of buckets that count. S
 
 A blob that a tenant brought or dropped is announced only once the leader has proof that no uncounted record or part holds it. [The decision](../tenants-locations.md) has the options, the cost and the limits.
 
-## What remains
+## What 0.4.0 left
 
-A leader of 0.4.0 checks nothing, and in an upgrade it can take over by itself. One that led for ten seconds announced 34 locations that another bucket held.
-A node of 0.4.0 does not say that a put is a tenant's. That location stays unmarked after the upgrade, so an operator's delete announces it. Closing that would take proof for every caller's blobs.
-`TenantsBlobsTest.aForeignLocationThatCameThroughAnOldNodeIsNotAnnounced` is expected to fail.
+A leader of 0.4.0 checked nothing: one that led for ten seconds announced 34 locations that another bucket held. Such nodes are now refused.
+A node of 0.4.0 did not say that a put was a tenant's. That location stays unmarked, so an operator's delete would announce it. `quarry-meta check-blobs` finds the records that would lose their data.
 
 ## Tests
 
-`TenantsBlobsTest`, `SharedBlobsTest.aTenantCannotHaveTheLocationOfAnotherBucketAnnouncedAsFree`, and over TLS `TenantsLocationsTest`.
+`TenantsBlobsTest`, `SharedBlobsTest.aTenantCannotHaveTheLocationOfAnotherBucketAnnouncedAsFree`, over TLS `TenantsLocationsTest`, and `CopyInterfacesTest.checkBlobsFindsEachUncountedHolderOfACountedBlob`.

@@ -47,7 +47,9 @@ final class CheckBlobsCommand extends ClientCommand {
         checkObjects(snapshot);
       }
       output.print(
-          () -> "Found %,d uncounted holders of counted blobs at index %d".formatted(found, snapshot.index()),
+          () ->
+              "Found %,d uncounted holders of counted blobs at index %d"
+                  .formatted(found, snapshot.index()),
           () -> Output.object().put("found", found).put("index", snapshot.index()));
     }
     return found == 0 ? ExitCode.OK : ExitCode.CONFLICT;
@@ -58,7 +60,9 @@ final class CheckBlobsCommand extends ClientCommand {
     ByteString location = PartRows.uncountedLocation(value);
     if (isCounted(location)) {
       long upload = PartRows.idOf(part.getKey().toByteArray());
-      report("part %d of the upload %d".formatted(PartRows.decode(value).getNumber(), upload), location);
+      report(
+          "part %d of the upload %d".formatted(PartRows.decode(value).getNumber(), upload),
+          location);
     }
   }
 

@@ -73,7 +73,8 @@ class ChangeKindsTest {
                     kind ->
                         kind.codec() instanceof RowCodec.Streamed codec
                             && codec.needsObjectModel()))
-        .containsExactly(RowKind.BUCKET_CONFIG, RowKind.UPLOAD, RowKind.PART_REMOVAL, RowKind.WAITING_REMOVAL);
+        .containsExactly(
+            RowKind.BUCKET_CONFIG, RowKind.UPLOAD, RowKind.PART_REMOVAL, RowKind.WAITING_REMOVAL);
   }
 
   private List<LoggedPayload> refused(ReadChanges.Builder read) {

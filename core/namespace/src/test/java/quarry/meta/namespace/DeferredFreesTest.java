@@ -1,7 +1,5 @@
 package quarry.meta.namespace;
 
-import quarry.meta.namespace.codec.Payload;
-import quarry.meta.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.delete;
 import static quarry.meta.namespace.Requests.request;
@@ -20,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.FinishMigration;

@@ -1,6 +1,5 @@
 package quarry.meta.namespace;
 
-import quarry.meta.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.BUCKET;
 import static quarry.meta.namespace.Requests.delete;
@@ -19,8 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.write.WriteLimits;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ErrorCode;

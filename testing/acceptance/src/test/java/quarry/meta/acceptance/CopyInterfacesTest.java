@@ -1,7 +1,5 @@
 package quarry.meta.acceptance;
 
-import quarry.meta.protocol.wire.Part;
-import quarry.meta.client.Upload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,9 +25,11 @@ import quarry.meta.client.Cursor;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Upload;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.BirthTokens;
+import quarry.meta.protocol.wire.Part;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /**
@@ -150,7 +150,8 @@ class CopyInterfacesTest {
 
     Cli.Run run = cli.run("check-blobs");
 
-    assertThat(run.out()).contains(plain + "/victim", "part 3 of the upload " + upload.id(), "Found 2");
+    assertThat(run.out())
+        .contains(plain + "/victim", "part 3 of the upload " + upload.id(), "Found 2");
     assertThat(run.code()).isEqualTo(4);
   }
 

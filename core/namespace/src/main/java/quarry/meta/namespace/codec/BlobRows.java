@@ -17,7 +17,8 @@ public final class BlobRows {
   }
 
   /**
-   * The mark of a bucket whose removals wait {@linkplain RemovalWait#FOR_MIGRATION for a migration}.
+   * The mark of a bucket whose removals wait {@linkplain RemovalWait#FOR_MIGRATION for a
+   * migration}.
    */
   public static byte[] deferringMark() {
     return new byte[] {2};

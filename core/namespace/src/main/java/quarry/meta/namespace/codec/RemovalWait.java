@@ -2,12 +2,11 @@ package quarry.meta.namespace.codec;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.MalformedException;
 
 /**
- * Why the removal of a whole set of parts has not begun. From format level 4 the reason is the value
- * of a {@link RowKind#WAITING_REMOVAL}. Level 3 stores it as a {@link RowKind#PART_REMOVAL} that
- * names part number 0, which no part has.
+ * Why the removal of a whole set of parts has not begun. From format level 4 the reason is the
+ * value of a {@link RowKind#WAITING_REMOVAL}. Level 3 stores it as a {@link RowKind#PART_REMOVAL}
+ * that names part number 0, which no part has.
  */
 @SuppressWarnings("ImmutableEnumChecker") // No array is modified.
 public enum RemovalWait {

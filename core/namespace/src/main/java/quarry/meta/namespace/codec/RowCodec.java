@@ -60,8 +60,8 @@ public interface RowCodec {
   /** The codec of a kind whose effects readers of the change stream see. */
   interface Streamed extends RowCodec {
     /**
-     * Whether readers that do not ask for the object model skip this kind. No kind of change after format
-     * level 3 may be skipped: a reader that does not know it must be refused.
+     * Whether readers that do not ask for the object model skip this kind. No kind of change after
+     * format level 3 may be skipped: a reader that does not know it must be refused.
      */
     default boolean needsObjectModel() {
       return false;

@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write;
 
-import quarry.meta.namespace.codec.RemovalWait;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,6 +17,7 @@ import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RemovalWait;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
@@ -78,10 +78,8 @@ final class BlobCounts {
   /** Adds the new counts to the transaction. The other rows are read in the same round. */
   void count(Transaction txn, List<RowKey> otherRows) {
     write(txn, otherRows);
-    unproven.forEach(
-        (change, blobs) -> withhold(change, blobs, RemovalWait.FOR_PROOF, txn));
-    deferred.forEach(
-        (change, blobs) -> withhold(change, blobs, RemovalWait.FOR_MIGRATION, txn));
+    unproven.forEach((change, blobs) -> withhold(change, blobs, RemovalWait.FOR_PROOF, txn));
+    deferred.forEach((change, blobs) -> withhold(change, blobs, RemovalWait.FOR_MIGRATION, txn));
   }
 
   boolean gainsHolders(ByteString location) {
@@ -185,7 +183,7 @@ final class BlobCounts {
           rows.add(PartRows.PartSet.key(id));
           if (tally.gained < 0) {
             rows.add(removalOf(RowKind.PART_REMOVAL, id, tally.lastDrop));
- rows.add(removalOf(RemovalWait.kindAt(txn.formatLevel()), id, tally.lastDrop));
+            rows.add(removalOf(RemovalWait.kindAt(txn.formatLevel()), id, tally.lastDrop));
           }
         });
     dropped()
@@ -206,7 +204,9 @@ final class BlobCounts {
     boolean isFromTenant = count == null ? isByTenant : BlobRows.isFromTenant(count);
     if (holders > 0) {
       txn.put(row, BlobRows.encodeCount(holders, isFromTenant));
-    } else if (holders == 0 && isByImport && changes.get(tally.lastDrop).key().kind() == RowKind.PART) {
+    } else if (holders == 0
+        && isByImport
+        && changes.get(tally.lastDrop).key().kind() == RowKind.PART) {
       // An import empties its own parts to give up an object, whose blobs the old store still has.
       txn.delete(row);
     } else if (holders == 0 && deferral.defer(droppedFrom(tally), txn)) {
@@ -264,7 +264,8 @@ final class BlobCounts {
               && deferral.defer(droppedFrom(tally), txn);
       RowKind kind = waits ? RemovalWait.kindAt(txn.formatLevel()) : RowKind.PART_REMOVAL;
       RowKey removal = removalOf(kind, id, tally.lastDrop);
-      txn.put(removal, waits ? RemovalWait.FOR_MIGRATION.valueIn(removal) : PartRows.Removal.ofAll());
+      txn.put(
+          removal, waits ? RemovalWait.FOR_MIGRATION.valueIn(removal) : PartRows.Removal.ofAll());
     }
   }
 

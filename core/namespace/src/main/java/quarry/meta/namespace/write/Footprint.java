@@ -1,7 +1,6 @@
 package quarry.meta.namespace.write;
 
 import quarry.meta.namespace.codec.Effect;
-import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.RowScope;
 
 /** What the changes of one transaction cost in the change stream, on disk and in memory. */
@@ -18,8 +17,7 @@ final class Footprint {
   void add(Effect change) {
     hold(change);
     // A removal's row lists parts that the leader will delete, so it counts as no growth.
-    if (!RowScope.DATA.includes(change.key().bytes())
-        || change.key().kind().isRemoval()) {
+    if (!RowScope.DATA.includes(change.key().bytes()) || change.key().kind().isRemoval()) {
       return;
     }
     byte[] before = change.before();

@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write;
 
-import quarry.meta.namespace.codec.RemovalWait;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RemovalWait;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.UploadRows;

@@ -1,7 +1,5 @@
 package quarry.meta.namespace.write;
 
-import quarry.meta.namespace.codec.RemovalWait;
-import quarry.meta.namespace.codec.Keys;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,8 +10,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.PartRows;
+import quarry.meta.namespace.codec.RemovalWait;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.UploadRows;
@@ -69,7 +69,8 @@ final class PartRemover {
     } else if (after == null || RemovalWait.of(effect.key(), after) == RemovalWait.FOR_MIGRATION) {
       due.remove(effect.key());
       found.remove(effect.key());
-    } else if (effect.before() == null && RemovalWait.of(effect.key(), after) == RemovalWait.FOR_PROOF) {
+    } else if (effect.before() == null
+        && RemovalWait.of(effect.key(), after) == RemovalWait.FOR_PROOF) {
       withheld.onWithheld();
     } else if (due.size() < MAX_KNOWN) {
       due.add(effect.key());
@@ -118,7 +119,8 @@ final class PartRemover {
 
   private static Outcome step(RowKey row, Transaction txn) {
     long id = UploadRows.idOf(row.bytes());
-    RowKey begun = UploadRows.removalKey(Keys.bucketOf(row.bytes()), UploadRows.keyOf(row.bytes()), id);
+    RowKey begun =
+        UploadRows.removalKey(Keys.bucketOf(row.bytes()), UploadRows.keyOf(row.bytes()), id);
     txn.load(List.of(row, begun, RemovalSearch.markOf(row)));
     byte[] stored = txn.get(row);
     RemovalWait wait = stored == null ? null : RemovalWait.of(row, stored);

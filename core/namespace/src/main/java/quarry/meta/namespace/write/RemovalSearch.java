@@ -1,6 +1,5 @@
 package quarry.meta.namespace.write;
 
-import quarry.meta.namespace.codec.RemovalWait;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.PartRows;
+import quarry.meta.namespace.codec.RemovalWait;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AppliedState;
@@ -97,13 +96,13 @@ final class RemovalSearch {
     try (StoreCursor rows = store.cursor(from.bytes(), RowKind.WAITING_REMOVAL.end())) {
       for (int seen = 0; rows.next(); seen++) {
         RowKey key = new RowKey(rows.copyKey());
-        RemovalWait wait = RemovalWait.of(key, Arrays.copyOf(rows.valueBuffer(), rows.valueLength()));
+        RemovalWait wait =
+            RemovalWait.of(key, Arrays.copyOf(rows.valueBuffer(), rows.valueLength()));
         if (seen == ROWS_PER_STEP) {
           return new Found(ready, hasWithheld, key);
         } else if (wait == RemovalWait.FOR_PROOF) {
           hasWithheld = true;
-        } else if (wait == null
-            || !BlobRows.isDeferring(store.get(markOf(key).bytes()))) {
+        } else if (wait == null || !BlobRows.isDeferring(store.get(markOf(key).bytes()))) {
           ready.add(key);
         }
       }
