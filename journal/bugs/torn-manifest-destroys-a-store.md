@@ -51,9 +51,25 @@ A Java test cannot fail RocksDB's own sync, so it deletes the table as RocksDB w
 A starting node sets such a store aside. A rescue mends one flipped bit in each record, which the record's checksum identifies, and does without `CURRENT` if there is only one manifest.
 It works in its scratch folder, and the backup must match the log's digest. See `ManifestRepairTest.aRescueMendsAFlippedBitOfARecordWhoseLogIsTrimmed`.
 
+## Zeros in the middle, and a manifest larger than the heap
+
+Both were found in 0.5.0, by reading RocksDB's source against our comments.
+
+- We took a record of zeros for the manifest's end. `log::Reader` skips to the next block of 32 KiB and goes on, and complains only if a record crosses an end of the gap.
+  The store then had its latest position and lacked an earlier table, so a sole voter deleted that table and gave 404. Zeros with anything after them are now damage, which the repair above handles.
+- Every start read the whole file into the heap, and RocksDB replaces it only at 1 GiB. Voters that had run for months could not start. It is now read a block at a time, and replaced at 1 MiB.
+  RocksDB raises that limit by itself to six times the size of a fresh manifest, so a store of many tables does not rewrite it at every flush.
+
+A conversion drops a torn last record of its source in place, since its result is checked against the log's digest.
+
+`ManifestRepairTest.zerosBeforeLaterRecordsLoseNoTable` and `aManifestIsReplacedOnceItHasGrown`, and `ListenerCopyTest.aConversionGoesOnPastATornRecordOfItsSource`.
+
 ## What remains
 
-A synced record with wider damage is not rebuilt after its log is trimmed. Its tables are kept, but no command reads them, and `aRescueRebuildsALostRecordWhoseLogIsTrimmed` is expected to fail.
-A merge of the tables was considered, and not built. It needs each table's deletes and sequence numbers, which `SstFileReader`'s ordinary iterator hides.
+A synced record with wider damage is not rebuilt after its log is trimmed. A sole voter then stays down, as it does after damage to a table. Its tables are kept, but no command reads them, and `aRescueRebuildsALostRecordWhoseLogIsTrimmed` is expected to fail.
 
-A torn manifest of a store under conversion still makes the listener fetch another copy. The half-converted one is kept in `damaged/conversion`.
+| Considered | Why it was not built |
+|---|---|
+| Merge the tables | It needs each table's deletes and sequence numbers, which `SstFileReader`'s iterator hides. The Java binding has no `RepairDB`. |
+| Keep a copy of the manifest at each trim | A later compaction deletes tables that the copy names. |
+| A sole voter trims only up to a checkpoint that it keeps | It holds replaced tables, up to the store's size again, to guard a file of a few MiB. The tables beside it stay as exposed as before. |

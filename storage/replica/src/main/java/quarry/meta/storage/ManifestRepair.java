@@ -22,9 +22,6 @@ import quarry.meta.storage.rocks.Tables;
 final class ManifestRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ManifestRepair.class);
 
-  /** One sync may cover the records of an ingestion, a flush and two compactions. */
-  private static final int MAX_DROPPED_RECORDS = 8;
-
   /** Gives a table a second name. */
   interface Linker {
     void link(Path name, Path table) throws IOException;
@@ -60,8 +57,9 @@ final class ManifestRepair {
   }
 
   /**
-   * RocksDB takes a record that is short, or all zeros, for the manifest's end. It would open an
-   * older state, and delete the later tables, even if the log no longer has their writes.
+   * RocksDB takes a record that is short, or zeros with nothing after them, for the manifest's end.
+   * It would open an older state, and delete the later tables, even if the log no longer has their
+   * writes.
    */
   private static void requireSound(Path folder, Path log) throws IOException {
     ClosedStore store = ClosedStore.in(folder);
@@ -87,8 +85,7 @@ final class ManifestRepair {
       throws IOException {
     RocksManifest manifest = new RocksManifest(store);
     linkTables(store, copy, disk, linker);
-    for (int end :
-        manifest.recordEnds().reversed().stream().limit(1 + MAX_DROPPED_RECORDS).toList()) {
+    for (long end : manifest.lastRecordEnds()) {
       manifest.copyUpTo(end, copy, disk);
       ClosedStore earlier;
       try {
@@ -121,7 +118,7 @@ final class ManifestRepair {
     }
     Disk disk = new Disk();
     linkTables(store, copy, disk, Files::createSymbolicLink);
-    manifest.copyUpTo(manifest.recordEnds().getLast(), copy, disk);
+    manifest.copyUpTo(manifest.lastRecordEnds().getFirst(), copy, disk);
     try {
       ClosedStore.in(copy);
       return true;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -265,6 +267,23 @@ class ListenerCopyTest {
       }
     }
     assertConversionIsSetAside(folder);
+  }
+
+  @Test
+  void aConversionGoesOnPastATornRecordOfItsSource() throws IOException {
+    Path folder = releasedFolder();
+    new TestReplica(folder, false).close();
+    Path source = folder.resolve("state/converting-2/rocksdb");
+    byte[] torn = Arrays.copyOf(new byte[] {1, 2, 3, 4, 20, 0, 1, 9}, 27);
+    Files.write(
+        source.resolve(Files.readString(source.resolve("CURRENT")).strip()),
+        torn,
+        StandardOpenOption.APPEND);
+
+    try (TestReplica listener = new TestReplica(folder, false)) {
+      assertThat(listener.install()).isTrue();
+      assertThat(listener.rows()).isEqualTo(rows);
+    }
   }
 
   @Test

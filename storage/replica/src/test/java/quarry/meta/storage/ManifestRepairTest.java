@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -121,6 +122,51 @@ class ManifestRepairTest {
 
     assertIsSetAside(2);
     assertThat(manifestIn(data().resolve("damaged"))).hasBinaryContent(torn);
+  }
+
+  /** RocksDB goes on at the next block, and would open with the last position and one table. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void zerosBeforeLaterRecordsLoseNoTable(boolean isTrimmed) throws IOException {
+    if (isTrimmed) {
+      trimWholeLog();
+    } else {
+      try (TestReplica voter = new TestReplica(temp.resolve("whole"), true)) {
+        acknowledged.forEach(voter.storage.log()::append);
+        Calls.finish(voter.storage.log()::sync);
+      }
+      Calls.copyTree(temp.resolve("whole/log"), data().resolve("log"));
+    }
+    List<Long> ends = new RocksManifest(storeIn(data())).lastRecordEnds();
+    // The first flush's record is the first that names a key.
+    int named = new String(manifest, StandardCharsets.ISO_8859_1).indexOf("key1");
+    int gap = ends.stream().filter(end -> end < named).findFirst().orElseThrow().intValue();
+    byte[] firstBlock = Arrays.copyOf(Arrays.copyOf(manifest, gap), 32 << 10);
+    Files.write(manifestIn(data()), firstBlock);
+    Files.write(
+        manifestIn(data()),
+        Arrays.copyOfRange(manifest, syncedBytes, manifest.length),
+        StandardOpenOption.APPEND);
+
+    if (isTrimmed) {
+      assertIsSetAside(2);
+    } else {
+      assertHoldsEveryKey(data());
+    }
+  }
+
+  @Test
+  void aManifestIsReplacedOnceItHasGrown() throws IOException {
+    Path folder = temp.resolve("aged");
+    try (RocksStore store = RocksStore.create(storeIn(folder), StoreOptions.SMALL)) {
+      Path first = manifestIn(folder);
+      // A record holds its table's first and last keys, so these come to over 3 MiB.
+      for (int flush = 0; flush < 40; flush++) {
+        store.write(List.of(new Row(new byte[40_000], new byte[1])));
+        store.flush();
+      }
+      assertThat(manifestIn(folder)).isNotEqualTo(first);
+    }
   }
 
   @Test
@@ -284,9 +330,9 @@ class ManifestRepairTest {
       store.write(List.of(new Row(new byte[40_000], new byte[1])));
       store.flush();
     }
-    int bytes = (int) Files.size(manifestIn(folder));
-    assertThat(new RocksManifest(storeIn(folder)).recordEnds())
-        .endsWith(bytes)
+    long bytes = Files.size(manifestIn(folder));
+    assertThat(new RocksManifest(storeIn(folder)).lastRecordEnds())
+        .startsWith(bytes)
         .noneMatch(end -> end > 1000 && end < 80_000);
   }
 

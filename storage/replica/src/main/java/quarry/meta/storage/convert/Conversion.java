@@ -31,7 +31,9 @@ import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.StoredFile;
 import quarry.meta.storage.format.ConversionPlan;
+import quarry.meta.storage.rocks.ClosedStore;
 import quarry.meta.storage.rocks.DrainedStore;
+import quarry.meta.storage.rocks.RocksManifest;
 import quarry.meta.storage.rocks.RocksStore;
 import quarry.meta.storage.runs.ListenerStore;
 
@@ -179,6 +181,7 @@ public final class Conversion {
     plan.getSplitsList().forEach(split -> bounds.add(split.toByteArray()));
     bounds.add(new byte[] {-1});
     List<CompletableFuture<?>> ranges = new ArrayList<>();
+    dropTornRecord(sourceIn(folder));
     try (DrainedStore source = new DrainedStore(sourceIn(folder));
         ExecutorService pool = newPool()) {
       for (int i = 0; i + 1 < bounds.size(); i++) {
@@ -190,6 +193,21 @@ public final class Conversion {
       ranges.forEach(CompletableFuture::join);
     } catch (CompletionException e) {
       throw e.getCause() instanceof StoreException failure ? failure : e;
+    }
+  }
+
+  /**
+   * A power cut can tear the manifest's record of a deletion of tables, which then never began. If
+   * the record was of anything else, the store lacks a table or stands earlier, and is not opened.
+   */
+  private void dropTornRecord(Path source) throws IOException {
+    RocksManifest manifest = new RocksManifest(source);
+    if (!manifest.isWhole() && !manifest.lastRecordEnds().isEmpty()) {
+      manifest.copyUpTo(manifest.lastRecordEnds().getFirst(), source, disk);
+    }
+    ClosedStore store = ClosedStore.in(source);
+    if (store.highestIndex() > store.position().getIndex()) {
+      throw new DamagedDataException("the manifest of " + source + " has lost records");
     }
   }
 

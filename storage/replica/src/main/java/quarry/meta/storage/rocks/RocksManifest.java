@@ -1,157 +1,151 @@
 package quarry.meta.storage.rocks;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
-import quarry.meta.storage.StoredFile;
 
 /**
  * The MANIFEST of a closed store, in which RocksDB logs each change to its set of tables. Any
- * prefix of its records describes a state that the store once had. Only their framing is read,
- * which RocksDB's {@code db/log_format.h} defines.
+ * prefix of its records describes a state that the store once had. It is read one {@link
+ * ManifestBlock} at a time, since those of earlier releases can be larger than the heap.
  */
 public final class RocksManifest {
+  /** One sync may cover the records of an ingestion, a flush and two compactions. */
+  private static final int MAX_DROPPED_RECORDS = 8;
+
   private static final String CURRENT = "CURRENT";
   private static final String NAME = "MANIFEST-[0-9]+";
-  private static final int BLOCK_BYTES = 32 << 10;
 
-  /** A masked CRC32C, two bytes of length, and the type. */
-  private static final int HEADER_BYTES = 7;
+  private final Path file;
+  private final boolean mends;
+  private final Deque<Long> lastEnds = new ArrayDeque<>();
+  private boolean isMended;
 
-  private static final int CHECKSUM_MASK = 0xa282ead8;
-
-  // The types of fragment that end a record.
-  private static final byte FULL = 1;
-  private static final byte LAST = 4;
-
-  private final String name;
-  private final byte[] bytes;
+  /** Where RocksDB's own reader would go wrong without a word, or -1. */
+  private long misleadsAt = -1;
 
   public RocksManifest(Path store) throws IOException {
-    this(store, currentIn(store));
+    this(store.resolve(currentIn(store)), /* mends= */ false);
   }
 
-  private RocksManifest(Path store, String name) throws IOException {
-    this.name = name;
-    this.bytes = read(store.resolve(name));
+  private RocksManifest(Path file, boolean mends) throws IOException {
+    this.file = file;
+    this.mends = mends;
+    StoreFolder.requireFile(file);
+    try (InputStream in = Files.newInputStream(file)) {
+      walk(in);
+    }
   }
 
   /**
-   * Mends, in memory, each record whose checksum shows one flipped bit, and does without {@code
+   * Mends, as it reads, each record whose checksum shows one flipped bit, and does without {@code
    * CURRENT} if there is only one manifest. Empty if neither was needed.
    */
   public static Optional<RocksManifest> mended(Path store) throws IOException {
-    RocksManifest manifest;
-    boolean isMended = false;
     try {
-      manifest = new RocksManifest(store);
+      return Optional.of(new RocksManifest(store.resolve(currentIn(store)), /* mends= */ true))
+          .filter(manifest -> manifest.isMended);
     } catch (IOException unnamed) {
       String[] names = store.toFile().list((_, name) -> name.matches(NAME));
-      if (names == null || names.length != 1) {
-        return Optional.empty();
-      }
-      manifest = new RocksManifest(store, names[0]);
-      isMended = true;
+      return names == null || names.length != 1
+          ? Optional.empty()
+          : Optional.of(new RocksManifest(store.resolve(names[0]), /* mends= */ true));
     }
-    while (manifest.mendFragment(manifest.walk(_ -> {}))) {
-      isMended = true;
-    }
-    return isMended ? Optional.of(manifest) : Optional.empty();
-  }
-
-  private boolean mendFragment(int at) {
-    int to = at + HEADER_BYTES > bytes.length ? at : Math.min(bytes.length, endOf(at));
-    for (int i = at; i < to; i++) {
-      for (int bit = 0; bit < Byte.SIZE; bit++) {
-        bytes[i] ^= (byte) (1 << bit);
-        if (isIntact(at)) {
-          return true;
-        }
-        bytes[i] ^= (byte) (1 << bit);
-      }
-    }
-    return false;
   }
 
   private static String currentIn(Path store) throws IOException {
-    String name = new String(read(store.resolve(CURRENT)), StandardCharsets.ISO_8859_1).strip();
+    Path current = store.resolve(CURRENT);
+    StoreFolder.requireFile(current);
+    String name = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
     if (!name.matches(NAME)) {
-      throw new DamagedDataException(store.resolve(CURRENT) + " names no manifest");
+      throw new DamagedDataException(current + " names no manifest");
     }
     return name;
   }
 
-  private static byte[] read(Path file) throws IOException {
-    StoreFolder.requireFile(file);
-    return Files.readAllBytes(file);
+  /** Reads up to the first fragment that is not whole. */
+  private void walk(InputStream in) throws IOException {
+    for (long start = 0; ; start += ManifestBlock.BYTES) {
+      long blockStart = start;
+      ManifestBlock block = next(in);
+      int stop = block.walk(end -> noteRecordEnd(blockStart + end));
+      if (stop < ManifestBlock.BYTES) {
+        boolean isGap = block.isPadding(stop) && !(block.isZeroAfterHeader(stop) && isZero(in));
+        misleadsAt = isGap || block.hasForeignType(stop) ? start + stop : -1;
+        return;
+      }
+    }
   }
 
-  /** The offsets at which its records end, up to the first that is not whole. */
-  public List<Integer> recordEnds() {
-    List<Integer> ends = new ArrayList<>();
-    walk(ends::add);
-    return ends;
+  private void noteRecordEnd(long end) {
+    lastEnds.addFirst(end);
+    if (lastEnds.size() > 1 + MAX_DROPPED_RECORDS) {
+      lastEnds.removeLast();
+    }
+  }
+
+  private ManifestBlock next(InputStream in) throws IOException {
+    ManifestBlock block = new ManifestBlock(in.readNBytes(ManifestBlock.BYTES));
+    isMended |= mends && block.mend();
+    return block;
+  }
+
+  private static boolean isZero(InputStream rest) throws IOException {
+    for (byte[] bytes; (bytes = rest.readNBytes(ManifestBlock.BYTES)).length > 0; ) {
+      if (!new ManifestBlock(bytes).isZero()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * The offsets at which a repair may cut it, the latest first: the ends of the last few records
+   * before the first that is not whole.
+   */
+  public List<Long> lastRecordEnds() {
+    return List.copyOf(lastEnds);
   }
 
   /** Whether it ends with a whole record. */
-  public boolean isWhole() {
-    return recordEnds().contains(bytes.length);
+  public boolean isWhole() throws IOException {
+    return lastEnds.contains(Files.size(file));
   }
 
-  /** RocksDB's reader never gets past a type that only its recycled logs have, and spins. */
-  void requireKnownTypes(Path store) throws DamagedDataException {
-    int typeAt = walk(_ -> {}) + HEADER_BYTES - 1;
-    if (typeAt < bytes.length && Byte.toUnsignedInt(bytes[typeAt]) > LAST) {
-      throw new DamagedDataException(store.resolve(name) + " is damaged at byte " + typeAt);
+  /**
+   * Refuses damage that RocksDB would not report. Its reader skips from zeros to the next block,
+   * and so loses a table in the middle of the store. It spins at a type that only recycled logs
+   * have.
+   */
+  void requireNoSilentDamage() throws DamagedDataException {
+    if (misleadsAt >= 0) {
+      throw new DamagedDataException(file + " is damaged at byte " + misleadsAt);
     }
   }
 
-  /** Returns the offset after the last fragment that is whole. */
-  private int walk(IntConsumer onRecordEnd) {
-    int at = 0;
-    while (at + HEADER_BYTES <= bytes.length && isIntact(at)) {
-      int typeAt = at + HEADER_BYTES - 1;
-      int end = endOf(at);
-      if (bytes[typeAt] == FULL || bytes[typeAt] == LAST) {
-        onRecordEnd.accept(end);
-      }
-      int restOfBlock = Math.floorMod(-end, BLOCK_BYTES);
-      at = restOfBlock < HEADER_BYTES ? end + restOfBlock : end;
+  /** Durably makes its first bytes the manifest of a folder, which may be its own. */
+  public void copyUpTo(long end, Path folder, Disk disk) throws IOException {
+    Path copy = folder.resolve(file.getFileName());
+    try (InputStream in = Files.newInputStream(file)) {
+      disk.replace(
+          copy,
+          Disk.temporaryOf(copy),
+          out -> {
+            for (long left = end; left > 0; left -= ManifestBlock.BYTES) {
+              out.write(next(in).bytes(), 0, (int) Math.min(left, ManifestBlock.BYTES));
+            }
+            return end;
+          });
     }
-    return at;
-  }
-
-  private boolean isIntact(int at) {
-    int typeAt = at + HEADER_BYTES - 1;
-    int end = endOf(at);
-    return end <= bytes.length
-        && view().getInt(at) == maskedChecksum(view().slice(typeAt, end - typeAt));
-  }
-
-  private int endOf(int at) {
-    return at + HEADER_BYTES + Short.toUnsignedInt(view().getShort(at + Integer.BYTES));
-  }
-
-  private ByteBuffer view() {
-    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  private static int maskedChecksum(ByteBuffer fragment) {
-    return Integer.rotateRight(StoredFile.checksum(fragment), 15) + CHECKSUM_MASK;
-  }
-
-  /** Durably makes its first bytes the manifest of another folder. */
-  public void copyUpTo(int end, Path folder, Disk disk) throws IOException {
-    disk.replace(folder.resolve(name), ByteBuffer.wrap(bytes, 0, end));
-    disk.replace(folder.resolve(CURRENT), StandardCharsets.ISO_8859_1.encode(name + "\n"));
+    disk.replace(
+        folder.resolve(CURRENT), StandardCharsets.ISO_8859_1.encode(file.getFileName() + "\n"));
   }
 }

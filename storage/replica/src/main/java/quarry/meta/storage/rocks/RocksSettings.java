@@ -78,6 +78,9 @@ final class RocksSettings {
         // Space that is claimed ahead of a file's length would look like somebody else's to
         // DiskReserve.
         .setAllowFAllocate(false)
+        // Every opening reads the manifest. RocksDB raises this limit to suit a store of many
+        // tables.
+        .setMaxManifestFileSize(MIB)
         .setMaxLogFileSize(4 * MIB)
         .setKeepLogFileNum(2);
   }

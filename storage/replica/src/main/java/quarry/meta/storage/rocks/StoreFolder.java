@@ -60,7 +60,7 @@ final class StoreFolder {
     if (!Presence.exists(folder.resolve("CURRENT"))) {
       throw new DamagedDataException(folder + " holds no RocksDB store");
     }
-    new RocksManifest(folder).requireKnownTypes(folder);
+    new RocksManifest(folder).requireNoSilentDamage();
     return start(folder, true, RocksSettings.forInspection(), () -> {});
   }
 
