@@ -1,7 +1,7 @@
 # A node takes a folder that it cannot see for missing, and writes into one that it never opened
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the manual's procedures, and a review of file handling
 - **Cases:** user/late-mount-marks-sound-voters-lost, review/failed-stat-discards-sound-log
 
@@ -41,9 +41,10 @@ which may be the last copy. Putting the folder's inode into the start mark was r
 
 Two stats for each sync of the log, and a stat for each rename or deletion. A node needs `/proc`. `damaged/` keeps every log, and two stores in place of one.
 
-## What remains
+## Subfolders, and the opening of a store
 
-A mount that falls within the opening of a store, or between a check and a call in a listener's store, can still reach the volume's store. A listener holds only a copy.
-A checkpoint that is being made can leave a stray folder on the volume. A volume that is mounted on a subfolder, such as `log`, of a running node is not noticed.
+`/proc/self/fd/N/log` still crosses a mount on `log`. So `HeldParts` also holds `log` and `state`, and each sync checks that they are in place, at two more stats for each.
+Both stores are opened through the held path, which closes the gap between a check and the call after it. So does a checkpoint.
+`DataFolderTest.aVolumeThatIsMountedOnASubfolderIsNoticed` and `aListenersFlushWritesNothingIntoAVolumeOnItsStatesFolder` show it.
 
-`DataFolderTest.aVolumeThatIsMountedOnTheLogsFolderIsNoticed` is expected to fail.
+A running store holds its own folder only under RocksDB. A listener's store is a copy, and checks its folder before each change.

@@ -128,10 +128,9 @@ public final class BadSectors {
 
   private void moveAside(Place place) throws IOException {
     if (Presence.exists(place.part().path())) {
-      DamagedParts.setAside(
-          folder.disk(),
+      folder.setAside(
           place.part().path(),
-          folder.path(DamagedParts.FOLDER).resolve(place.part().name()),
+          place.part().name(),
           new DamagedDataException(place.file() + " cannot be read at byte " + place.offset()));
     }
   }

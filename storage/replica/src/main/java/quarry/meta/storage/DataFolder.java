@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import quarry.meta.files.FolderLock;
 import quarry.meta.files.Presence;
-import quarry.meta.listenerstore.io.HeldFolder;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.format.Identity;
 
@@ -44,7 +43,7 @@ final class DataFolder implements AutoCloseable {
   private final Path root;
   private final Identity identity;
   private final FolderLock lock;
-  private final HeldFolder held;
+  private final HeldParts held;
   private volatile int requiredLevel = FormatLevel.FIRST;
 
   DataFolder(Disk disk, StorageOptions options) throws IOException {
@@ -66,12 +65,12 @@ final class DataFolder implements AutoCloseable {
                     new UnusableFolderException(
                         root + " is in use by another quarry-meta process"));
     try {
-      this.held = new HeldFolder(root);
+      this.held = new HeldParts(root);
     } catch (IOException e) {
       lock.close();
       throw e;
     }
-    this.disk = disk.guardedBy(lock, root, held);
+    this.disk = disk.guardedBy(lock, held);
     closeToOtherUsers(root);
   }
 
@@ -237,6 +236,8 @@ final class DataFolder implements AutoCloseable {
       }
       writeIdentity(FormatLevel.FIRST);
     }
+    held.hold(path(LOG));
+    held.hold(path(STATE));
   }
 
   /** Builds a part under another name, then renames it, so that half of one is never seen. */
@@ -245,13 +246,22 @@ final class DataFolder implements AutoCloseable {
     Disk.deleteTree(disk.held(unfinished));
     creator.create(unfinished);
     disk.rename(unfinished, path(part));
+    held.hold(path(part));
   }
 
   void setAside(String part, DamagedDataException cause) throws IOException {
     if (!Presence.exists(path(part))) {
       return;
     }
-    DamagedParts.setAside(disk, path(part), path(DamagedParts.FOLDER).resolve(part), cause);
+    setAside(path(part), part, cause);
+  }
+
+  /** Moves a part, or a folder within one, to this name in {@code damaged/}. */
+  void setAside(Path part, String name, DamagedDataException cause) throws IOException {
+    // What looked damaged may have been a volume that was mounted meanwhile.
+    disk.requireInPlace();
+    held.release(part);
+    DamagedParts.setAside(disk, part, path(DamagedParts.FOLDER).resolve(name), cause);
   }
 
   private static String describe(Identity identity) {

@@ -14,7 +14,6 @@ import java.util.Set;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.FolderLock;
 import quarry.meta.listenerstore.io.DirectRead;
-import quarry.meta.listenerstore.io.HeldFolder;
 
 /** A data folder's file operations. Every sync outside RocksDB goes through one. Thread-safe. */
 public class Disk extends DurableFiles {
@@ -41,26 +40,29 @@ public class Disk extends DurableFiles {
   public void requireInPlace() throws IOException {}
 
   /**
-   * Returns operations that change only the locked folder, and fail once another is at its path.
+   * Returns operations that change only the locked folder, and fail once another is at its path or
+   * at that of a held part.
    */
-  final Disk guardedBy(FolderLock lock, Path root, HeldFolder folder) {
+  final Disk guardedBy(FolderLock lock, HeldParts parts) {
     DurableFiles guarded = lock.guard(this);
     return new Disk() {
       @Override
       public Path held(Path file) throws IOException {
         // The caller may have chosen this file by what it read through the usual path.
-        lock.requireInPlace();
-        return file.startsWith(root) ? folder.path().resolve(root.relativize(file)) : file;
+        requireInPlace();
+        return parts.pathTo(file);
       }
 
       @Override
       public void sync(Path file, FileChannel channel) throws IOException {
         guarded.sync(file, channel);
+        parts.requireInPlace();
       }
 
       @Override
       public void syncFolder(Path folder) throws IOException {
         guarded.syncFolder(folder);
+        parts.requireInPlace();
       }
 
       @Override
@@ -71,6 +73,7 @@ public class Disk extends DurableFiles {
       @Override
       public void requireInPlace() throws IOException {
         lock.requireInPlace();
+        parts.requireInPlace();
       }
     };
   }

@@ -2,6 +2,7 @@ package quarry.meta.storage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import quarry.meta.listenerstore.io.HeldFolder;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreException;
 
@@ -36,7 +37,7 @@ public interface DiskStore extends OrderedStore {
 
   /** Keeps the difference between damage and any other failure. */
   static IOException asIoException(StoreException e) {
-    String message = String.valueOf(e.getMessage());
+    String message = HeldFolder.withUsualNames(String.valueOf(e.getMessage()));
     return e.damaged() ? new DamagedDataException(message, e) : new IOException(message, e);
   }
 }

@@ -23,6 +23,7 @@ import quarry.meta.storage.runs.RunOptions;
 
 /** The store that the state folder's pointer names, kept open across installs. */
 final class LiveStore implements CheckpointedStore, AutoCloseable {
+  private final Disk disk;
   private final StateFolder folder;
   private final SetAsideStores setAside;
   private final Path coldLog;
@@ -54,6 +55,7 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
   }
 
   LiveStore(DataFolder data, StorageOptions options, ReplicaStorage.Host host) throws IOException {
+    this.disk = data.disk();
     this.folder = new StateFolder(data.disk(), data.path(DataFolder.STATE), options.engine());
     if (options.engine() == Engine.ROCKSDB) {
       ManifestRepair.beforeOpening(data.disk(), folder, data.path(DataFolder.LOG));
@@ -113,7 +115,7 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
 
   @Override
   public void checkpoint(Path target) throws IOException {
-    store.checkpoint(target);
+    store.checkpoint(disk.held(target));
   }
 
   @Override
@@ -159,14 +161,15 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
   }
 
   private DiskStore open(Path path) throws IOException {
-    if (!ListenerStore.isIn(path)) {
-      return RocksStore.open(path, options.store());
+    Path held = disk.held(path);
+    if (!ListenerStore.isIn(held)) {
+      return RocksStore.open(held, options.store());
     }
     if (pool == null || options.runs() == null) {
       throw new DamagedDataException(
           path + " holds a listener's store, which this node cannot use");
     }
-    return ListenerStore.open(path, pool, options.runs().limits());
+    return ListenerStore.open(held, pool, options.runs().limits());
   }
 
   private void startMerging() {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.VoterState;
 import quarry.meta.namespace.store.Row;
@@ -128,17 +127,34 @@ class DataFolderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/could-not-tell-taken-for-absent.md",
-      withExceptions = AssertionError.class)
-  void aVolumeThatIsMountedOnTheLogsFolderIsNoticed() throws IOException {
+  void aListenersFlushWritesNothingIntoAVolumeOnItsStatesFolder() throws IOException {
+    Path volume = temp.resolve("volume");
+    Path own = temp.resolve("listener");
+    new TestReplica(volume, false).close();
+    Map<Path, Integer> before = checksums(volume);
+    try (TestReplica listener = new TestReplica(own, false)) {
+      listener.storage.store().write(List.of(new Row(new byte[] {'b'}, new byte[] {1})));
+      Path mountPoint = Files.move(own.resolve("state"), temp.resolve("mount-point"));
+      Files.move(volume.resolve("state"), own.resolve("state"));
+      listener.storage.store().flush();
+      Files.move(own.resolve("state"), volume.resolve("state"));
+      Files.move(mountPoint, own.resolve("state"));
+    }
+
+    assertThat(checksums(volume)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "state"})
+  void aVolumeThatIsMountedOnASubfolderIsNoticed(String part) throws IOException {
     Path volume = Files.move(data, temp.resolve("volume"));
     try (TestReplica voter = new TestReplica(data, true)) {
       Logs.fill(voter.storage.log(), 200);
-      Files.move(data.resolve("log"), temp.resolve("mount-point"));
-      Files.move(volume.resolve("log"), data.resolve("log"));
+      Files.move(data.resolve(part), temp.resolve("mount-point"));
+      Files.move(volume.resolve(part), data.resolve(part));
 
-      assertThatThrownBy(() -> voter.storage.measureSpace(0)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> voter.storage.measureSpace(0))
+          .hasMessageContaining(part + " is no longer the folder");
     }
   }
 

@@ -89,6 +89,6 @@ public final class DiskFolder implements Folder {
 
   @Override
   public String toString() {
-    return path.toString();
+    return HeldFolder.withUsualNames(path.toString());
   }
 }
