@@ -48,6 +48,12 @@ Two tests allow for the new wait: `LeadershipTest.aSoleVoterRestartsAndAnswersIt
 A roll call, as after a power cut or a sole voter's reboot, takes 5 s from the last voter's start, or 1 s if the voters have never seen a listener. A new cluster's first election and ordinary failovers do not wait.
 Returning to the real folders after a mistaken `--create` has served needs the new flag. No format level changed: all the new fields are optional.
 
+## A voter that keeps dying
+
+Each backer had to have waited 5 s, and a restart began that wait again. So after a power cut, one voter that died every 4 s kept four sound voters down.
+Requiring the wait of only a majority would have passed over a listener that only the others can hear. The candidate now adds up the time for which each member has backed it, over its restarts, and takes 10 s of that for the wait.
+`CommitEvidenceTest` shows both the recovery, and that such a voter still passes on a proof.
+
 ## What remains
 
 - A witness that no voter hears within the wait stops nothing. A candidate of release 0.4.0 follows its own rules.

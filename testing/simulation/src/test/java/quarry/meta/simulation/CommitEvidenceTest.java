@@ -66,6 +66,48 @@ class CommitEvidenceTest {
     assertRefused(story, "Listener l1");
   }
 
+  @OnManySeeds
+  void aVoterThatKeepsDyingDoesNotProlongAPowerCutForGood(long seed) {
+    Story story = new Story(seed, 5, 1);
+    List<Machine> voters = story.cluster.voters();
+    story.write();
+    story.read(story.cluster.machine("l1"));
+    story.world.runFor(3 * SECONDS);
+    voters.forEach(Machine::cutPower);
+    voters.forEach(Machine::start);
+
+    Machine dying = voters.get((int) (seed % 5));
+    for (int life = 0; life < 10 && story.cluster.leaders().isEmpty(); life++) {
+      dying.kill();
+      dying.start();
+      story.world.runFor(4 * SECONDS);
+    }
+
+    assertThat(story.cluster.leaders()).isNotEmpty();
+  }
+
+  @OnManySeeds
+  void aVoterThatKeepsDyingStillPassesOnTheProofThatOnlyItHears(long seed) {
+    Story story = new Story(seed, 3, 1);
+    List<Machine> voters = story.cluster.voters();
+    Machine listener = story.cluster.machine("l1");
+    List<DiskImage> images = copies(voters);
+    story.write();
+    story.read(listener);
+    voters.forEach(Machine::cutPower);
+    voters.subList(0, 2).forEach(voter -> story.cutBothWays(voter, listener));
+
+    startOn(voters, images);
+    for (int life = 0; life < 10; life++) {
+      story.world.runFor(4 * SECONDS);
+      assertThat(story.cluster.leaders()).isEmpty();
+      voters.getLast().kill();
+      voters.getLast().start();
+    }
+
+    assertRefused(story, "Listener l1");
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/voters-ignore-evidence-of-later-writes.md",

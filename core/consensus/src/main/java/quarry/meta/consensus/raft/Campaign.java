@@ -26,6 +26,10 @@ final class Campaign {
   private final VoteRequest request;
   private final long answerLifeNanos;
   private final Map<String, Answer> answers = new HashMap<>();
+
+  /** How long each member has backed this campaign, over all its restarts. */
+  private final Map<String, Long> backedNanos = new HashMap<>();
+
   private long askAt;
 
   /** An answer is forgotten after {@code answerLifeNanos}. */
@@ -46,6 +50,10 @@ final class Campaign {
   void onVote(Peer from, RaftMessage message) {
     Vote vote = message.getVote();
     if (vote.getCampaign() == request.getCampaign()) {
+      Answer last = answers.get(from.id());
+      if (last != null && vote.getGranted() && granting(from.id()) != null) {
+        backedNanos.merge(from.id(), voter.now() - last.at(), Long::sum);
+      }
       answers.put(
           from.id(),
           new Answer(
@@ -89,9 +97,17 @@ final class Campaign {
   /** Whether listeners have had time to reach this voter, and each that backs it. */
   boolean hasHeardListeners() {
     return voter.evidence().hasWaited()
-        && answers.entrySet().stream()
-            .noneMatch(
-                each -> granting(each.getKey()) != null && each.getValue().awaitsListeners());
+        && answers.keySet().stream().noneMatch(this::awaitsListeners);
+  }
+
+  /**
+   * A restart begins a member's own wait again, so one that keeps dying would stop the election for
+   * good. Its short lives count too, once they add up to twice the wait.
+   */
+  private boolean awaitsListeners(String id) {
+    return granting(id) != null
+        && Objects.requireNonNull(answers.get(id)).awaitsListeners()
+        && backedNanos.getOrDefault(id, 0L) < 2 * CommitEvidence.WAIT_NANOS;
   }
 
   /** Whether a member answers, and does not back this one. */

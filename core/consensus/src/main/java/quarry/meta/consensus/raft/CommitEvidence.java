@@ -25,7 +25,7 @@ import quarry.meta.consensus.wire.Position;
  */
 final class CommitEvidence {
   /** A listener tries a voter again within about two seconds, and reports rise a level a second. */
-  private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long WAIT_WITHOUT_LISTENERS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
