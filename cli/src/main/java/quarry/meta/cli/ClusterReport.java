@@ -50,7 +50,8 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
   /** How many more voters may fail; negative if too many have. */
   int failureTolerance() {
     long members = voters().stream().filter(voter -> !isJoining(voter)).count();
-    return (int) (voters().stream().filter(this::counts).count() - (members / 2 + 1));
+    int answering = (int) (voters().stream().filter(this::counts).count() - (members / 2 + 1));
+    return authority.hasSpareVoters() ? Math.min(answering, authority.getSpareVoters()) : answering;
   }
 
   /** Whether writes and default reads can succeed. */
@@ -116,6 +117,10 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
         advice.add(node.id() + " does not count: it takes " + slowParts(node) + ".");
       } else if (node.voter() && !isHeardByLeader(node)) {
         advice.add(node.id() + " answers here, but not to the leader. Check the network between.");
+      } else if (!cutOffFrom(node).isEmpty()) {
+        advice.add(
+            "%s does not hear %s, which the leader does. Check the network between."
+                .formatted(node.id(), String.join(", ", cutOffFrom(node))));
       } else if (!slowParts(node).isEmpty()) {
         advice.add(node.id() + " is slow: it takes " + slowParts(node) + ".");
       }
@@ -124,6 +129,14 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
       advice.add(upgradeStep());
     }
     return advice;
+  }
+
+  private List<String> cutOffFrom(Survey.Node node) {
+    return authority.getVotersList().stream()
+        .filter(VoterStatus::getReachable)
+        .map(VoterStatus::getId)
+        .filter(leadersView(node).getUnheardList()::contains)
+        .toList();
   }
 
   private boolean isOutvoted(Survey.Node node) {
@@ -146,12 +159,16 @@ record ClusterReport(NodeStatus authority, List<Survey.Node> nodes) {
         : Math.abs(status.getClockMs() - authority.getClockMs());
   }
 
+  /** The nodes that answer, and run an earlier release. */
+  List<String> oldNodes() {
+    return nodes.stream()
+        .filter(n -> n.status() != null && n.status().getNewestLevel() < FormatLevel.NEWEST)
+        .map(Survey.Node::id)
+        .toList();
+  }
+
   private String upgradeStep() {
-    List<String> old =
-        nodes.stream()
-            .filter(n -> n.status() != null && n.status().getNewestLevel() < FormatLevel.NEWEST)
-            .map(Survey.Node::id)
-            .toList();
+    List<String> old = oldNodes();
     return "The cluster is at an old format level, which lacks some fixes. "
         + (old.isEmpty() ? "Run" : "Upgrade " + String.join(", ", old) + ", then run")
         + " 'quarry-meta upgrade'.";

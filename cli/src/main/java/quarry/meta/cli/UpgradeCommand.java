@@ -1,5 +1,8 @@
 package quarry.meta.cli;
 
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.BucketInfo;
+import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +24,13 @@ final class UpgradeCommand extends ClientCommand {
       description = "Go ahead although nodes have seen callers that the new level will refuse.")
   boolean refuseOldCallers;
 
+  @Mixin private StoreOptions store;
+
   @Override
   int run(QuarryClient client) throws IOException {
     ClusterReport report = new Survey(client.admin()).take(cluster.seeds());
     if (report.authority().getFormatLevel() < FormatLevel.NEWEST) {
-      List<String> unmet = unmetPreconditions(report);
+      List<String> unmet = unmetPreconditions(client, report);
       if (!unmet.isEmpty()) {
         unmet.forEach(output.err()::println);
         output.err().println("The format level was not raised.");
@@ -43,8 +48,36 @@ final class UpgradeCommand extends ClientCommand {
    * Each precondition returns the lines that say what the operator must do, or none if it is met.
    * The leader itself refuses while a voter is down or a node runs an older release.
    */
-  private List<String> unmetPreconditions(ClusterReport report) {
-    return Stream.of(noOldCallers(report)).flatMap(List::stream).toList();
+  private List<String> unmetPreconditions(QuarryClient client, ClusterReport report) throws IOException {
+    return Stream.of(noOldCallers(report), marksAreProved(client, report)).flatMap(List::stream).toList();
+  }
+
+  /** It clears no mark, since that would move the bucket's reads to the store. */
+  private List<String> marksAreProved(QuarryClient client, ClusterReport report) throws IOException {
+    List<String> marked =
+        client.listBuckets("").stream().filter(BucketInfo::complete).map(BucketInfo::name).toList();
+    if (marked.isEmpty()) {
+      return List.of();
+    } else if (!report.oldNodes().isEmpty()) {
+      return List.of("Upgrade " + String.join(", ", report.oldNodes()) + " first.");
+    }
+    List<String> unproved = client.bucketsWithUnprovedMarks();
+    if (!unproved.isEmpty() && store.isGiven()) {
+      new MarkProofs(client, output)
+          .apply(store.endpoint("prove the marks"), unproved, BucketUpdate.of(), /* ifId= */ null);
+      unproved = client.bucketsWithUnprovedMarks();
+    }
+    if (!unproved.isEmpty()) {
+      return List.of(
+          "%,d buckets are marked complete with no proof that the store answers from their records."
+              .formatted(unproved.size()),
+          (store.isGiven() ? "Mend the store" : "Run this with --store URL")
+              + ", or move each bucket's reads to the store with 'update-bucket BUCKET"
+              + " --complete=false'. 'status' lists them.");
+    }
+    // A leader of 0.5.0 keeps a proved mark when it stores a policy. This update is then refused.
+    new BucketUpdates(client, output).apply(marked, BucketUpdate.of().proved(), (_, _) -> {});
+    return List.of();
   }
 
   private List<String> noOldCallers(ClusterReport report) {
