@@ -14,7 +14,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: One more voter failure stops writes. Restart or replace the missing voters.
+          summary: One more voter failure stops writes. The status command names the voters that are missing or cut off.
 
       - alert: QuarryMetaSlowVoter
         expr: quarry_meta_voter_slow == 1

@@ -1,8 +1,5 @@
 package quarry.meta.cli;
 
-import quarry.meta.client.BucketUpdate;
-import quarry.meta.client.BucketInfo;
-import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +7,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import quarry.meta.client.BucketInfo;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.OutdatedCaller;
@@ -48,12 +48,16 @@ final class UpgradeCommand extends ClientCommand {
    * Each precondition returns the lines that say what the operator must do, or none if it is met.
    * The leader itself refuses while a voter is down or a node runs an older release.
    */
-  private List<String> unmetPreconditions(QuarryClient client, ClusterReport report) throws IOException {
-    return Stream.of(noOldCallers(report), marksAreProved(client, report)).flatMap(List::stream).toList();
+  private List<String> unmetPreconditions(QuarryClient client, ClusterReport report)
+      throws IOException {
+    return Stream.of(noOldCallers(report), marksAreProved(client, report))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** It clears no mark, since that would move the bucket's reads to the store. */
-  private List<String> marksAreProved(QuarryClient client, ClusterReport report) throws IOException {
+  private List<String> marksAreProved(QuarryClient client, ClusterReport report)
+      throws IOException {
     List<String> marked =
         client.listBuckets("").stream().filter(BucketInfo::complete).map(BucketInfo::name).toList();
     if (marked.isEmpty()) {

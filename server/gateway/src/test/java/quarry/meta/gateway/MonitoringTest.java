@@ -28,10 +28,7 @@ class MonitoringTest extends JsonFixture {
   @Test
   void metricsJoinTheRegistryAndTheStatus() {
     Counter.builder().name("things").register(registry).inc(3);
-    String sound = "voters {reachable:true verified:true} ";
-    node.answer(
-        NodeStatus.class,
-        "role:'leader' staleness_ms:250 voters {reachable:true} " + sound.repeat(4));
+    node.answer(NodeStatus.class, "role:'leader' staleness_ms:250 spare_voters:1");
     assertThat(send(to("/metrics")).body().lines())
         .contains(
             "things_total 3.0",

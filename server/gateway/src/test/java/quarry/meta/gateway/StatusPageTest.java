@@ -63,11 +63,11 @@ class StatusPageTest extends JsonFixture {
 
   @Test
   void followsTheClusterWithoutAReload() {
-    NodeStatus.Builder status = cluster(3);
+    NodeStatus.Builder status = cluster(3).setSpareVoters(2);
     open(status, "All nodes are healthy");
     assertThat(text("#figures")).containsPattern("may still fail\\s+2");
 
-    status.getVotersBuilder(4).setReachable(false);
+    status.setSpareVoters(1).getVotersBuilder(4).setReachable(false);
     show(status, "voter-5 is unreachable");
     assertThat(text("#figures")).containsPattern("may still fail\\s+1");
 

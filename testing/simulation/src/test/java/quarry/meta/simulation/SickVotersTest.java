@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.DiskAllowance;
 import quarry.meta.consensus.latency.VoterLatency;
+import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.simulation.cluster.Machine;
 
 /** When a slow leader gives way, and when it must not. All times are simulated. */
@@ -179,6 +180,24 @@ class SickVotersTest {
     assertThat(all.keySet().stream().filter(id -> !slowParts(all, id).isEmpty()))
         .containsExactly(sick.id());
     assertThat(slowParts(all, sick.id())).matches("\\d+ ms to " + work + " \\([a-z ]+\\)");
+  }
+
+  @Test
+  void theLeaderLearnsOfACutBetweenTwoFollowers() {
+    Story story = new Story(1, 3, 0);
+    VoterReplica leader = node(story.leader()).voter();
+    Machine one = story.followers().getFirst();
+    Machine other = story.followers().getLast();
+    story.world.runFor(3 * SECONDS);
+    assertThat(leader.unheardBy(one.id())).isEmpty();
+
+    story.cutBothWays(one, other);
+    story.world.runFor(3 * SECONDS);
+    assertThat(leader.unheardBy(one.id())).containsExactly(other.id());
+
+    story.heal();
+    story.world.runFor(3 * SECONDS);
+    assertThat(leader.unheardBy(one.id())).isEmpty();
   }
 
   @OnManySeeds

@@ -86,6 +86,7 @@ public final class LatencyMonitor {
 
   private final String selfId;
   private final long heartbeatNanos;
+  private final long startNanos;
   private final Clock clock;
   private final Transport transport;
   private final BackgroundSendRate backgroundRate;
@@ -124,7 +125,8 @@ public final class LatencyMonitor {
     this.transport = transport;
     this.backgroundRate = backgroundRate;
     this.slowLeaderRule = new SlowLeaderRule(heartbeatNanos);
-    this.nextLookNanos = clock.nanos();
+    this.startNanos = clock.nanos();
+    this.nextLookNanos = startNanos;
   }
 
   /** This voter and those that it hears, by id, over the last two seconds. */
@@ -132,6 +134,12 @@ public final class LatencyMonitor {
     Map<String, VoterLatency> all = new TreeMap<>(Map.of(selfId, serviceIn(report)));
     others.forEach((id, other) -> all.put(id, serviceIn(other.report)));
     return all;
+  }
+
+  /** The voters that another has last said it does not hear. */
+  public List<String> unheardBy(String id) {
+    Other other = others.get(id);
+    return other == null ? List.of() : other.report.getUnheardList();
   }
 
   /** The usual round trip to a majority: about how late entries get here, whoever leads. */
@@ -207,6 +215,7 @@ public final class LatencyMonitor {
       RaftStatus status = raft.status();
       List<Member> voters = Memberships.voters(status.membership());
       forgetAbsent(voters, now);
+      reportUnheard(voters, now);
       stuckNanos = longestHang(reads, now);
       measure(status, voters.size() / 2, now);
       if (raft.acceptsProposals()) {
@@ -220,6 +229,16 @@ public final class LatencyMonitor {
   private void forgetAbsent(List<Member> voters, long now) {
     others.keySet().retainAll(voters.stream().map(Member::getId).toList());
     others.values().removeIf(other -> now - other.heardNanos > SILENCE * heartbeatNanos);
+  }
+
+  private void reportUnheard(List<Member> voters, long now) {
+    report.clearUnheard();
+    if (now - startNanos > SILENCE * heartbeatNanos) {
+      voters.stream()
+          .map(Member::getId)
+          .filter(id -> !id.equals(selfId) && !others.containsKey(id))
+          .forEach(report::addUnheard);
+    }
   }
 
   private void measure(RaftStatus status, int needed, long now) {

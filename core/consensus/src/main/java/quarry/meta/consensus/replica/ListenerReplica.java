@@ -83,6 +83,11 @@ public final class ListenerReplica extends AbstractReplica {
     return parts.poll();
   }
 
+  /** Whether it takes no more entries until its disk has stored those that it holds. */
+  public boolean waitsForDisk() {
+    return host.log().isBackedUp();
+  }
+
   @Override
   ReplicaParts parts() {
     return parts;

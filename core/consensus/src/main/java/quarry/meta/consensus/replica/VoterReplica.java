@@ -110,6 +110,11 @@ public final class VoterReplica extends AbstractReplica {
     return latencyMonitor.voters();
   }
 
+  /** The voters that another has last said it does not hear. */
+  public List<String> unheardBy(String id) {
+    return latencyMonitor.unheardBy(id);
+  }
+
   /** Says how to tell that the proposer holds writes that it has not been able to propose yet. */
   public void watchWrites(BooleanSupplier waiting, OldRecordWaits reads) {
     writeReads = reads;

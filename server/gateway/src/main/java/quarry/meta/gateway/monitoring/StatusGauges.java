@@ -87,11 +87,10 @@ final class StatusGauges {
         .findFirst()
         .ifPresent(this::addService);
     if (leader) {
-      List<VoterStatus> members =
-          status.getVotersList().stream().filter(voter -> !voter.getJoining()).toList();
-      long sound = members.stream().filter(v -> v.getReachable() && v.getVerified()).count();
-      long spare = Math.max(0, sound - (members.size() / 2 + 1));
-      gauge("spare_voters", "How many more voters may fail before writes stop", spare);
+      gauge(
+          "spare_voters",
+          "How many more voters may fail before writes stop",
+          status.getSpareVoters());
       flag(
           "refusing_new_keys",
           "1 if the cluster is short of disk space, or its leader of memory",

@@ -44,14 +44,6 @@ function judgeListener(status, listener) {
   return {...listener, behind, rank: 2, tone: "good", label: "serving"};
 }
 
-/** How many more voters may fail before writes stop, or undefined if this node cannot tell. */
-function spareVoters(status) {
-  if (!knowsVoters(status)) return undefined;
-  const members = status.voters.filter(voter => !voter.joining);
-  const sound = members.filter(voter => voter.reachable && voter.verified);
-  return Math.max(0, sound.length - (Math.floor(members.length / 2) + 1));
-}
-
 function findings(status, listeners) {
   const found = [];
   if (!status.leader?.id) found.push(["bad", "No leader is known: writes and default reads are refused."]);
@@ -120,7 +112,7 @@ function drawFigures(status, listeners) {
     "Leader": status.leader?.id ?? "none",
     "Term": count(status.term),
     "Committed index": count(status.commitIndex),
-    "Voters that may still fail": spareVoters(status) ?? "unknown",
+    "Voters that may still fail": status.spareVoters ?? "unknown",
     "Listeners serving": `${count(serving)} of ${count(listeners.length)}`,
     "This node's staleness": status.ready ? `${count(status.stalenessMs)} ms` : "not ready",
   };

@@ -9,6 +9,7 @@ import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.latency.VoterLatency;
 import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.raft.RaftStatus;
+import quarry.meta.consensus.replica.ListenerReplica;
 import quarry.meta.consensus.replica.Replica;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.consensus.wire.Member;
@@ -81,7 +82,12 @@ public final class StatusReporter {
       node.setVerified(raft.verified());
       Map<String, VoterLatency> latencies = ((VoterReplica) replica).latencies();
       for (Member member : raft.membership().getMembersList()) {
-        node.addVoters(voterStatus(member, raft, self, latencies));
+        node.addVoters(
+            voterStatus(member, raft, self, latencies)
+                .addAllUnheard(((VoterReplica) replica).unheardBy(member.getId())));
+      }
+      if (self.getRole() == NodeInfo.Role.LEADER) {
+        node.setSpareVoters(SpareVoters.among(node.getVotersList()));
       }
       problem = voterProblem(raft, self, problem);
     } else {
@@ -110,6 +116,9 @@ public final class StatusReporter {
     if (transfer != null && transfer.lackingBytes() > 0) {
       return "It needs a checkpoint, and its disk lacks %d MiB for that. Free some space, or enlarge the disk."
           .formatted(Math.ceilDiv(transfer.lackingBytes(), 1 << 20));
+    }
+    if (replica instanceof ListenerReplica listener && listener.waitsForDisk()) {
+      return "Its disk is not storing its log, so it takes no more entries. Check the disk.";
     }
     if (self.getCatchingUp() && transfer == null && replica instanceof VoterReplica) {
       return "It needs a checkpoint, and no node is sending one yet. If this lasts, start the"
