@@ -99,12 +99,11 @@ public final class RocksManifest {
   }
 
   private static boolean isZero(InputStream rest) throws IOException {
-    for (byte[] bytes; (bytes = rest.readNBytes(ManifestBlock.BYTES)).length > 0; ) {
-      if (!new ManifestBlock(bytes).isZero()) {
-        return false;
-      }
-    }
-    return true;
+    ManifestBlock block;
+    do {
+      block = new ManifestBlock(rest.readNBytes(ManifestBlock.BYTES));
+    } while (block.bytes().length > 0 && block.isZero());
+    return block.isZero();
   }
 
   /**
