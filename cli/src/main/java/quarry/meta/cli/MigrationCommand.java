@@ -14,10 +14,12 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Tombstones;
 
 @Command(
-    description = "Keep tombstones, so that a bucket can be imported while it is in use.",
+    description = "Take a bucket over from another store, or import into one that is in use.",
     subcommands = {
       MigrationCommand.Begin.class,
       MigrationCommand.Status.class,
+      HeadersCommand.class,
+      CutoverCommand.class,
       MigrationCommand.Finish.class
     })
 final class MigrationCommand {

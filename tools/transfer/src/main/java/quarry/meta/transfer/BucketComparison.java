@@ -16,6 +16,12 @@ public final class BucketComparison {
   long undecided;
   long withoutContentType;
 
+  // What only a cut-over refuses.
+  long withoutDetails;
+  long withoutData;
+  long withoutHeaders;
+  long oldVersions;
+
   BucketComparison(String bucket, long asOfMs, long sinceMs) {
     this.sinceMs = sinceMs;
     this.asOfMs = asOfMs;

@@ -56,7 +56,9 @@ final class Calls {
     window.acquireUninterruptibly(maxCost);
     window.release(maxCost);
     if (failure.get() != null) {
-      throw new CompletionException(failure.get());
+      throw failure.get() instanceof CompletionException wrapped
+          ? wrapped
+          : new CompletionException(failure.get());
     }
   }
 }

@@ -86,6 +86,7 @@ public final class Comparer {
       times.forEach(
           (bucket, asOfMs) ->
               waiting.put(bucket, new BucketComparison(bucket, asOfMs, clock.earliestAt(asOfMs))));
+      waiting.values().forEach(bucket -> bucket.oldVersions = rows.dropped().oldVersions());
       for (SortedKeys keys = rows.keys(); keys.hasMore(); ) {
         compareChunk(keys.next());
         observer.onProgress((double) keys.taken() / rows.size(), keys.taken());
@@ -171,6 +172,18 @@ public final class Comparer {
     BucketComparison counts = results.getLast();
     if (recorded != null && recorded.getContentType().isEmpty()) {
       counts.withoutContentType++;
+    }
+    if (recorded != null) {
+      boolean hasData =
+          recorded.getSize() == 0
+              || recorded.getBodyOmitted()
+              || KeyState.stored(key, recorded).hasData();
+      counts.withoutData += hasData ? 0 : 1;
+      counts.withoutHeaders += StoreHeaders.areIn(recorded) ? 0 : 1;
+    }
+    if (listed != null) {
+      ObjectRecord row = listed.state().record();
+      counts.withoutDetails += row.getEtag().isEmpty() || row.getStorageClass().isEmpty() ? 1 : 0;
     }
     Mismatch mismatch = Mismatch.of(listed, recorded, counts.sinceMs);
     if (mismatch != null && isClockUntold) {

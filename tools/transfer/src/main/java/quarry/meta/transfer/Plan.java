@@ -3,10 +3,12 @@ package quarry.meta.transfer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
+import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Tombstone;
 
@@ -192,6 +194,16 @@ final class Plan {
     ObjectRecord.Builder record = winner.state().record().toBuilder();
     if (record.getUploadId() != 0) {
       record.clearPartList(); // Parts that are stored already are kept by their upload's id.
+    }
+    if (key.object() != null
+        && key.object().state().record().getModifiedMs() != record.getModifiedMs()
+        && !StoreHeaders.areIn(winner.row().state().record())) {
+      // The same bytes were written again, perhaps with other headers than those that were kept.
+      List<MetadataEntry> kept =
+          record.getUserMetadataList().stream()
+              .filter(Predicate.not(StoreHeaders.WHOLE::equals))
+              .toList();
+      record.clearUserMetadata().addAllUserMetadata(kept);
     }
     long timeMs = winner.state().dated() ? record.getModifiedMs() : winner.row().standInMs();
     PutOp put =

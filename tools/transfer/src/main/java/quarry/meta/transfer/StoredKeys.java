@@ -68,7 +68,8 @@ final class StoredKeys {
     return Calls.await(client.migrations().tombstones(bucket, keys));
   }
 
-  private Set<Long> importedVersions(
+  /** Returns those of the objects' versions that an import has written during the migration. */
+  Set<Long> importedVersions(
       String bucket, List<Optional<ObjectInfo>> objects, DeleteTracking tracking) {
     List<Long> versions =
         objects.stream()

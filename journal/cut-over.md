@@ -1,0 +1,30 @@
+# A migration ends in a cut-over
+
+## The problem
+
+A migration used to end with a comparison beside live writers, and a mark. The store then kept its own index, which drifted. Since [the record is now the commit](README.md), the records replace that index at one moment, and whatever they lack then is lost.
+An inventory lacks headers, so listeners answered no HEAD of an imported object: 0.05% of a Polars scan's requests reached them. The cure was a file of the user's own HEADs, imported with `--reclassify`.
+
+## Headers
+
+| Choice | Passed over |
+|---|---|
+| A record says that it has its headers, so a stopped copy lists the bucket and skips those. | A saved position. It would miss records that a later import replaces behind it, and listing is far cheaper than a HEAD. |
+| Batches of up to 500 records, halved on a conflict. | One write each. During a migration each write leaves a receipt on every node, so that would double the rows. |
+| Clients' records go in a batch without a receipt. | One batch. A client's record would become the import's, and a later row could replace it. |
+| A list of headers to keep. | Keeping all. A version id or a replication state describes the old index, and would be false afterwards. |
+| A locked or tagged object keeps no headers, so the cut-over refuses it. | Copying the header. The record would claim a lock that nothing enforces. |
+
+We first missed that an object can be written again with the same bytes and other headers. Its newer row kept the record's fields, so the old headers stayed, marked as whole. Such a row now removes the mark.
+
+## The cut-over
+
+`migration cutover` is `compare` with no allowance for later writes, plus the refusals. Nothing in the cluster shows whether the old store's writers are paused, and the inventory that was imported always equals the records.
+So the operator states `--paused-at`, and the inventory must be later. Demanding an inventory after the last imported one was rejected: it would keep the writers paused for a second whole listing.
+
+It finishes all the buckets of its files or none, since finishing one can free a blob that another's row has yet to name. It does not mark them, because that proof needs the new store.
+
+## Tests
+
+`MigrationPageTest` runs the guide's commands with SeaweedFS as the old store and the example as the new one. All 154 objects then give their bytes and headers, and a listener answers each HEAD as it would for the proxy.
+It has no HAProxy. `HeaderCopierTest` has the races and the resumption. The rate was not measured at scale.
