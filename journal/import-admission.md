@@ -19,7 +19,7 @@ A bucket is admitted within a migration that began before the files, or if it ha
 Delete markers now can too. The import then needs no memory of earlier runs: a client's record has no receipt, and its delete has a tombstone, so a repeated run sees both.
 
 What went: the saved position, the reader of the change stream, the import's own migrations, `--writers-stopped`, the ordering of writes that swap blobs (the leader defers those frees), the ordering of exports,
-and with that the list of skipped versions that each leader logged. `tools/transfer` went from 8,789 lines to LINES. The old design is release 0.5.0, at `d8d6d1de`.
+and with that the list of skipped versions that each leader logged. `tools/transfer` went from 8,789 lines to 7,178, before the cut-over was added. The old design is release 0.5.0, at `d8d6d1de`.
 
 ## Three things that the rule did not cover at first
 
@@ -48,4 +48,4 @@ The same for every CSV and JSON file was rejected: their format defines the defa
 
 ## Tests
 
-`ImportAdmissionModelTest` repeats an import among kills, quotas, a client's writes and ends of the migration, in four modes, and checks the log. MUTANTS
+`ImportAdmissionModelTest` repeats an import among kills, quotas, a client's writes and ends of the migration, in four modes, and checks the log.

@@ -7,7 +7,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
-| narrowed | [A resumed import writes held-back rows a second time](resumed-import-repeats-held-back-rows.md) |
+| fixed | [A resumed import writes held-back rows a second time](resumed-import-repeats-held-back-rows.md) |
 | fixed | [A resumed import undoes what clients changed between its runs](resumed-import-undoes-later-changes.md) |
 | fixed | [`import` replaced an object that a rename brought with an older time](import-replaces-a-renamed-object.md) |
 | fixed | [A listener that replaces a damaged store deletes its sound log](listener-drops-its-log-with-its-store.md) |
@@ -29,16 +29,16 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [A forked worker's equal S3 write is acknowledged and not made](forked-workers-equal-write-is-skipped.md) |
 | fixed | [A kept log lacked its last writes, or refused a cursor that had lost its hash](kept-log-lacks-its-last-write.md) |
 | narrowed | [A new client wrote to an earlier restore that still ran among its seeds](old-cluster-among-the-seeds.md) |
-| narrowed | [An untrue `--writers-stopped` brings back a deleted key in silence](untrue-writers-stopped-revives-keys.md) |
+| fixed | [An untrue `--writers-stopped` brings back a deleted key in silence](untrue-writers-stopped-revives-keys.md) |
 | narrowed | [`bootstrap` founded a lost cluster again from an unused admin folder](bootstrap-founds-a-lost-cluster.md) |
 | fixed | [`import` trusts indexes from before the voters went back to old disks](import-trusts-indexes-of-a-lost-branch.md) |
 | fixed | [A repeated `import` turns `countBlobs` back on](import-turns-count-blobs-back-on.md) |
 | fixed | [An S3 put is made twice when the lead passes from 0.4.0](put-is-made-twice-across-an-upgrade.md) |
 | narrowed | [A put could name a blob that was already free](put-names-a-freed-blob.md) |
-| narrowed | [An export of a lost branch is trusted where no log can check it](unchecked-export-of-a-lost-branch.md) |
+| fixed | [An export of a lost branch is trusted where no log can check it](unchecked-export-of-a-lost-branch.md) |
 | fixed | [Undoing a mass delete beside a node of 0.4.0 brings back deleted keys](undo-beside-an-old-node-revives-keys.md) |
 | fixed | [An early `--as-of` hides a manifest's renames and undeletes](earlier-as-of-hides-a-manifests-undelete.md) |
-| narrowed | [`import` left the upload of a very large row behind](import-leaves-its-upload-behind.md) |
+| fixed | [`import` left the upload of a very large row behind](import-leaves-its-upload-behind.md) |
 | fixed | [Old images ignore a running voter that was added since](old-images-ignore-a-voter-added-since.md) |
 | fixed | [A listing without times loses to a delete from while it ran](undated-row-loses-to-an-earlier-delete.md) |
 | fixed | [An ended command's put overwrote a later write](abandoned-native-write-overwrites-a-later-one.md) |
@@ -52,9 +52,9 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Forked workers' S3 writes were acknowledged and dropped](forked-workers-writes-are-dropped.md) |
 | fixed | [An `Idempotency-Key` was ignored below format level 3](idempotency-key-is-ignored-before-the-upgrade.md) |
 | narrowed | [`import` frees the blob of a renamed object](import-frees-a-renamed-objects-blob.md) |
-| narrowed | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
+| fixed | [`import` guesses a file's time, end, padding and encoding](import-guesses-facts-about-files.md) |
 | narrowed | [`import` confuses two lives of a bucket](import-knows-buckets-by-name.md) |
-| narrowed | [`import` misorders rows and files that have no times](import-misorders-files-without-times.md) |
+| fixed | [`import` misorders rows and files that have no times](import-misorders-files-without-times.md) |
 | fixed | [`import` takes an object's time for the order of writes](import-takes-times-for-order.md) |
 | fixed | [A killed `rm -r` went on deleting](killed-command-goes-on.md) |
 | narrowed | [Programs of 0.3.0 dropped what they could not see](old-programs-drop-what-they-cannot-see.md) |
@@ -71,7 +71,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [Undoing a mass delete lost parts and the bucket's properties](undone-delete-loses-blobs.md) |
 | fixed | [Undoing a mass delete took a later bucket's rules for blobs](undone-delete-takes-later-blob-rules.md) |
 | fixed | [Undoing a mass delete brought back a key that a batch had moved](undone-delete-shares-a-moved-blob.md) |
-| narrowed | [Undoing a mass delete guessed which deletes were moves](undone-delete-guesses-moves.md) |
+| assumed | [Undoing a mass delete guessed which deletes were moves](undone-delete-guesses-moves.md) |
 | fixed | [`import` dropped parts that had no count](import-drops-uncounted-parts.md) |
 | fixed | [A listener overwrites the last copy of a log](listener-overwrites-last-copy.md) |
 | fixed | [A backup finished a half-written backup of any age](resumed-backup-has-any-age.md) |

@@ -1,7 +1,7 @@
 # `import` guesses a file's time, end, padding and encoding
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of imports
 - **Cases:** transfer/as-of-is-ignored-beside-a-manifest, leads/import-takes-a-zeroed-gzip-tail-for-padding, transfer/padded-columns-become-part-of-the-keys, transfer/encoding-option-garbles-an-exports-keys
 
@@ -51,7 +51,11 @@ No list of labels is complete, so `LinesOfTotals` also adds up sizes. A CSV row 
 That takes two rows that have bytes if each has more fields, and otherwise ten. The cost is that a real object of just that size needs an etag.
 The tests are `ReadingTest.aBareRowThatSumsFullerOnesIsALineOfTotals` and `aBareRowThatSumsManyIsALineOfTotals`.
 
-## What remains
+## What remained in 0.5.0
 
 A total in unknown words is still stored if it has a time or another field, if it is not such a sum, or if it follows fewer than ten rows of which one is as bare.
-No rule can settle the last kind: the sizes 1, 2 and 3 under three names are as good a list of three objects. `aLineOfTotalsInAnyWordsIsNotStored` is expected to fail.
+No rule can settle the last kind: the sizes 1, 2 and 3 under three names are as good a list of three objects. `aLineOfTotalsInAnyWordsIsNotStored` was expected to fail.
+
+## The fix in 0.6.0
+
+A CSV row without an etag is bad unless the user gives `--without-etags`, under which the rules above still apply. `ReadingTest.aLineOfTotalsInAnyWordsIsNotStored` is the test.

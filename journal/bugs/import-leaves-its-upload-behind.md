@@ -1,7 +1,7 @@
 # `import` left the upload of a very large row behind
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of [the fix for such rows](import-refuses-the-largest-multipart-objects.md), before its release
 
 ## How it showed
@@ -30,12 +30,16 @@ Leaving a refused upload open frees nothing, but bills for it until somebody not
 
 A refused row takes a second write for each part.
 
-## What remains
+## What remained in 0.5.0
 
 The upload of a killed import stays open until its file is imported again. `upload list` shows it. If no part has any bytes, their blobs are still reported after an abort.
 
-`LargePutTest.norDoesOneWhosePartsHaveNoBytes` is expected to fail.
+`LargePutTest.norDoesOneWhosePartsHaveNoBytes` was expected to fail.
 
 ## Tests
 
 `LargePutTest`.
+
+## The fix in 0.6.0
+
+A part that an import replaces is never announced, so ending its upload frees nothing. `migration finish` ends every such upload, and an empty object with too many parts for one write is a bad row. `LargePutTest` has each case.

@@ -1,7 +1,7 @@
 # `import` misorders rows and files that have no times
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the order of imports
 - **Cases:** testing/cases/import/undated-inventory-outranks-later-changes, testing/cases/import/second-file-of-a-command-loses-its-undelete, testing/cases/import/older-inventory-repeats-an-undone-delete
 
@@ -44,9 +44,13 @@ An old file's plain row is then exactly the lost undelete. Where the test demand
 
 A log that is split over files settles only if they are named oldest first, with the earliest start as `--as-of`. Programs of 0.3.0 cannot copy a record that has `placedMs`.
 
-## What remains
+## What remained in 0.5.0
 
-A cluster below format level 3 cannot store the time of a bucket's latest listing. `MigrationTest.aClusterBelowLevelThreeKnowsItsLatestListing` is expected to fail.
+A cluster below format level 3 cannot store the time of a bucket's latest listing. `MigrationTest.aClusterBelowLevelThreeKnowsItsLatestListing` was expected to fail.
 Below format level 3, and in records of earlier releases, an invented time has no mark.
 
 `load` needs `--as-of` whatever its files are, so it believes their rows' times, as an import without that option does. Doubting them left 24,000 of `LoadTest`'s 148,000 keys out.
+
+## The fix in 0.6.0
+
+No node serves below format level 3, where the rest of this bug lay. A restored bucket takes only a file from within a new migration, so listings' times no longer pass through a restore.

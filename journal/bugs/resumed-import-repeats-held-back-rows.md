@@ -1,7 +1,7 @@
 # A resumed import writes held-back rows a second time
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the fix to resumed imports
 - **Cases:** testing/cases/runbook/resumed-import-repeats-held-back-rows
 
@@ -26,7 +26,11 @@ The position gives the version of each key that waits to lose a blob. A key with
 
 The position file has one more number for each waiting key.
 
-## What remains
+## What remained in 0.5.0
 
 A key of a batch that a quota refused has no saved version, so its row is imported anew, like those after the position. A version would not be enough: a new key that was written and then deleted looks as it did before.
-Saving the position before each held-back batch was not tried. `ChunkedImportTest.aNewKeyThatWaitedForRoomIsNotWrittenTwice` is expected to fail.
+Saving the position before each held-back batch was not tried. `ChunkedImportTest.aNewKeyThatWaitedForRoomIsNotWrittenTwice` was expected to fail.
+
+## The fix in 0.6.0
+
+The saved position is gone. `--overwrite` needs [a migration](../import-admission.md), in which no row changes a key that a client has written or deleted. `ImportAdmissionModelTest` replaces `ChunkedImportTest`, which the sections above name.

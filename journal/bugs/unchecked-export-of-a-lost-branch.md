@@ -1,7 +1,7 @@
 # An export of a lost branch is trusted where no log can check it
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** model-run review of [the fix for exports that can be checked](import-trusts-indexes-of-a-lost-branch.md)
 - **Cases:** testing/cases/operator/exports-of-two-branches-are-ordered-by-index
 
@@ -32,7 +32,11 @@ Two other ways were not built:
 
 Up to 4 KB in each leader's first entry, and in each export. The list holds over 100 leaders, and a command with two exports that are further apart is refused.
 
-## What remains
+## What remained in 0.5.0
 
 An export has no list if 0.4.0 or a tenant made it, or below format level 3, and a leader of 0.4.0 adds nothing to the list. Such exports are ordered by index, since nothing in them shows their branch.
-`SkippedVersionsTest.aCopyWithoutGapsIsNotTakenForAnAncestor` is expected to fail. Change `historyId` in the first line of one from before the return, so that it is treated as a file from elsewhere.
+`SkippedVersionsTest.aCopyWithoutGapsIsNotTakenForAnAncestor` was expected to fail. Change `historyId` in the first line of one from before the return, so that it is treated as a file from elsewhere.
+
+## The fix in 0.6.0
+
+A command takes one export of each cluster, so no index orders two, and `SkippedVersions` is gone. In its own cluster an export adds keys only if [the bucket's tombstones cover it](../import-admission.md), whatever its branch. `ImportOrderTest.twoExportsOfOneClusterAreRefused` and `OldDisksTest.anExportOfWhatWasLostIsFromElsewhere` are the tests.

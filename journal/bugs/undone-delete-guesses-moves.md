@@ -1,7 +1,7 @@
 # Undoing a mass delete guessed which deletes were moves
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** assumed
 - **Found by:** [a model-labelled review](../review-of-the-release-candidate.md#three-late-fixes), on a real cluster
 
 ## How it showed
@@ -45,11 +45,11 @@ A clash does not count if both buckets count blobs, or both share them without c
 
 The export refuses while the base after a gap is unfinished, unless it is given `keep`. With `skip` it names and counts the keys that it leaves out.
 
-## What remains
+## What remained in 0.5.0
 
 The archive cannot show a holder that began and ended within a gap, which `--across-gaps` now vouches for, or one that is put after the archive's end. Nor can it show a shared blob's last copy going after the export, which the model met at seed 29. Only the runbook's pause in freeing covers that, as it does for counted blobs. It also forgets the location of a part that was replaced within its upload.
 
-`ObjectModelCopiesTest.aMoveIntoAPartThatWasThenReplacedIsNoticed` is expected to fail.
+`ObjectModelCopiesTest.aMoveIntoAPartThatWasThenReplacedIsNoticed` was expected to fail.
 
 ## Tests
 
@@ -59,3 +59,12 @@ The test of moves by a batch now passes `skip` for the same assertions, and also
 `aMoveFromAMarkedBucketToAnUnmarkedOneIsNoticed` failed before that correction.
 The test of moves by a batch then failed, because its three buckets used the same locations, which is now rightly refused. Each bucket has its own now, and the assertions are unchanged.
 `ArchiveTest` gave 900 objects one location, and the fault rig's upgrade run repeated its locations in each phase. Both were refused too, and now use distinct locations. We had not run either before the change landed.
+
+## The fix in 0.6.0
+
+Every part that an upload has ever had now counts as its holder, which `ObjectModelCopiesTest.aMoveIntoAPartThatWasThenReplacedIsNoticed` checks.
+
+## What remains
+
+A program can put a deleted object's location under another key after the archive's end. No check up to the import would settle that, since the same put can come a moment after it. So in a bucket that does not count blobs, no program may put a location whose record it has deleted earlier.
+`--across-gaps` is the operator's word for a stretch that no archive has.

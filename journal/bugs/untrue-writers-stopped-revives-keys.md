@@ -1,7 +1,7 @@
 # An untrue `--writers-stopped` brings back a deleted key in silence
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** a model-run review of release 0.4.0
 - **Cases:** none
 
@@ -26,7 +26,11 @@ If the log no longer shows the deletes, the chunk's new keys stay, and are repor
 
 Below format level 3, the import also reads the changes of its last chunk.
 
-## What remains
+## What remained in 0.5.0
 
 Readers see the key until the chunk ends, and it stays if the import is interrupted before that. Only a condition on the put can close this, and that level has none.
-`ImportRaceTest.aKeyThatIsDeletedDespiteWritersStoppedNeverComesBack` is expected to fail.
+`ImportRaceTest.aKeyThatIsDeletedDespiteWritersStoppedNeverComesBack` was expected to fail.
+
+## The fix in 0.6.0
+
+The flag is gone, with imports below format level 3. Every write is [conditional on the bucket's admission](../import-admission.md), which `ImportAdmissionModelTest` checks.

@@ -70,7 +70,7 @@ class LargePutTest {
     Path file = dir.resolve("all.jsonl");
     client.migrations().begin(BUCKET);
     cli.ok("export", file);
-    client.put(BUCKET, PutOp.of("talk", 1, "a client's"));
+    client.withObjectModel().put(BUCKET, PutOp.of("talk", 1, "a client's"));
     UUID hash =
         UUID.nameUUIDFromBytes(PartPage.newBuilder().addAllParts(parts).build().toByteArray());
     String mark = "application/x-quarry-meta-import; parts=" + hash;
@@ -89,7 +89,7 @@ class LargePutTest {
     client.forImport().uploads().putInSteps(BUCKET, putOf(Limits.PARTS));
     List<Part> parts = client.uploads().parts(BUCKET, "talk").getPartsList();
     cli.ok("export", dir.resolve("all.jsonl"));
-    client.delete(BUCKET, "talk");
+    client.withObjectModel().delete(BUCKET, "talk");
     Upload ofClient = client.uploads().begin(BUCKET, PutOp.of("talk", 0, ""));
     String seeds = String.join(",", cluster.describe().addresses());
     String[] command =
