@@ -2,6 +2,7 @@
 
 .ci/chart runs it in namespaces of its own, with an unpacked release archive and an empty folder.
 """
+import contextlib
 import json
 import shutil
 import signal
@@ -44,8 +45,9 @@ def lint():
         subprocess.run(["helm", "lint", "--strict", "--quiet", CHART, "--set", values], check=True)
 
 
-def render(values):
-    text = subprocess.check_output(["helm", "template", "meta", CHART, "--namespace=quarry", "--set", values])
+def render(values, *options):
+    text = subprocess.check_output(
+        ["helm", "template", "meta", CHART, "--namespace=quarry", "--set", values, *options])
     return {each["metadata"]["name"]: each for each in yaml.safe_load_all(text)
             if each and each["kind"] == "StatefulSet"}
 
@@ -86,6 +88,16 @@ class Rehearsal:
         call("stat", "photos/first", holder=CLUSTER / "leaver")
         self.leaver = shutil.copytree(CLUSTER / "leaver", WORK / "leaver")
         call("credentials", "revoke", CLUSTER, "leaver")
+
+    def an_upgrade_names_the_history(self):
+        with contextlib.suppress(subprocess.CalledProcessError):
+            assert not render(SMALL, "--is-upgrade"), "it went through without a history"
+        history = json.loads(call("seeds", "--json"))["historyId"]
+        sets = render(SMALL, "--is-upgrade", f"--set-string=history={history}")
+        for pod in self.listeners + self.billing:
+            pod.set = sets[pod.name.rsplit("-", 1)[0]]["spec"]
+            pod.spec = pod.set["template"]["spec"]
+            assert f"history={history},meta-voter-1." in json.dumps(pod.spec)
 
     def a_voter_holds_no_other_voters_key(self):
         keys = [(CLUSTER / f"voter-{n}/key.pem").read_bytes() for n in (1, 2, 3)]
@@ -205,6 +217,7 @@ class Rehearsal:
 def main():
     rehearsal = Rehearsal()
     steps = [rehearsal.empty_pods_wait_for_bootstrap,
+             rehearsal.an_upgrade_names_the_history,
              rehearsal.a_voter_holds_no_other_voters_key,
              rehearsal.expected_to_fail_a_voters_machine_fetches_only_its_own_key,
              rehearsal.only_an_eviction_replaces_a_voter,

@@ -10,6 +10,10 @@ image:
 
 clusterDomain: cluster.local
 
+# The id that 'quarry-meta bootstrap' or 'quarry-meta seeds' prints after "history=". Listeners and
+# billing then follow no other history. Every 'helm upgrade' needs it.
+history: ""
+
 # The node label that names a zone. Voters and listeners are spread evenly over the zones.
 # Set it to "" if your nodes have no such label.
 zoneLabel: topology.kubernetes.io/zone

@@ -16,6 +16,19 @@ app.kubernetes.io/component: {{ last . }}
 {{- join "," $seeds }}
 {{- end }}
 
+{{/* The seeds of listeners and billing. Only a first install comes before the history exists. */}}
+{{- define "quarry.namedSeeds" -}}
+{{- if .Values.history }}
+{{- if not (regexMatch "^[0-9a-f]{16}$" (toString .Values.history)) }}
+{{- fail "history must be 16 hexadecimal digits, given with --set-string" }}
+{{- end }}
+{{- print "history=" .Values.history "," }}
+{{- else if .Release.IsUpgrade }}
+{{- fail "set history to the id that 'quarry-meta seeds' prints. See docs/operations/kubernetes.md" }}
+{{- end }}
+{{- include "quarry.seeds" . }}
+{{- end }}
+
 {{/* Takes the root and a pod's values. */}}
 {{- define "quarry.pod" -}}
 automountServiceAccountToken: false

@@ -5,7 +5,7 @@
 
 {{- define "quarry.billingEnv" -}}
 - name: QUARRY_META_SEEDS
-  value: {{ include "quarry.seeds" . | quote }}
+  value: {{ include "quarry.namedSeeds" . | quote }}
 - name: QUARRY_META_CREDENTIALS
   value: /etc/quarry-meta
 {{- end }}

@@ -83,7 +83,7 @@ spec:
           args:
             - listener
             - --id=$(POD_NAME)
-            - --seeds={{ include "quarry.seeds" . }}
+            - --seeds={{ include "quarry.namedSeeds" . }}
             - --credentials=/etc/quarry-meta
             - --data-dir=/var/lib/quarry-meta
             - --listen=0.0.0.0:7100

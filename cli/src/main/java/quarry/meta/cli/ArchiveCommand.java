@@ -16,7 +16,6 @@ import quarry.meta.archive.ArchiveOptions;
 import quarry.meta.archive.Archiver;
 import quarry.meta.archive.Verification;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.DurationConverter;
 import quarry.meta.remote.Location;
 
@@ -87,14 +86,14 @@ final class ArchiveCommand implements Callable<Integer> {
         QuarryClient client = cluster.builder(TIMEOUT).ioThreads(1).build();
         Archiver archiver = open(client, options);
         Closeable _ = metrics.serve(new ArchiveMetrics(archiver, location)::serve)) {
-      try {
-        archiver.run(stop::isReceived);
-      } catch (QuarryException e) {
-        if (!e.hasConflictingSeeds() || archiver.archive().isPresent()) {
-          throw e;
+      if (archiver.archive().isEmpty() && cluster.seedsWithHistory().historyId() == 0) {
+        long history = SeedPoll.await(cluster, stop::isReceived);
+        if (history == 0) {
+          return;
         }
-        SeedConflict.holdUntil(stop::isReceived, e);
+        client.keepToHistory(history);
       }
+      archiver.run(stop::isReceived);
     }
   }
 

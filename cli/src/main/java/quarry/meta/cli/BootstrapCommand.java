@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,6 +24,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
@@ -63,6 +66,9 @@ final class BootstrapCommand extends ClientCommand {
 
   @Override
   int run(QuarryClient client) throws IOException, InterruptedException {
+    if (cluster.seedsWithHistory().historyId() != 0) {
+      throw notNew("its seeds name a history");
+    }
     ClusterAdmin admin = client.withTimeout(ASK_TIMEOUT).admin();
     renewDeadline();
     Map<String, NodeStatus> nodes = findNodes(admin);
@@ -87,14 +93,22 @@ final class BootstrapCommand extends ClientCommand {
         Output.object().put("clusterId", clusterId));
     renewDeadline();
     tickets.forEach((address, ticket) -> handBack(admin, address, ticket));
+    List<NodeStatus> ready = new ArrayList<>();
     for (Map.Entry<String, NodeStatus> node : nodes.entrySet()) {
       if (voters.contains(node.getValue().getId())) {
-        awaitReady(admin, node.getKey(), tickets.getOrDefault(node.getKey(), 0L));
+        ready.add(awaitReady(admin, node.getKey(), tickets.getOrDefault(node.getKey(), 0L)));
       }
     }
+    Seeds seeds = SeedPoll.seedsOf(ready.getFirst());
     output.print(
-        () -> "Founded cluster %s with %s".formatted(clusterId, String.join(", ", voters)),
-        () -> Output.object().put("clusterId", clusterId).put("voters", voters.size()));
+        () ->
+            "Founded cluster %s with %s\nGive every program these seeds: %s"
+                .formatted(clusterId, String.join(", ", voters), seeds),
+        () ->
+            Output.object()
+                .put("clusterId", clusterId)
+                .put("voters", voters.size())
+                .put("seeds", seeds.toString()));
     return ExitCode.OK;
   }
 
@@ -201,9 +215,9 @@ final class BootstrapCommand extends ClientCommand {
     }
   }
 
-  private void awaitReady(ClusterAdmin admin, String address, long ticket)
+  private NodeStatus awaitReady(ClusterAdmin admin, String address, long ticket)
       throws InterruptedException {
-    retried(
+    return retried(
         () -> {
           NodeStatus status = admin.status(address);
           if (!status.getReady()) {

@@ -67,8 +67,9 @@ final class InitCommand implements Callable<Integer> {
     return """
     Created cluster %s in %s. Copy each machine its own folder, and none the authority's.
       Each voter:     quarry-meta node --config voter-N/node.json
-      Each listener:  quarry-meta listener --credentials listener --seeds %3$s --data-dir DIR
-      You, once:      quarry-meta bootstrap --credentials admin --seeds %3$s\
+      You, once:      quarry-meta bootstrap --credentials admin --seeds %3$s
+      Each listener:  quarry-meta listener --credentials listener --data-dir DIR --seeds SEEDS
+    SEEDS is what bootstrap prints.\
     """
         .formatted(clusterId, folder, addresses.getFirst());
   }

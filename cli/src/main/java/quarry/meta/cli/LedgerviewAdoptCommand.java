@@ -44,11 +44,11 @@ final class LedgerviewAdoptCommand extends LedgerviewSubcommand {
   record Adopted(String clusterId, boolean changed) {}
 
   @Override
-  int run() throws IOException {
+  int run() throws IOException, InterruptedException {
     if ((wasAhead || wereWrong) && wereRight) {
       throw new IllegalArgumentException("the old clocks cannot have been both wrong and right");
     }
-    try (ClientSource source = connect();
+    try (ClientSource source = connectTo(newHistory());
         Database database = new Database(database())) {
       boolean changed =
           Adoption.adopt(database, from, new SourceReader(source), servedSince.millis(), clocks());
@@ -60,6 +60,13 @@ final class LedgerviewAdoptCommand extends LedgerviewSubcommand {
               : "The database mirrors this cluster already; nothing changed");
     }
     return ExitCode.OK;
+  }
+
+  private long newHistory() throws IOException, InterruptedException {
+    long named = cluster.seedsWithHistory().historyId();
+    return named != 0
+        ? named
+        : SeedPoll.decide(cluster, cluster.timeoutOr(ClientCommand.TIMEOUT)).historyId();
   }
 
   private OldClocks clocks() {

@@ -11,7 +11,6 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.files.Presence;
 import quarry.meta.follow.SourceReader;
@@ -23,6 +22,7 @@ import quarry.meta.ledgerview.host.MirrorMetrics;
 import quarry.meta.ledgerview.host.MirrorThreads;
 import quarry.meta.ledgerview.host.StoredArchive;
 import quarry.meta.ledgerview.sql.Database;
+import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
 import quarry.meta.ledgerview.view.View;
 import quarry.meta.remote.Location;
@@ -95,30 +95,28 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
       } catch (InterruptedException e) {
         database.takeUpLogs();
         LOG.info("Stopped");
-      } catch (QuarryException e) {
-        if (!e.hasConflictingSeeds() || awaitHistory(database, e)) {
-          throw e;
-        }
       }
     }
     return ExitCode.OK;
   }
 
-  /** A restart cannot mislead a mirror whose database has a history. False if it was stopped. */
-  private static boolean awaitHistory(Database database, QuarryException refusal) {
-    try {
-      SeedConflict.holdUntil(() -> database.historyId() != 0, refusal);
-      return true;
-    } catch (InterruptedException e) {
-      LOG.info("Stopped");
-      return false;
+  /** A database that cannot be read yet may turn out to have a history. */
+  private long awaitHistory() throws IOException, InterruptedException {
+    Dialect dialect = database();
+    long history;
+    while ((history = knownHistory()) == 0) {
+      long voted = SeedPoll.await(cluster, () -> DatabaseSnapshot.historyIdOf(dialect) != 0);
+      if (voted != 0) {
+        return voted;
+      }
     }
+    return history;
   }
 
   private ClientSource awaitCluster() throws IOException, InterruptedException {
     while (true) {
       try {
-        return connect();
+        return connectTo(awaitHistory());
       } catch (UnavailableException e) {
         LOG.warn("Waiting for the cluster: {}", e.getMessage());
         Thread.sleep(RETRY_MS);

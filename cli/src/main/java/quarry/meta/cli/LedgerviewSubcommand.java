@@ -12,16 +12,14 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
-import quarry.meta.client.UnavailableException;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.host.ClientSource;
-import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialects;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 import quarry.meta.ledgerview.sql.jdbc.Dialect;
+import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** What the {@code ledgerview} commands share. Each connects only to what it needs. */
@@ -30,7 +28,7 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
   private static final Duration BRIEF_TIMEOUT = Duration.ofSeconds(2);
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  @Mixin private ClientOptions cluster;
+  @Mixin ClientOptions cluster;
   @Mixin Output output;
 
   @Option(
@@ -41,9 +39,6 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
               + " $QUARRY_META_DATABASE, or ledgerview.db.")
   private @Nullable String location;
 
-  /** Set once the first seed to answer has turned out not to be of the database's cluster. */
-  private @Nullable WrongDatabaseException mismatch;
-
   /**
    * Users' views run in this process, and the PostgreSQL driver sends its time zone. What is stored
    * must not differ between two machines' mirrors.
@@ -52,21 +47,6 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
   public final Integer call() throws Exception {
     Locale.setDefault(Locale.ROOT);
     TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
-    try {
-      return runReconnecting();
-    } catch (WrongDatabaseException | ExecutionException e) {
-      Throwable failure = e instanceof ExecutionException ? e.getCause() : e;
-      if (failure instanceof WrongDatabaseException wrong
-          && !wrong.mirroredCluster().isEmpty()
-          && !cluster.fixesCluster()) {
-        mismatch = wrong;
-        return runReconnecting();
-      }
-      throw e;
-    }
-  }
-
-  private int runReconnecting() throws IOException, InterruptedException, ExecutionException {
     try {
       return run();
     } catch (DatabaseException | ExecutionException e) {
@@ -78,10 +58,7 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Returns the exit code. Is called once more if the connection to the database fails, or if the
-   * database's cluster may be at another seed.
-   */
+  /** Returns the exit code. Is called once more if the connection to the database fails. */
   abstract int run() throws IOException, InterruptedException, ExecutionException;
 
   Dialect database() throws IOException {
@@ -99,8 +76,14 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
     return DatabaseSnapshot.open(database());
   }
 
+  /** Keeps to the history that the seeds name, or else to the database's. */
   ClientSource connect() throws IOException {
-    ClientSource source = connect(TIMEOUT);
+    return connectTo(knownHistory());
+  }
+
+  /** A history of 0 stands for the first that answers. */
+  ClientSource connectTo(long historyId) throws IOException {
+    ClientSource source = connect(historyId, TIMEOUT);
     try {
       if (cluster.credentials() != null && !new SourceReader(source).seesAllBuckets()) {
         throw new IllegalArgumentException(
@@ -115,25 +98,27 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
 
   /** For a command that can do without the cluster: null unless the user has said where it is. */
   @Nullable ClientSource connectIfNamed() throws IOException {
-    try {
-      return cluster.isNamed() ? connect(BRIEF_TIMEOUT) : null;
-    } catch (UnavailableException e) {
-      throw mismatch == null ? e : mismatch;
-    }
+    return cluster.isNamed() ? connect(knownHistory(), BRIEF_TIMEOUT) : null;
   }
 
-  private ClientSource connect(Duration timeout) throws IOException {
-    QuarryClient.Builder settings = cluster.builder(timeout);
-    if (mismatch == null) {
-      return ClientSource.connect(settings);
-    }
-    ClientSource source = ClientSource.connect(settings.clusterId(mismatch.mirroredCluster()));
+  /** The seeds' history, or else the database's, or else 0. */
+  long knownHistory() throws IOException {
+    long named = cluster.seedsWithHistory().historyId();
+    return named != 0 ? named : DatabaseSnapshot.historyIdOf(database());
+  }
+
+  private ClientSource connect(long historyId, Duration timeout) throws IOException {
+    Seeds given = cluster.seedsWithHistory();
     try {
-      var _ = source.client().admin().directory();
-      return source;
+      return ClientSource.connect(
+          cluster.builder(given.withHistory(historyId)).timeout(cluster.timeoutOr(timeout)));
     } catch (QuarryException e) {
-      source.close();
-      throw e.code() == ErrorCode.WRONG_CLUSTER ? mismatch : e;
+      boolean isMirrored = given.historyId() == 0 && historyId == knownHistory();
+      if (e.code() != ErrorCode.WRONG_CLUSTER || !isMirrored) {
+        throw e;
+      }
+      // The database's own checks refuse the cluster that is there instead, and say what to do.
+      return ClientSource.connect(cluster.builder(timeout));
     }
   }
 

@@ -18,6 +18,7 @@ import quarry.meta.client.CredentialFolder;
 import quarry.meta.consensus.Peer;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.Dialing;
+import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.Zones;
 import quarry.meta.security.Holder;
 import quarry.meta.server.Node;
@@ -39,7 +40,7 @@ final class ListenerCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Any nodes of the cluster.")
+      description = "Any nodes of the cluster, and history=ID to copy no other.")
   private List<String> seeds;
 
   @Option(
@@ -72,23 +73,25 @@ final class ListenerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    seeds.forEach(Addresses::parse);
+    Seeds given = Seeds.parse(seeds);
     String address = advertise != null ? advertise : ownAddress();
     Node.runListener(
         new NodeConfig(
-            NodeConfig.VERSION,
-            id != null ? id : ownId(address),
-            NodeConfig.Role.LISTENER,
-            Holder.of(new CredentialFolder(credentials).certificate()).clusterId(),
-            listen != null ? listen : address,
-            address,
-            dataDir.toString(),
-            seeds.stream().map(seed -> new Peer("", seed)).toList(),
-            0,
-            credentials.toString(),
-            List.of(),
-            zone,
-            tuning.tuning()));
+                NodeConfig.VERSION,
+                id != null ? id : ownId(address),
+                NodeConfig.Role.LISTENER,
+                Holder.of(new CredentialFolder(credentials).certificate()).clusterId(),
+                listen != null ? listen : address,
+                address,
+                dataDir.toString(),
+                given.addresses().stream().map(seed -> new Peer("", seed)).toList(),
+                0,
+                credentials.toString(),
+                List.of(),
+                zone,
+                tuning.tuning(),
+                null)
+            .withHistory(given.historyId()));
     return 0;
   }
 
@@ -112,7 +115,7 @@ final class ListenerCommand implements Callable<Integer> {
   /** Waits until a seed's name has an address, and there is a route to it. */
   private InetAddress towardSeeds() throws InterruptedException {
     for (boolean first = true; ; first = false) {
-      for (String seed : seeds) {
+      for (String seed : Seeds.parse(seeds).addresses()) {
         try {
           return toward(Dialing.lookUp(seed));
         } catch (IOException e) {

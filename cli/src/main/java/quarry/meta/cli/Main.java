@@ -46,6 +46,7 @@ public final class Main {
     commands.put("node", NodeCommand.class);
     commands.put("listener", ListenerCommand.class);
     commands.put("bootstrap", BootstrapCommand.class);
+    commands.put("seeds", SeedsCommand.class);
     commands.put("bench", BenchCommand.class);
     commands.put("faults", FaultsCommand.class);
 

@@ -51,7 +51,8 @@ final class VoterOptions {
         ".",
         List.of(),
         Zones.NONE,
-        tuning.tuning());
+        tuning.tuning(),
+        null);
   }
 
   /** Writes a voter's credentials and its {@code node.json}, and returns their folder. */

@@ -12,6 +12,7 @@ import quarry.meta.client.routing.ClusterIdentity;
 import quarry.meta.client.routing.RoutingOptions;
 import quarry.meta.client.transport.IoThreads;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.Zones;
 import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.Reply;
@@ -40,11 +41,16 @@ public final class QuarryClient extends Session implements AutoCloseable {
     this.births = new RecentBirthToken(scope);
   }
 
-  /** Makes a client with default settings from the {@code host:port} of one or more nodes. */
+  /**
+   * Makes a client with default settings from the {@code host:port} of one or more nodes. With the
+   * further seed {@code history=ID}, which {@code quarry-meta seeds} prints, it acts on no other
+   * history. Without, it keeps to the first that it meets.
+   */
   public static QuarryClient connect(String... seeds) {
     return builder(List.of(seeds)).build();
   }
 
+  /** Takes seeds as {@link #connect} does. */
   public static Builder builder(List<String> seeds) {
     return new Builder(seeds);
   }
@@ -97,6 +103,18 @@ public final class QuarryClient extends Session implements AutoCloseable {
     return births.get();
   }
 
+  /**
+   * From now on acts only on this history, as if the seeds had named it.
+   *
+   * @throws IllegalStateException if the client already keeps to another
+   */
+  public void keepToHistory(long historyId) {
+    if (historyId == 0) {
+      throw new IllegalArgumentException("0 is not a history's id");
+    }
+    scope.lanes().identity().nameHistory(historyId);
+  }
+
   /** See {@link AsyncSession#send}. */
   public CompletableFuture<Reply> send(Request request) {
     return async().send(request);
@@ -116,7 +134,7 @@ public final class QuarryClient extends Session implements AutoCloseable {
     /** Keeps attempts, with their hedges, well inside the 24 bits of a request id's slot. */
     private static final int MAX_IN_FLIGHT_LIMIT = 1 << 21;
 
-    private final List<String> seeds;
+    private final Seeds seeds;
     private String clusterId = "";
     private List<String> readNodes = List.of();
     private Duration timeout = Duration.ofSeconds(10);
@@ -129,7 +147,7 @@ public final class QuarryClient extends Session implements AutoCloseable {
     private @Nullable Supplier<SslContext> tls;
 
     private Builder(List<String> seeds) {
-      this.seeds = addresses("seed", seeds);
+      this.seeds = Seeds.parse(seeds);
     }
 
     /**
@@ -178,7 +196,11 @@ public final class QuarryClient extends Session implements AutoCloseable {
 
     /** Reads only from these nodes, whatever their role. Writes still go to the leader. */
     public Builder readFrom(List<String> addresses) {
-      readNodes = addresses("node to read from", addresses);
+      if (addresses.isEmpty()) {
+        throw new IllegalArgumentException("At least one node to read from is needed");
+      }
+      addresses.forEach(Addresses::parse);
+      readNodes = addresses.stream().distinct().toList();
       return this;
     }
 
@@ -213,25 +235,14 @@ public final class QuarryClient extends Session implements AutoCloseable {
     public QuarryClient build() {
       int perThread = (connectionsPerNode + ioThreads - 1) / ioThreads;
       RoutingOptions options =
-          new RoutingOptions(seeds, readNodes, maxListeners, perThread, hedging, zone);
+          new RoutingOptions(seeds.addresses(), readNodes, maxListeners, perThread, hedging, zone);
       CallOptions.positiveNanos(timeout);
-      return new QuarryClient(
-          new Scope(
-              new IoThreads(
-                  options,
-                  new ClusterIdentity(clusterId, tls != null),
-                  ioThreads,
-                  maxInFlight,
-                  tls),
-              timeout));
-    }
-
-    private static List<String> addresses(String what, List<String> addresses) {
-      if (addresses.isEmpty()) {
-        throw new IllegalArgumentException("At least one " + what + " is needed");
+      ClusterIdentity identity = new ClusterIdentity(clusterId, tls != null);
+      if (seeds.historyId() != 0) {
+        identity.nameHistory(seeds.historyId());
       }
-      addresses.forEach(Addresses::parse);
-      return addresses.stream().distinct().toList();
+      return new QuarryClient(
+          new Scope(new IoThreads(options, identity, ioThreads, maxInFlight, tls), timeout));
     }
 
     private static int inRange(String name, int value, int max) {

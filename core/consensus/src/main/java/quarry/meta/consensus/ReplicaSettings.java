@@ -19,6 +19,7 @@ import java.util.List;
  *     packets.
  * @param probesPerSecond how often all busy listeners together may ask the leader
  * @param zone the name of this node's site, or empty
+ * @param historyId the only history that a listener may take up, or 0 for the first that it meets
  */
 public record ReplicaSettings(
     Peer self,
@@ -31,7 +32,8 @@ public record ReplicaSettings(
     int batchBytes,
     Duration pace,
     int probesPerSecond,
-    String zone) {
+    String zone,
+    long historyId) {
   /** Checked at a start in about a second, and indexed in at most 36 MiB of heap. */
   public static final long USUAL_RETENTION_BYTES = 512L << 20;
 

@@ -57,10 +57,8 @@ public final class MirrorThreads {
       throws InterruptedException, ExecutionException {
     try (ExecutorService threads =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
-      SeedConflictWatch watch = new SeedConflictWatch(source);
-      Source shared = new SharedScans(new SharedChanges(watch), MirrorThreads::nowMs);
+      Source shared = new SharedScans(new SharedChanges(source), MirrorThreads::nowMs);
       List<CompletableFuture<?>> running = new ArrayList<>();
-      running.add(watch.settleBy(database::historyId, threads));
       for (View view : views) {
         Semaphore replies = new Semaphore(0);
         ViewMirror mirror =

@@ -10,20 +10,8 @@ public final class WrongDatabaseException extends IllegalStateException {
   private static final String ADVICE =
       "Use another database or other seeds, or after a restore run `ledgerview adopt`";
 
-  private final String mirroredCluster;
-
   public WrongDatabaseException(String message) {
-    this(message, "");
-  }
-
-  private WrongDatabaseException(String message, String mirroredCluster) {
     super(message);
-    this.mirroredCluster = mirroredCluster;
-  }
-
-  /** The database's own cluster if it was offered another, and otherwise empty. */
-  public String mirroredCluster() {
-    return mirroredCluster;
   }
 
   /** Throws if a read failed because a view was made from another history than the cluster's. */
@@ -40,8 +28,7 @@ public final class WrongDatabaseException extends IllegalStateException {
     if (!mirrored.equals(offered)) {
       throw new WrongDatabaseException(
           "%s: the database mirrors cluster %s, not %s. %s"
-              .formatted(place, mirrored, offered, ADVICE),
-          mirrored);
+              .formatted(place, mirrored, offered, ADVICE));
     }
   }
 }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.WitnessedTime;
 import quarry.meta.ledgerview.billing.ClosedPeriod;
@@ -67,22 +66,6 @@ public final class Database implements AutoCloseable {
   public PeriodStore periods() {
     WriterConnection own = dialect.writesInParallel() ? newConnection(dialect) : main;
     return new SqlPeriodStore(own, main, dialect);
-  }
-
-  /** The one history that its views are of. It is 0 if there is none, or they cannot be read. */
-  public long historyId() {
-    try (DatabaseSnapshot snapshot = DatabaseSnapshot.open(dialect)) {
-      long[] ids =
-          snapshot.states().values().stream()
-              .flatMap(view -> Stream.ofNullable(view.newest()))
-              .mapToLong(generation -> generation.history().id())
-              .filter(id -> id != 0)
-              .distinct()
-              .toArray();
-      return ids.length == 1 ? ids[0] : 0;
-    } catch (RuntimeException _) {
-      return 0;
-    }
   }
 
   /** The cluster that the database mirrors, even in the middle of an {@link #adopt}. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.mirror.Generation;
@@ -66,6 +67,22 @@ public final class DatabaseSnapshot implements AutoCloseable {
     } catch (RuntimeException e) {
       snapshot.close();
       throw e;
+    }
+  }
+
+  /** The one history that its views are of. It is 0 if there is none, or they cannot be read. */
+  public static long historyIdOf(Dialect dialect) {
+    try (DatabaseSnapshot snapshot = open(dialect)) {
+      long[] ids =
+          snapshot.states().values().stream()
+              .flatMap(view -> Stream.ofNullable(view.newest()))
+              .mapToLong(generation -> generation.history().id())
+              .filter(id -> id != 0)
+              .distinct()
+              .toArray();
+      return ids.length == 1 ? ids[0] : 0;
+    } catch (RuntimeException _) {
+      return 0;
     }
   }
 

@@ -17,6 +17,7 @@ import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.JsonApi;
 import quarry.meta.gateway.S3Api;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.requests.ChangeFeed;
@@ -258,7 +259,9 @@ final class FrontEnds {
             .map(Peer::address)
             .toList();
     return access
-        .identify(QuarryClient.builder(seeds).clusterId(config.clusterId()))
+        .identify(
+            QuarryClient.builder(new Seeds(seeds, config.historyId()).words())
+                .clusterId(config.clusterId()))
         .timeout(Forwarder.TIMEOUT)
         .build();
   }

@@ -26,6 +26,7 @@ import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.files.LocalPaths;
 import quarry.meta.files.WholeFile;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.Zones;
 import quarry.meta.security.Authority;
 
@@ -42,6 +43,7 @@ import quarry.meta.security.Authority;
  * @param credentials the folder with this node's credentials; needed beyond loopback
  * @param hosts names under which S3 clients call the node, besides those in its certificate
  * @param zone the name of the node's site, if it has one
+ * @param history the id of the only history that a listener may copy or serve
  */
 public record NodeConfig(
     int version,
@@ -56,7 +58,8 @@ public record NodeConfig(
     @Nullable String credentials,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> hosts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String zone,
-    Tuning tuning) {
+    Tuning tuning,
+    @Nullable String history) {
   public static final int VERSION = 1;
 
   private static final JsonMapper JSON =
@@ -163,6 +166,15 @@ public record NodeConfig(
     hosts.forEach(Authority::checkHost);
     zone = zone == null || zone.isEmpty() ? Zones.NONE : Zones.checked(zone);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULTS);
+    if (history != null) {
+      require(role == Role.LISTENER, "only a listener takes \"history\"");
+      Seeds.parseHistory(history);
+    }
+  }
+
+  /** The history that it names, or 0. */
+  long historyId() {
+    return history == null ? 0 : Seeds.parseHistory(history);
   }
 
   /** Reads a file, and makes its folders absolute. */
@@ -206,23 +218,42 @@ public record NodeConfig(
     WholeFile.edit(file, contents -> withVoters(contents, voters, votersAdded));
   }
 
+  /** Rewrites a listener's file in the same way, to name a history. */
+  public static void nameHistory(Path file, long historyId) throws IOException {
+    WholeFile.edit(
+        file,
+        contents ->
+            bytesOf(
+                JSON.readValue(contents, ObjectNode.class)
+                    .put("history", Seeds.formatHistory(historyId))));
+  }
+
   private static byte[] withVoters(byte[] contents, List<Peer> voters, int votersAdded)
       throws IOException {
     ObjectNode settings = JSON.readValue(contents, ObjectNode.class);
     settings.set("voters", JSON.valueToTree(voters));
     settings.put("votersAdded", votersAdded);
+    return bytesOf(settings);
+  }
+
+  private static byte[] bytesOf(ObjectNode settings) {
     return (settings.toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8);
   }
 
   public NodeConfig withTuning(Tuning other) {
-    return with(zone, other);
+    return with(zone, other, history);
   }
 
   public NodeConfig withZone(String other) {
-    return with(other, tuning);
+    return with(other, tuning, history);
   }
 
-  private NodeConfig with(String otherZone, Tuning other) {
+  /** An id of 0 names none. */
+  public NodeConfig withHistory(long historyId) {
+    return with(zone, tuning, historyId == 0 ? null : Seeds.formatHistory(historyId));
+  }
+
+  private NodeConfig with(String otherZone, Tuning other, @Nullable String otherHistory) {
     return new NodeConfig(
         version,
         id,
@@ -236,7 +267,8 @@ public record NodeConfig(
         credentials,
         hosts,
         otherZone,
-        other);
+        other,
+        otherHistory);
   }
 
   /** The names that this file gives the node. */
@@ -265,7 +297,8 @@ public record NodeConfig(
         credentials == null ? null : file.resolveSibling(credentials).toString(),
         hosts,
         zone,
-        tuning);
+        tuning,
+        history);
   }
 
   private static boolean isWildcard(String address) {

@@ -134,7 +134,8 @@ final class Sizing {
         ReplicaSettings.DEFAULT_BATCH_BYTES,
         isOneCoreListener() ? ONE_CORE_PACE : Duration.ZERO,
         ReplicaSettings.DEFAULT_PROBES_PER_SECOND,
-        config.zone());
+        config.zone(),
+        config.historyId());
   }
 
   /** Only a voter caches rows, for the writes that it may have to decide. */

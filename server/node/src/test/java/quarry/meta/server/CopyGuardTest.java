@@ -51,7 +51,8 @@ class CopyGuardTest {
             null,
             List.of(),
             "",
-            NodeConfig.Tuning.DEFAULTS);
+            NodeConfig.Tuning.DEFAULTS,
+            null);
 
     CopyGuard guard = new CopyGuard(config, logged.build(), List.of());
     VoterState sound = VoterState.getDefaultInstance();

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.launcher.Commands;
@@ -43,11 +42,13 @@ class BootstrapTest {
   private final Map<Integer, Process> processes = new HashMap<>();
   private int port;
   private String clusterId;
+  private String listenerSeeds;
   private QuarryClient client;
 
   @BeforeEach
   void init() throws IOException {
     port = LoopbackPorts.findFree(12);
+    listenerSeeds = address(1);
     List<String> voters = List.of(address(1), address(2), address(3));
     Cli.PLAIN.ok("init", folder(""), "--voters", String.join(",", voters));
     clusterId = new Authority(folder("")).clusterId();
@@ -181,20 +182,37 @@ class BootstrapTest {
     assertThat(run.code()).isEqualTo(CONFLICT);
   }
 
+  /** A machine with no record cannot tell the empty voters from those of a new cluster. */
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "journal/bugs/bootstrap-founds-a-lost-cluster.md",
-      withExceptions = AssertionError.class)
-  void aMachineWithNoRecordDoesNotFoundItAgain() throws Exception {
+  void aMistakenFoundingIsRefusedByEveryProgramThatNamesItsHistory() throws Exception {
     start(1, 2, 3);
     foundAndWrite();
+    String admin = "--credentials=" + folder("admin");
+    String write = "--write=" + temp.resolve("seeds.env");
+    String named = Cli.PLAIN.ok("seeds", "--seeds", address(1), admin, write).out().strip();
+    assertThat(temp.resolve("seeds.env")).hasContent("QUARRY_META_SEEDS=" + named);
     loseVotersDisks(true);
-
     Files.delete(folder("admin").resolve(clusterId + ".founded"));
+    assertThat(Cli.PLAIN.run("bootstrap", "--seeds", named, admin).err())
+        .contains("name a history");
     Path otherHome = Files.createDirectory(temp.resolve("home"));
+    assertThat(bootstrapWithHome(otherHome)).contains("Founded", "history=").doesNotContain(named);
 
-    assertThat(bootstrapWithHome(otherHome)).contains("Nothing was done");
+    assertThat(Cli.PLAIN.run("ls", "photos", "--seeds", named, admin, "--timeout=120").err())
+        .contains("is at none of its addresses");
+    assertThat(Cli.PLAIN.run("seeds", "--seeds", address(1), admin, write, "--timeout=120").err())
+        .contains("names history");
+    assertThat(temp.resolve("seeds.env")).hasContent("QUARRY_META_SEEDS=" + named);
+
+    listenerSeeds = named;
+    start(LISTENER);
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                client.admin().status(address(LISTENER)).getProblem().contains("another history"));
+    assertThat(client.admin().status(address(LISTENER)).getAppliedIndex()).isZero();
   }
 
   @Test
@@ -300,7 +318,7 @@ class BootstrapTest {
               ? Commands.small(
                   "listener",
                   "--credentials=" + folder("listener"),
-                  "--seeds=" + address(1),
+                  "--seeds=" + listenerSeeds,
                   "--listen=" + address(node),
                   "--data-dir=" + temp.resolve("listener"))
               : Commands.small("node", "--config=" + folder("voter-" + node + "/node.json"));

@@ -2,7 +2,6 @@ package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,7 +39,7 @@ class TwoHistoriesAmongSeedsTest {
     "ledgerview run --database, is built",
     "archive, Archiving cluster",
   })
-  void aNewFollowerWaitsForItsOperator(String command, String following, @TempDir Path dir)
+  void aNewFollowerWaitsUntilItsSeedsNameOne(String command, String following, @TempDir Path dir)
       throws IOException {
     int port = LoopbackPorts.findFree(6);
     String seeds = startVoter(dir, "old", port) + "," + startVoter(dir, "new", port + 3);
@@ -49,13 +48,18 @@ class TwoHistoriesAmongSeedsTest {
     Path log = dir.resolve("follower.log");
 
     Process follower = start(log, words.toArray(String[]::new));
-    await()
-        .atMost(PATIENCE)
-        .until(() -> !follower.isAlive() || says(log, WAITING) || says(log, following));
+    await().atMost(PATIENCE).until(() -> !follower.isAlive() || says(log, WAITING));
 
-    assumeFalse(says(log, following), "One seed answered too late to be compared");
-    assertThat(log).content().contains("two histories", WAITING);
-    assertThat(follower.isAlive()).isTrue();
+    assertThat(log).content().contains("two histories", WAITING).doesNotContain(following);
+    assertThat(Cli.PLAIN.run("seeds", "--seeds", seeds, "--timeout=120").err())
+        .contains("two histories");
+
+    follower.destroyForcibly().onExit().join();
+    String named =
+        Cli.PLAIN.ok("seeds", "--seeds=127.0.0.1:" + port, "--timeout=120").out().strip();
+    words.set(words.size() - 1, seeds + "," + named);
+    start(log, words.toArray(String[]::new));
+    await().atMost(PATIENCE).until(() -> says(log, following));
   }
 
   private static boolean says(Path log, String text) throws IOException {

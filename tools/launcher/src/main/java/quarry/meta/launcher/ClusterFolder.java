@@ -109,6 +109,13 @@ final class ClusterFolder implements AutoCloseable {
         sharing);
   }
 
+  /** Keeps each listener to a history from its next start on, even on an emptied folder. */
+  void nameHistory(long historyId) throws IOException {
+    for (int node = shape.voters(); node < shape.nodes(); node++) {
+      NodeConfig.nameHistory(config(shape.id(node)), historyId);
+    }
+  }
+
   String s3Secret() {
     return s3Secret;
   }
@@ -175,7 +182,8 @@ final class ClusterFolder implements AutoCloseable {
               null,
               spec.hosts,
               Zones.NONE,
-              NodeConfig.Tuning.DEFAULTS.withLogRetention(shape.logRetentionBytes()));
+              NodeConfig.Tuning.DEFAULTS.withLogRetention(shape.logRetentionBytes()),
+              null);
       Files.createDirectories(dir.resolve(id));
       spec.configure.apply(config).write(config(id));
       WholeFile.PRIVATE.writeText(LocalS3Key.fileOf(NodeConfig.read(config(id))), s3Secret + "\n");

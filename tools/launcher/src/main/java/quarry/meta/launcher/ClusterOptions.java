@@ -9,6 +9,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.Seeds;
 
 /** The options that say which cluster a command talks to. */
 public class ClusterOptions {
@@ -17,8 +18,8 @@ public class ClusterOptions {
       split = ",",
       paramLabel = "HOST:PORT",
       description =
-          "Any nodes of the cluster. Default, except for load and fault tests:"
-              + " $QUARRY_META_SEEDS, or 127.0.0.1:7100.")
+          "Any nodes of the cluster, and history=ID to act on no other. Default, except for load"
+              + " and fault tests: $QUARRY_META_SEEDS, or 127.0.0.1:7100.")
   private @Nullable List<String> addresses;
 
   @Option(names = "--dir", paramLabel = "D", description = "The local cluster that 'up' runs in D.")
@@ -43,21 +44,28 @@ public class ClusterOptions {
     return dir != null || addresses != null || System.getenv("QUARRY_META_SEEDS") != null;
   }
 
-  /** Whether only one cluster can answer, whatever has become of its addresses. */
-  public final boolean fixesCluster() {
-    return dir != null || credentials != null;
+  /** The seeds' addresses. */
+  public final List<String> seeds() throws IOException {
+    return seedsWithHistory().addresses();
   }
 
-  public final List<String> seeds() throws IOException {
+  /** Those whose majority says which history bare seeds stand for. */
+  public final List<String> votingSeeds() throws IOException {
+    List<String> all = seeds();
+    return dir == null
+        ? all
+        : ClusterFile.read(dir).voters().stream().map(ClusterFile.Node::address).toList();
+  }
+
+  public final Seeds seedsWithHistory() throws IOException {
     if (dir != null && addresses != null) {
       throw new IllegalArgumentException("give either --dir or --seeds, not both");
     }
     if (dir != null) {
-      return ClusterFile.read(dir).addresses();
+      return Seeds.parse(ClusterFile.read(dir).addresses());
     }
-    return addresses != null
-        ? addresses
-        : List.of(System.getenv().getOrDefault("QUARRY_META_SEEDS", "127.0.0.1:7100").split(","));
+    String usual = System.getenv().getOrDefault("QUARRY_META_SEEDS", "127.0.0.1:7100");
+    return Seeds.parse(addresses != null ? addresses : List.of(usual.split(",")));
   }
 
   /** None for a local cluster, whatever the environment says. */
@@ -66,7 +74,12 @@ public class ClusterOptions {
   }
 
   public final QuarryClient.Builder builder() throws IOException {
-    QuarryClient.Builder builder = QuarryClient.builder(seeds());
+    return builder(seedsWithHistory());
+  }
+
+  /** With these seeds in place of the given ones. */
+  public final QuarryClient.Builder builder(Seeds seeds) throws IOException {
+    QuarryClient.Builder builder = QuarryClient.builder(seeds.words());
     if (dir != null) {
       // A cluster that crashed leaves its addresses behind, and another may have taken them.
       builder.clusterId(ClusterShape.clusterIdIn(dir));

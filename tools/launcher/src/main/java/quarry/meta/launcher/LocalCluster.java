@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.files.Presence;
 import quarry.meta.namespace.BulkSource;
+import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.server.LocalS3Key;
 import quarry.meta.server.Node;
@@ -94,7 +95,9 @@ public final class LocalCluster implements AutoCloseable {
             ClusterFolder.open(spec, folder -> folder.createVoters(Node::format)), spec);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-cluster"));
     try {
-      cluster.spawnAll(spec);
+      cluster.spawnNodes(spec);
+      cluster.awaitReady();
+      cluster.nameHistory(spec);
       cluster.awaitReady();
       JsonFiles.write(ClusterFile.in(spec.dir), cluster.describe());
       return cluster;
@@ -150,7 +153,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until a voter says that it leads, and returns its process. */
   public ChildProcess awaitLeader() throws IOException, InterruptedException {
-    return process(readiness.awaitLeader(addresses(shape.voters())));
+    return process(readiness.awaitLeader(addresses(shape.voters())).getId());
   }
 
   /** Waits until every process is ready, and fails as soon as one has ended. */
@@ -193,10 +196,7 @@ public final class LocalCluster implements AutoCloseable {
     folder.delete();
   }
 
-  private synchronized void spawnAll(ClusterSpec spec) throws IOException {
-    if (closed) {
-      throw new IOException("the cluster was stopped while it started");
-    }
+  private void spawnNodes(ClusterSpec spec) throws IOException {
     for (int node = 0; node < shape.nodes(); node++) {
       String id = shape.id(node);
       String cores =
@@ -209,17 +209,26 @@ public final class LocalCluster implements AutoCloseable {
           Commands.build(cores, profile, nodeFlags(spec, node), "node", "--config", config);
       spawn(id, spec.command.apply(id, command));
     }
+  }
+
+  /** Only the first leader knows the history, so Ledgerview starts after the nodes. */
+  private void nameHistory(ClusterSpec spec) throws IOException, InterruptedException {
+    List<String> voters = addresses(shape.voters());
+    Seeds seeds =
+        new Seeds(voters, Seeds.parseHistory(readiness.awaitLeader(voters).getHistoryId()));
+    folder.nameHistory(seeds.historyId());
     if (spec.ledgerview) {
       String profile = spec.small ? "small" : "ledgerview";
       spawn(
           LEDGERVIEW,
-          Commands.build(spec.cores.ledgerview(), profile, List.of(), mirrorArguments(spec)));
+          Commands.build(
+              spec.cores.ledgerview(), profile, List.of(), mirrorArguments(spec, seeds)));
     }
   }
 
-  private String[] mirrorArguments(ClusterSpec spec) {
+  private String[] mirrorArguments(ClusterSpec spec, Seeds seeds) {
     List<String> arguments = new ArrayList<>(List.of("ledgerview", "run"));
-    arguments.addAll(List.of("--seeds", String.join(",", addresses(shape.voters()))));
+    arguments.addAll(List.of("--seeds", seeds.toString()));
     arguments.addAll(List.of("--database", folder.ledgerviewDatabase().toString()));
     if (spec.billingPeriod != null) {
       arguments.addAll(List.of("--billing-period", spec.billingPeriod.millis() / 1000 + "s"));
@@ -245,7 +254,10 @@ public final class LocalCluster implements AutoCloseable {
     return flags;
   }
 
-  private void spawn(String id, List<String> command) throws IOException {
+  private synchronized void spawn(String id, List<String> command) throws IOException {
+    if (closed) {
+      throw new IOException("the cluster was stopped while it started");
+    }
     children.add(new ChildProcess(id, command, folder.log(id)));
   }
 

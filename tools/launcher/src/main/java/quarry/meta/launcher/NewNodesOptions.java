@@ -115,6 +115,7 @@ public final class NewNodesOptions {
         other.credentials(),
         List.of(),
         other.zone(),
-        NodeConfig.Tuning.DEFAULTS);
+        NodeConfig.Tuning.DEFAULTS,
+        null);
   }
 }

@@ -48,14 +48,13 @@ final class Readiness implements AutoCloseable {
     }
   }
 
-  /** Returns the leader's id. */
-  String awaitLeader(List<String> voters) throws IOException, InterruptedException {
+  NodeStatus awaitLeader(List<String> voters) throws IOException, InterruptedException {
     Instant end = Instant.now().plus(Patience.LIMIT);
     while (Instant.now().isBefore(end)) {
       for (String address : voters) {
         NodeStatus status = status(address);
         if (status != null && status.getRole().equals("leader") && status.getReady()) {
-          return status.getId();
+          return status;
         }
       }
       Thread.sleep(POLL);

@@ -4,11 +4,13 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Seeds;
 
 /**
  * The one cluster that a client talks to: the one it was given, or else the first it meets that its
  * calls do not rule out. An address that another cluster takes over later is treated as dead, since
- * indexes and sessions mean nothing there. Thread-safe.
+ * indexes and sessions mean nothing there. If its seeds name a history, so is every node of another
+ * history, and nothing is guessed. Thread-safe.
  */
 public final class ClusterIdentity {
   private final AtomicReference<String> id;
@@ -23,6 +25,7 @@ public final class ClusterIdentity {
   private volatile boolean isConfirmed;
 
   private volatile boolean hasComparedHistories;
+  private volatile boolean isHistoryNamed;
 
   /** For a network that has only one cluster when the client starts. */
   public ClusterIdentity() {
@@ -48,13 +51,27 @@ public final class ClusterIdentity {
     return id.get();
   }
 
-  /** The first history that a reply has named, or 0. Nodes refuse it once they hold another. */
+  /**
+   * The history that it was given, or else the first that a reply has named, or 0. Nodes refuse it
+   * once they hold another.
+   */
   public long historyId() {
     return historyId.get();
   }
 
   public void learnHistory(long named) {
     historyId.compareAndSet(0, named);
+  }
+
+  /** Keeps the client to a history. Throws {@link IllegalStateException} if it has another. */
+  public void nameHistory(long named) {
+    learnHistory(named);
+    if (historyId() != named) {
+      throw new IllegalStateException(
+          "This client already keeps to history " + Seeds.formatHistory(historyId()));
+    }
+    isHistoryNamed = true;
+    confirm();
   }
 
   /**
@@ -88,11 +105,32 @@ public final class ClusterIdentity {
   }
 
   /** The cluster whose nodes are admitted, or empty for any. */
-  String wanted() {
+  private String wanted() {
     return id().isEmpty() ? Objects.requireNonNullElse(sought, "") : id();
   }
 
-  boolean admit(String clusterId) {
+  /** What follows the word "cluster" in a message, for the one that is wanted. */
+  String describeWanted() {
+    return describe(wanted(), historyId());
+  }
+
+  /** The same for the one that has greeted. */
+  String describe(String clusterId, long history) {
+    return isHistoryNamed && history != 0
+        ? (clusterId + " with history " + Seeds.formatHistory(history)).strip()
+        : clusterId;
+  }
+
+  /** Whether an empty node's greeting shows neither that it is of this cluster nor of another. */
+  boolean cannotJudge(long history) {
+    return isHistoryNamed && history == 0 && !certified && wanted().isEmpty();
+  }
+
+  /** Judges a node's greeting, and fixes the cluster's id by the first that passes. */
+  boolean admit(String clusterId, long history) {
+    if (isHistoryNamed && history != 0 && history != historyId()) {
+      return false;
+    }
     String wanted = wanted();
     if (clusterId.equals(sought) && clusterId.equals(wanted)) {
       confirm();

@@ -138,6 +138,10 @@ final class Discovery {
     return topologies.votersAddedIn(history);
   }
 
+  void seekBoundHistory() {
+    topologies.seekBoundHistory();
+  }
+
   /** How many directories have arrived. */
   long answers() {
     return answers;

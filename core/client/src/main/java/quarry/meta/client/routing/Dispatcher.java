@@ -72,6 +72,7 @@ public final class Dispatcher {
     readClock();
     submittedAt = now;
     identity.onCall(call);
+    router.onSubmitted(call);
     router.start(call);
     if (router.discovery.answers() == 0 && call.node == null) {
       router.discovery.search(!call.isRead(), remotes.isAnyStarting(now), now);
@@ -167,7 +168,7 @@ public final class Dispatcher {
         Replies.error(
             ErrorCode.WRONG_CLUSTER,
             "Cluster %s is at none of its addresses; %s belongs to cluster %s"
-                .formatted(identity.wanted(), address, clusterId));
+                .formatted(identity.describeWanted(), address, clusterId));
     router
         .removeWaiting(
             call -> call.node == null && !call.mayHappen() && foreign.areAll(known, call))
@@ -250,7 +251,6 @@ public final class Dispatcher {
     switch (verdict) {
       case ANSWER -> {
         isNew = isNew && call.request.hasDiscover();
-        router.onAnswered(call, reply);
         if (call.isPrompt()) {
           remote.onServed(attempt, now);
         } else if (call.isRead() && call.node == null) {
@@ -377,9 +377,13 @@ public final class Dispatcher {
     public void onOpen(Link link, String clusterId) {
       readClock();
       untrusted.remove(link.remote.address);
-      if (!identity.admit(clusterId)) {
-        link.close("it belongs to cluster " + clusterId + ", not " + identity.wanted());
-        onForeign(link.remote.address, clusterId);
+      if (identity.cannotJudge(link.historyId())) {
+        link.close("it holds no history yet");
+        return;
+      } else if (!identity.admit(clusterId, link.historyId())) {
+        String other = identity.describe(clusterId, link.historyId());
+        link.close("it belongs to cluster " + other + ", not " + identity.describeWanted());
+        onForeign(link.remote.address, other);
         return;
       }
       foreign.remove(link.remote.address);

@@ -4,11 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
 /** Sends each call to the right node, and holds it while there is none. */
@@ -22,6 +20,7 @@ final class Router {
   final SeedComparison seeds;
   final LeaderClock leaderClock = new LeaderClock();
 
+  private final ClusterIdentity identity;
   private final Remotes remotes;
   private final InFlight inFlight;
   private final Hedging hedging;
@@ -50,8 +49,8 @@ final class Router {
   /** The time of the input being handled. */
   private long now;
 
-  /** The history that the last read to be served had named, or 0. */
-  private long readHistory;
+  /** The history that the caller's last call named, or 0. */
+  private long namedHistory;
 
   Router(
       RoutingOptions options,
@@ -61,6 +60,7 @@ final class Router {
       Hedging hedging,
       RandomGenerator random,
       long now) {
+    this.identity = identity;
     this.remotes = remotes;
     this.random = random;
     this.inFlight = inFlight;
@@ -69,9 +69,8 @@ final class Router {
     this.shedding = new LoadShedding(now);
     this.deadlines = new Deadlines(now);
     this.session = new WriteSession(this::start, this::failWaitingWrites);
-    LongSupplier boundHistory =
-        () -> identity.historyId() != 0 ? identity.historyId() : usedHistory();
-    this.discovery = new Discovery(options.seeds(), boundHistory, random, this::start, remotes);
+    this.discovery =
+        new Discovery(options.seeds(), this::boundHistory, random, this::start, remotes);
     this.seeds = new SeedComparison(options.seeds(), identity, remotes, discovery);
     this.balancer = new Balancer(options, remotes, discovery, hedging, random, now);
     OwnerLinks owners = new OwnerLinks(options.connectionsPerNode(), remotes, hedging, random);
@@ -79,15 +78,19 @@ final class Router {
     this.searches = new LogSearches(options.readNodes(), remotes, discovery, random);
   }
 
-  private long usedHistory() {
-    return session.historyId() != 0 ? session.historyId() : readHistory;
+  private long boundHistory() {
+    if (identity.historyId() != 0) {
+      return identity.historyId();
+    }
+    return session.historyId() != 0 ? session.historyId() : namedHistory;
   }
 
-  /** A client whose calls all name their history learns none, but must stay in that one too. */
-  void onAnswered(Call call, Reply reply) {
-    if (call.isRead() && call.node == null && reply.getError() == ErrorCode.OK) {
-      readHistory = call.request.getHistoryId();
+  /** A client whose calls all name their history learns none, but must seek that one too. */
+  void onSubmitted(Call call) {
+    if (call.node == null && !call.request.hasDiscover()) {
+      namedHistory = call.request.getHistoryId();
     }
+    discovery.seekBoundHistory();
   }
 
   void setTime(long now) {

@@ -19,7 +19,8 @@ import quarry.meta.protocol.wire.Reply;
  * can go on to name its cluster.
  *
  * <p>The same goes for two histories of one cluster that both have a leader, as when the old voters
- * run on after a restore. Neither TLS nor the cluster's id tells those apart.
+ * run on after a restore. Neither TLS nor the cluster's id tells those apart. A client whose seeds
+ * name their history needs none of this.
  */
 final class SeedComparison {
   /** How long a silent seed is awaited after the first greeting. */
@@ -51,7 +52,7 @@ final class SeedComparison {
   void onForeign(String address, String clusterId) {
     if (seeds.contains(address) && !identity.id().isEmpty()) {
       disagreement =
-          "The seeds belong to two clusters: %s to %s, and another to %s. Correct the seeds, and connect again"
+          "The seeds belong to two clusters: %s to %s, and another to %s. Correct the seeds, or add history=ID to them, and connect again"
               .formatted(address, clusterId, identity.id());
     }
   }
@@ -99,7 +100,7 @@ final class SeedComparison {
     if (leaders.size() > 1) {
       return refuse(
           call,
-          "The seeds belong to two histories of this cluster, led by %s. Stop the old voters or correct the seeds, and connect again"
+          "The seeds belong to two histories of this cluster, led by %s. Stop the old voters, correct the seeds or add history=ID to them, and connect again"
               .formatted(String.join(" and ", leaders)));
     } else if (histories.size() > 1 && !hasWaited(PATIENCE_NANOS, call, now)) {
       return false;

@@ -2,10 +2,12 @@ package quarry.meta.client.routing;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -25,8 +27,12 @@ final class Topologies {
   /** The history that each address last answered from, unless it has failed since. */
   private final Map<String, Long> historyAt = new HashMap<>();
 
+  /** The seeds that have answered or failed. */
+  private final Set<String> triedSeeds = new HashSet<>();
+
   private Topology chosen;
   private long chosenHistory;
+  private long soughtHistory;
 
   /**
    * @param boundHistory the history that the client's calls name, or 0 while any will do
@@ -45,6 +51,17 @@ final class Topologies {
 
   Topology chosen() {
     return chosen;
+  }
+
+  /** Chooses the history that calls have begun to name, even if none of its nodes has answered. */
+  void seekBoundHistory() {
+    long bound = boundHistory.getAsLong();
+    if (bound != soughtHistory && bound != 0) {
+      Topology unnamed = chosenHistory == 0 ? chosen : new Topology(hint);
+      chosen = byHistory.computeIfAbsent(bound, unmet -> unnamed);
+      chosenHistory = bound;
+    }
+    soughtHistory = bound;
   }
 
   int votersAddedIn(long history) {
@@ -88,6 +105,9 @@ final class Topologies {
 
   void onSilent(String address) {
     historyAt.remove(address);
+    if (seeds.contains(address)) {
+      triedSeeds.add(address);
+    }
     chosen.onSilent(address);
     byHistory.values().forEach(each -> each.onSilent(address));
   }
@@ -101,8 +121,15 @@ final class Topologies {
       return true; // The chosen history can never have a leader again.
     }
     long bound = boundHistory.getAsLong();
-    boolean mayLeave = bound != chosenHistory || countIn(history, seeds) == seeds.size();
+    boolean mayLeave = bound != chosenHistory || hasTakenSeeds(history);
     return other.hasLiveLeader() && (history == bound || (mayLeave && !chosen.hasLiveLeader()));
+  }
+
+  /** A history that was never met is given up even while a minority of the seeds is down. */
+  private boolean hasTakenSeeds(long history) {
+    long taken = countIn(history, seeds);
+    boolean wasNeverMet = chosen.voters().isEmpty() && triedSeeds.size() == seeds.size();
+    return taken == seeds.size() || (wasNeverMet && 2 * taken > seeds.size());
   }
 
   private long countIn(long history, Collection<String> addresses) {

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.protocol.wire.ErrorCode.INVALID_ARGUMENT;
 import static quarry.meta.protocol.wire.ErrorCode.OK;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.Directory;
@@ -39,20 +37,6 @@ class SeedComparisonTest {
 
     assertThat(cluster.nodes.values())
         .allMatch(node -> node.writes.isEmpty() && node.reads.isEmpty());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/write-reaches-another-cluster.md",
-      withExceptions = AssertionError.class)
-  void nothingIsSentToAnotherClusterWhileTheOnlyTrueSeedIsPaused() {
-    cluster.node("v1").clusterId = "two";
-    cluster.node("v2").clusterId = "two";
-    cluster.node("v3").paused = true;
-
-    cluster.call(WRITE);
-
-    assertThat(cluster.node("v1").writes).isEmpty();
   }
 
   @ParameterizedTest
@@ -104,18 +88,6 @@ class SeedComparisonTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/old-cluster-among-the-seeds.md")
-  void aReaderWithTlsComparesMoreThanTwoSeeds() {
-    for (int place = 0; place < 4; place++) {
-      List<String> seeds = new ArrayList<>(List.of("v1", "v2", "v3"));
-      seeds.add(place, "old");
-
-      assertThat(besideOldCluster(true, seeds.toArray(String[]::new)).call(READ).code())
-          .isEqualTo(INVALID_ARGUMENT);
-    }
-  }
-
-  @Test
   void aReaderThatResumesKeepsToItsHistoryWhileItsVotersRestart() {
     Request resumed = READ.toBuilder().setHistoryId(1).build();
     ScriptedCluster restored = besideOldCluster(true, "old", "v1");
@@ -134,14 +106,11 @@ class SeedComparisonTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/resumed-reader-is-sent-to-another-history.md",
-      withExceptions = AssertionError.class)
   void soDoesOneWhoseOwnSeedGreetsLast() {
     ScriptedCluster restored = besideOldCluster(true, "old", "v1");
     restored.node("v1").greetsAfterMs = 20;
 
-    restored.call(READ.toBuilder().setHistoryId(1).build());
+    assertThat(restored.call(READ.toBuilder().setHistoryId(1).build()).code()).isEqualTo(OK);
 
     assertThat(restored.node("old").reads).isEmpty();
   }

@@ -19,7 +19,8 @@ import quarry.meta.consensus.wire.StateMetadata;
  * Keeps apart the replicas of two histories that share a cluster id. Each message names the history
  * that its sender knows to be committed, and a replica of another drops it. So nothing is fed,
  * confirmed or installed across the two, and each keeps its data. Nothing is latched: a replica
- * that meets its own history again goes on.
+ * that meets its own history again goes on. An empty listener takes up the first history that it
+ * meets, unless its settings name one.
  */
 final class HistoryFence implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFence.class);
@@ -28,15 +29,18 @@ final class HistoryFence implements Transport {
   private final Supplier<StateMetadata> held;
   private final Supplier<@Nullable History> committed;
   private final Predicate<Position> isInLog;
+  private final long namedId;
   private boolean fencedOut;
 
   /** After a crash the store may lack the history, which {@code committed} then gives. */
   HistoryFence(
       Transport transport,
+      long namedId,
       Supplier<StateMetadata> held,
       Supplier<@Nullable History> committed,
       Predicate<Position> isInLog) {
     this.transport = transport;
+    this.namedId = namedId;
     this.held = held;
     this.committed = committed;
     this.isInLog = isInLog;
@@ -100,7 +104,7 @@ final class HistoryFence implements Transport {
       Membership theirs = offered.getMembership();
       return theirs.hasHistory()
           ? isOther(theirs.getHistory())
-          : own() != null && !leadsToOwnHistory(offered);
+          : (namedId != 0 || own() != null) && !leadsToOwnHistory(offered);
     }
     FeedRefusal refusal = unnamed.getRelay().getRefusal();
     return refusal.getReason() == FeedRefusal.Reason.BEHIND
@@ -120,6 +124,7 @@ final class HistoryFence implements Transport {
   }
 
   private boolean isOther(History theirs) {
-    return Lineage.isOtherHistory(theirs, own(), held.get());
+    return (namedId != 0 && theirs.getId() != namedId)
+        || Lineage.isOtherHistory(theirs, own(), held.get());
   }
 }

@@ -56,6 +56,7 @@ final class ReplicaParts {
     this.fence =
         new HistoryFence(
             ports.transport(),
+            settings.historyId(),
             applier::held,
             progress::committedHistory,
             position -> HashChain.holds(ports.log(), position));

@@ -26,7 +26,7 @@ class HistoryFenceTest {
       long ownId, long ownIndex, long offeredId, boolean admitted) {
     HistoryFence fence =
         new HistoryFence(
-            (to, lane, sent) -> {}, () -> stateMetadata(ownId, ownIndex), () -> null, _ -> true);
+            (to, lane, sent) -> {}, 0, () -> stateMetadata(ownId, ownIndex), () -> null, _ -> true);
     PeerMessage.Builder offer = PeerMessage.newBuilder();
     offer.getCatchUpBuilder().getManifestBuilder().setStateMetadata(stateMetadata(offeredId, 100));
 
@@ -39,6 +39,7 @@ class HistoryFenceTest {
     HistoryFence fence =
         new HistoryFence(
             (to, lane, sent) -> {},
+            0,
             () -> stateMetadata(0, 0),
             () -> stateMetadata(7, 60).getMembership().getHistory(),
             position -> inLog && position.getIndex() == 40);

@@ -26,7 +26,8 @@ public final class StatusReporter {
   private static final String OTHER_HISTORY =
       "It holds another history than the voters, which were created again, restored or started"
           + " from old disks. It keeps its data, which may be the last copy: save it with"
-          + " 'backup --data-dir'. To join the voters' history, start it on an empty folder.";
+          + " 'backup --data-dir'. To join the voters' history, start it on an empty folder,"
+          + " with no other history in its seeds or node.json.";
 
   /** One voter cannot tell which side is right. */
   private static final String SPLIT_HISTORY =

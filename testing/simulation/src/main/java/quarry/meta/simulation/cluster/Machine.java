@@ -23,6 +23,7 @@ public final class Machine {
   private final List<Peer> otherSeeds = new ArrayList<>();
   private Configuration configuration;
   private @Nullable List<Peer> fixedSeeds;
+  private @Nullable Long fixedHistory;
   private boolean knowsPings = true;
   private @Nullable Node node;
   private Set<Watermark> discarded = Set.of();
@@ -92,6 +93,20 @@ public final class Machine {
       return fixedSeeds;
     }
     return Stream.concat(configuration.voters().stream(), otherSeeds.stream()).toList();
+  }
+
+  /** From its next start, a listener names this history, or with 0 none. */
+  public void nameHistory(long id) {
+    fixedHistory = id;
+  }
+
+  /** Unless told otherwise, every second listener names the history once there is one. */
+  long namedHistory() {
+    if (fixedHistory != null) {
+      return fixedHistory;
+    }
+    boolean names = !voter && id().hashCode() % 2 == 0;
+    return names ? cluster.checkers().history().membership().getHistory().getId() : 0;
   }
 
   public void configure(Configuration next) {

@@ -315,7 +315,8 @@ public final class Node {
 
   private Replica newReplica(Host host, boolean trustDisk) {
     Setup setup = cluster.setup();
-    ReplicaSettings settings = setup.replica(machine.peer(), machine.seeds(), machine.isVoter());
+    ReplicaSettings settings =
+        setup.replica(machine.peer(), machine.seeds(), machine.isVoter(), machine.namedHistory());
     return machine.isVoter()
         ? new VoterReplica(
             settings,

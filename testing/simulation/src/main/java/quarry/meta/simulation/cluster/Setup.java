@@ -132,7 +132,7 @@ public record Setup(
     return zones == 0 ? Zones.NONE : "zone-" + Integer.parseInt(name.replaceAll("\\D", "")) % zones;
   }
 
-  ReplicaSettings replica(Peer self, List<Peer> seeds, boolean voter) {
+  ReplicaSettings replica(Peer self, List<Peer> seeds, boolean voter, long historyId) {
     return new ReplicaSettings(
         self,
         seeds,
@@ -144,7 +144,8 @@ public record Setup(
         batchBytes,
         voter ? Duration.ZERO : paceOf(self),
         PROBES_PER_FOLLOWER * Math.max(1, voters - 1),
-        zoneOf(self.id()));
+        zoneOf(self.id()),
+        historyId);
   }
 
   /** From 256 KiB to 2 MiB of each kind, and 32 connections. */

@@ -222,7 +222,8 @@ final class ModelCluster {
             ReplicaSettings.DEFAULT_BATCH_BYTES,
             Duration.ofMillis(paceMillis),
             ReplicaSettings.DEFAULT_PROBES_PER_SECOND,
-            Zones.NONE);
+            Zones.NONE,
+            0);
     ModelNode node = new ModelNode(this, settings, voter, model.machines(voter));
     network.attach(node);
     return node;
