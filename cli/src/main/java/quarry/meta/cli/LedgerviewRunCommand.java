@@ -103,12 +103,10 @@ final class LedgerviewRunCommand extends LedgerviewSubcommand {
   /** A database that cannot be read yet may turn out to have a history. */
   private long awaitHistory() throws IOException, InterruptedException {
     Dialect dialect = database();
-    long history;
-    while ((history = knownHistory()) == 0) {
+    long history = knownHistory();
+    while (history == 0) {
       long voted = SeedPoll.await(cluster, () -> DatabaseSnapshot.historyIdOf(dialect) != 0);
-      if (voted != 0) {
-        return voted;
-      }
+      history = voted != 0 ? voted : knownHistory();
     }
     return history;
   }

@@ -48,16 +48,17 @@ final class SeedPoll implements AutoCloseable {
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + timeout.toNanos();
     try (SeedPoll poll = new SeedPoll(cluster)) {
-      Optional<Seeds> found;
-      while ((found = poll.round()).isEmpty()) {
-        if (poll.vote.isSplit()) {
+      while (true) {
+        Optional<Seeds> found = poll.round();
+        if (found.isPresent()) {
+          return found.get();
+        } else if (poll.vote.isSplit()) {
           throw new IllegalArgumentException(poll.problem());
         } else if (System.nanoTime() - deadline > 0) {
           throw QuarryException.of(Replies.unavailable(poll.problem()));
         }
         Thread.sleep(ROUND_GAP);
       }
-      return found.get();
     }
   }
 
