@@ -11,7 +11,7 @@ Only the last was built.
 | Option | Judgement |
 |---|---|
 | Doubt every jump of the log's time until an operator confirms it | Every outage of 5 s would stop billing, and operators would learn to confirm without looking |
-| The mirror compares entries with its own clock | It says nothing about entries that it reads late, and two mirrors could disagree. `bill` keeps this as a second check: it refuses periods that are still in the future |
+| The mirror compares entries with its own clock | It says nothing about entries that it reads late, and two mirrors could disagree. It later became [a second check](outside-clock.md) |
 | Log only that the log's time is ahead of the clocks | That shows only after the clocks are corrected, and does not say since when they were wrong |
 | Each voter reports its own steps, and the leader counts them | It needs a field in each ack, and a rule for steps that come minutes apart. What matters is whether the median moved, which the leader sees by itself |
 | **The leader compares the voters' time with its monotonic clock at each entry** | Both clocks run on through an outage or a pause. The record goes into the first entry that the step dates, so no reader sees a wrong time without it |

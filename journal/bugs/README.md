@@ -149,11 +149,11 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A tenant's `compare` takes a long enough log for too short](tenants-compare-takes-the-log-for-short.md) |
 | fixed | [The proxy turns a later page's refusal into 503](proxy-turns-a-later-pages-refusal-into-503.md) |
 | narrowed | [A kept log streams a lost branch as the cluster's changes](kept-log-gives-a-lost-branch.md) |
-| narrowed | [A second restore lets the old archive complete the first one's periods](second-restore-hides-the-first.md) |
+| fixed | [A second restore lets the old archive complete the first one's periods](second-restore-hides-the-first.md) |
 | narrowed | [One reader's cursor made a node stream a lost branch to all](one-cursor-unlocks-a-lost-branch.md) |
 | fixed | [`compare` takes the writes of a wrong clock for later ones](compare-excuses-writes-of-a-wrong-clock.md) |
 | fixed | [A restart of months ago hides a drift, and a wrong bill stays exact](old-restart-hides-a-drift.md) |
-| narrowed | [Small steps and drift of most clocks leave wrong bills exact](small-steps-and-drift-leave-bills-exact.md) |
+| assumed | [Small steps and drift of most clocks leave wrong bills exact](small-steps-and-drift-leave-bills-exact.md) |
 | fixed | [A repeated S3 put named a later log index](s3-retry-names-a-later-index.md) |
 | fixed | [An S3 copy accepted an ACL, and kept its source's](s3-copy-ignores-its-acl.md) |
 | fixed | [An S3 write with a weak etag got two different refusals in an upgrade](weak-etag-gets-two-refusals-in-an-upgrade.md) |
@@ -164,7 +164,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An idle old cluster's archive completes its successor's periods](idle-old-cluster-completes-its-successors-periods.md) |
 | narrowed | [Another branch of the log fills a billing gap](lost-branch-fills-a-gap.md) |
 | fixed | [An emptied bucket kept a line of zero on its bills](emptied-account-stays-on-bills.md) |
-| open | [Clocks that nobody watched left wrong bills exact](clocks-that-nobody-watched.md) |
+| assumed | [Clocks that nobody watched left wrong bills exact](clocks-that-nobody-watched.md) |
 | fixed | [`compare` lets any later write explain another body](compare-excuses-another-body.md) |
 | fixed | [The connector cannot list a path while it turns into a directory](connector-cannot-list-a-changing-path.md) |
 | fixed | [`import` takes a bucket that a restore lost for new](import-takes-a-lost-bucket-for-new.md) |
@@ -208,9 +208,9 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A repeated answer took a JSON session's token back](json-session-token-goes-back.md) |
 | fixed | [A reader with a bare index goes on in another log](bare-index-goes-on-in-another-log.md) |
 | narrowed | [An operator's request that the network delayed undoes a later one](delayed-admin-request-undoes-a-later-one.md) |
-| narrowed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
-| narrowed | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
-| narrowed | [Periods that a reset under 0.2.0 left unmarked stayed exact](periods-left-unmarked-by-0.2.0.md) |
+| assumed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
+| assumed | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
+| fixed | [Periods that a reset under 0.2.0 left unmarked stayed exact](periods-left-unmarked-by-0.2.0.md) |
 | assumed | [SQLite's `sum` rounds amounts past 64 bits](sqlite-sum-rounds.md) |
 | fixed | [Through the proxy, a HEAD lacks headers that the store's GET has](head-lacks-the-stores-headers.md) |
 | fixed | [A client reports another history where there is none](false-wrong-cluster.md) |
@@ -247,7 +247,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [`verify --archive --month` passed a month whose periods had been deleted](verify-misses-deleted-periods.md) |
 | fixed | [`verify --archive` gave wrong true sums for the period of a reset](verify-sums-after-reset.md) |
 | fixed | [`voter lead` reported a handover that had failed](failed-handover-reported-as-done.md) |
-| narrowed | [A standby mirror moved on rows that a restore had replaced](standby-misses-a-restore.md) |
+| fixed | [A standby mirror moved on rows that a restore had replaced](standby-misses-a-restore.md) |
 | fixed | [Repair billed an old cluster's last periods as zero](repair-bills-the-old-clusters-time-as-zero.md) |
 | fixed | [The connector misses a path that turns into a directory](connector-misses-a-changing-path.md) |
 | fixed | [A displaced record without its body passes for whole](displaced-record-passes-for-whole.md) |
@@ -447,9 +447,9 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An undo that passes a quota blames deletes](undo-blames-deletes-for-a-quota.md) |
 | fixed | [One failed finish leaves an import's other migrations open](one-failed-finish-leaves-other-migrations.md) |
 | narrowed | [`upgrade` misses an old listener that is between parents](upgrade-misses-a-listener-between-parents.md) |
-| narrowed | [A jump of years fills the database, and its alert hides real gaps](jump-of-years-fills-the-database.md) |
+| fixed | [A jump of years fills the database, and its alert hides real gaps](jump-of-years-fills-the-database.md) |
 | narrowed | [A lost catalog changes the prefix depth](lost-catalog-changes-the-prefix-depth.md) |
-| narrowed | [A small correction after a reboot voids a month of exact bills](correction-after-a-reboot-voids-past-bills.md) |
+| fixed | [A small correction after a reboot voids a month of exact bills](correction-after-a-reboot-voids-past-bills.md) |
 | fixed | [A bad sector in a small file that it does not need stops a rescue](bad-sector-in-a-needless-file-stops-the-rescue.md) |
 | fixed | [After a stopped import, a bucket never frees a blob again](stopped-import-ends-all-frees.md) |
 | fixed | [Leaders that each lasted under 30 s never aged the remembered answers](short-leaders-never-age-answers.md) |

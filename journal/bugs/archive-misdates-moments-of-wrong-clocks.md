@@ -1,7 +1,7 @@
 # An archive misdates some moments at which the clocks were ahead
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** assumed
 - **Found by:** reading the fix of [a moment that the clocks jumped over](archive-answers-for-a-moment-that-a-clock-jumped-over.md)
 
 ## How it showed in 0.3.0
@@ -49,13 +49,10 @@ It was also run once by hand on the real 0.2.0, with a reset in a gap. That rele
 
 A reset from below level 3 can cost up to 31 days of rightly dated moments, if an outage came before it. `--index` still gives them.
 
+## The fix in 0.6.0
+
+`--time` and `--until` refuse a moment that [the archiver's clock has not confirmed](../outside-clock.md), as `WitnessedMomentsTest` shows. No archiver reads from a node of 0.3.0 any more.
+
 ## What remains
 
-Clocks that drift, or come up wrong in a short restart of all voters' machines, as [for bills](exact-bills-after-wrong-clocks.md#what-remains).
-A node of 0.3.0 passes on no step, so an archiver that reads from one misses it. That once lasted until the next base, up to a day after the upgrade.
-Now the archiver asks for the steps at its first start on 0.4.0 (`MissedDoubts`, tested by `WrongClockTest.aStepThatAnOldNodeLeftOutIsKnownOnceTheArchiverIsUpgraded`).
-Making a base at once would also have worked, but a large base takes hours.
-Asking only once failed for an archiver that was upgraded before the nodes. So it asks at every start, and at least once a minute below level 3.
-
-Until a newer node answers, [the archive refuses the moments after a jump](clocks-that-nobody-watched.md). That entry also covers jumps under a leader of 0.3.0.
-`WrongClockTest.soIsOneInAClusterThatTheNextReleaseTookToLevelThree` is expected to fail.
+An error passes only if the reader shares it, or if it begins and ends without a step while no reader runs. That is [an assumption](../assumptions.md). Moments that an earlier release archived count as confirmed. Jumps under a leader of 0.3.0 have [their own entry](clocks-that-nobody-watched.md#what-remains).

@@ -95,14 +95,14 @@ An independent model-run review found the replacement as strict. The old test gu
 ## What cannot be billed
 
 - Entries that neither a log nor one archive holds, or that a wrong clock dated.
-- Without an archive, a gap that has no record, if only a detached log that ends before the other logs begin has its entries, wrong clocks have followed it, or the cluster is below format level 3. Likewise periods that a mirror of 0.3.0 misread.
+- Without an archive, periods that a mirror of 0.3.0 misread, and a gap that has no record if a reset followed it and its first entry is gone.
 - A period that spans an `adopt`, since no one log served it.
-- A stretch that reaches neither end of its gap. Entries hold changes, so without totals at one of its ends it gives no amounts, and no hash ties it to this history.
+- A stretch that ends before its gap does. No hash ties it to this history, so it [may be a clone's](lost-branch-fills-a-gap.md).
 - The time from a stretch's first entry to its second. The first one supplies the hash with which the rest is read.
 - A stretch before an adopted log's first measured entry, if no hash is known there and the other logs have moved on. That kind of gap stores no later hash.
 
-`WrongClocksTest.soIsOneWhoseRecordIsLost` has a gap without a record that a reset followed, and is expected to fail. A trial let `RecoverablePeriods` offer periods before a reset, and `Rewind` pass it.
-That test then passed, but `aGapThatHeldAResetIsNeverFilledAsExact` got two misdated periods as exact. A sound fix must prove that the reset came after the gap, and end the replay before it. The trial was dropped.
+A gap without a record is now filled though a reset followed it. A complete period must lie between any earlier reset and the gap, and the replay stops at the first period in which a reset is recorded.
+An earlier trial lacked that stop, and made two misdated periods exact. `WrongClocksTest.soIsOneWhoseRecordIsLost` had been expected to fail.
 
 ## A lead
 

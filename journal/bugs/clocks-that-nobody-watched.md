@@ -1,7 +1,7 @@
 # Clocks that nobody watched left wrong bills exact
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** assumed
 - **Found by:** independent model-run testing of known limits and of bills
 - **Cases:** leads/wrong-clocks-leave-a-bill-exact
 
@@ -48,9 +48,13 @@ A mirror of 0.4.0 honoured the new doubt. An archiver of 0.4.0 kept the manifest
 After the fix, `SeededPeriodsTest` failed on SQLite: seed 3 billed three owners of four. It injects faults into transactions from the seed's own draws, which the meter's new transactions shift. That run had 22 of its 27 s in gaps, and each period agreed with the model.
 The test now checks against the model that gaps can have hidden each unbilled owner. It keeps its seeds, and plays up to two more until four have billed every owner.
 
+## The fix in 0.6.0
+
+[A mirror's or archiver's clock](../outside-clock.md) now shows an error that began in a short restart. `WitnessedBillsTest` replaces `ClockStepsTest.soAreOnesThatCameUpAMinuteAhead`.
+No node serves below level 3, so the archiver's notes of jumps are gone, and the first leader after such a log writes `time-unwatched`.
+
 ## What remains
 
-- Every voter's machine restarts, and the error and the outage add up to under 3 minutes. `ClockStepsTest.soAreOnesThatCameUpAMinuteAhead` is expected to fail.
-- Nothing records when 0.3.0 led, until this release first leads below level 3. If 0.4.0 raised the level, it never does. `WrongClocksTest` and `WrongClockTest` each have a test of that, which is expected to fail.
-- A jump under 0.3.0 that was waited out cannot be marked as wrong. `reset-time` confirms it with the rest.
-- [Drift](small-steps-and-drift-leave-bills-exact.md#what-remains).
+An error passes only if the reader shares it, or if it begins and ends without a step while no reader runs. That is [an assumption](../assumptions.md).
+
+Old damage stays. If 0.4.0 raised the level, nothing recorded when 0.3.0 led, and its jumps pass for outages. `WrongClocksTest` and `WrongClockTest` each have a test of that, which is expected to fail. `ledgerview_time_jumps` lists the jumps.

@@ -1,7 +1,7 @@
 # A small correction after a reboot voids a month of exact bills
 
 - **Kind:** other
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to small steps and drift
 - **Cases:** testing/cases/clocks/correction-after-a-reboot-voids-past-bills
 
@@ -41,9 +41,9 @@ The case passes unchanged, and so does its twin, `clocks/old-restart-hides-a-dri
 One more table. The month is provisional until `reset-time`, and without either witness that still voids it. Only the flag narrows the doubt for an archive's `--time`.
 A reading can be late by a listener's lag and the mirror's own delay, 2 s each, so at worst a drift of 6.5 s passes for none.
 
-## What remains
+## The fix in 0.6.0
 
-A mirror that hears of `reset-time` over 2.5 s late takes the entry's time for the present. No reading then agrees, so the month is voided as if no mirror had run.
-`TrueBillsTest.andOneThatHearsOfItSecondsLate` is expected to fail.
+A mirror that heard of `reset-time` over 2.5 s late took the entry's time for the present. No reading then agreed, and the month was voided.
 
-Comparing with a later entry's time was rejected on paper. Nobody has confirmed that time, and the mirror may be late because the voter rebooted again, with the same wrong clock. A drift would then pass for none.
+It now asks for the log's present time before it marks anything. Nobody has confirmed that time, and the voter may have rebooted again with the same wrong clock, so it counts only if the mirror's wall clock agrees.
+`TrueBillsTest.andOneThatHearsOfItSecondsLate` had been expected to fail.

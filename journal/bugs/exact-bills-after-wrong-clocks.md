@@ -1,7 +1,7 @@
 # Bills were wrong after wrong clocks, and said that they were exact
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** assumed
 - **Found by:** a model-run review of bills, and independent model-run testing of known limits and of leads
 - **Cases:** known/bill-exact-after-unseen-reset-time, leads/month-stays-exact-after-clock-jump, known/usage-periods-wrong-after-reset-time
 
@@ -76,11 +76,10 @@ And if the cluster can only guess 31 days, the mirror still marks from an older 
 The simulator's `EntryLevels` now allows the two settings at level 2. That rests on a run of real builds under libfaketime, in which a voter of 0.3.0 applied the record,
 another went back to 0.3.0 with it, and 0.3.0 found a backup that held it whole.
 
+## The fix in 0.6.0
+
+A period is exact only if [a mirror's clock has confirmed its times](../outside-clock.md).
+
 ## What remains
 
-Jumps under a leader of 0.3.0 have [their own entry](clocks-that-nobody-watched.md). For bills, `WrongClocksTest.norDoesOneInAClusterThatTheNextReleaseTookToLevelThree` is expected to fail.
-
-These two are [assumptions](../../docs/concepts/guarantees.md#assumptions), since no clock in the cluster witnesses them:
-
-- [Both clocks of most machines drift](small-steps-and-drift-leave-bills-exact.md#what-remains).
-- Most clocks come up wrong in a restart of all voters' machines that seems short. Their periods are marked only once the clocks are set back.
+An error passes only if the reader shares it, or if it begins and ends without a step while no reader runs. That is [an assumption](../assumptions.md). Jumps under a leader of 0.3.0 have [their own entry](clocks-that-nobody-watched.md#what-remains).

@@ -1,7 +1,7 @@
 # A jump of years fills the database, and its alert hides real gaps
 
 - **Kind:** other
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of billing, as a lead
 - **Cases:** none
 
@@ -19,9 +19,9 @@ An entry closes every period up to its time. The gauge took the latest end of an
 
 The gauge leaves out a period whose end a later reset has undone. `WrongClocksTest.aJumpThatWasResetHidesNoLaterGapFromTheAlert` shows it.
 
-## What remains
+## The fix in 0.6.0
 
-The rows are still stored. They make no bill wrong, and can be pruned. `WrongClocksTest.norDoesItLeaveRowsForEachPeriodThatItSpanned` is expected to fail.
+A period gets no rows if a recorded step skipped all of it, and it lies in the future by the mirror's clock. It is stored as unmeasured, so an archive can still complete it if the mirror's clock was the wrong one.
+Ten years then cost 3,650 short rows, whatever the number of buckets. `WrongClocksTest.norDoesItLeaveRowsForEachPeriodThatItSpanned` had been expected to fail.
 
-No fix was built. One long period for the jump would lie partly in every later month, and so refuse each bill. It would also break the promise of a row for each period if the jump is confirmed.
-Waiting for the doubt to end would stop billing meanwhile, and the meter would have to read ahead to learn how it ended.
+One long period for the jump was rejected, since it would lie partly in every later month. Waiting for the doubt to end would stop billing meanwhile. A mirror whose clock makes the same jump still stores the rows.

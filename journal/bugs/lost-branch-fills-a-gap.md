@@ -28,11 +28,12 @@ Refusing every stretch that ends before the gap does was rejected, since no gap 
 
 A gap's entries are read once more before it is filled, and each stored gap costs every node one more small request a minute.
 
+## The fix in 0.6.0
+
+Clones of running voters share their eras, so only hashes tell them apart. A replay now takes a node's entries only if their hashes lead to the gap's end, and otherwise only the archive's.
+A kept log that ends within a gap therefore fills none of it. `DetachedLogTest.norThoseOfOneThatEndsWithinTheGap` had been expected to fail.
+
 ## What remains
 
-A branch passes if it ends before the gap does, or the running meter reads it, and the eras do not show its fork. That takes one of these:
-
-- Running voters were cloned with their memory, so that neither copy has a new term. Then nothing that a node or a mirror holds tells the two apart.
-- The node runs 0.4.0.
-
-`DetachedLogTest.norThoseOfOneThatEndsWithinTheGap` is expected to fail.
+Running voters were cloned with their memory, and a node of the clone has joined the original. A meter that stands just where that node's kept log begins reads it as any other page, before any gap is recorded.
+Pages do not say that they come from a kept log. If they did, the meter could record a gap instead, but `bucket_usage` would have to refuse them too, since the meter resumes from its totals. That was not built.

@@ -1,7 +1,7 @@
 # Periods that a reset under 0.2.0 left unmarked stayed exact
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** a lead from independent model-run testing of billing
 - **Cases:** none
 
@@ -46,7 +46,6 @@ It was also run once by hand on the real 0.2.0, with periods of 2 s: a jump of 1
 
 A jump of under two periods fits anywhere, so up to 31 days of right periods may be marked. Their amounts stay, and `--allow-incomplete` bills them.
 
-## What remains
+## The fix in 0.6.0
 
-A reset in a later gap is marked only once the mirror has reached a node of 0.4.0 or later, since no older node tells of it. `soAreThoseBeforeAGapThatFollowsTheMigration` is expected to fail.
-The meter could open the same doubt at each gap until then. That has not been tried. `WrongClocksTest.aRunningMirrorLearnsOfItWhenItsNodeIsUpgraded` asserts that such periods are exact meanwhile.
+A reset in a later gap was marked only once the mirror had reached a node of 0.4.0 or later. A mirror now reads from no earlier node.

@@ -1,7 +1,7 @@
 # A second restore lets the old archive complete the first one's periods
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the fixes to exact periods
 - **Cases:** testing/cases/bills/second-restore-hides-the-first
 
@@ -39,7 +39,7 @@ Each part of the fix was taken out, and a test failed each time.
 
 14 bytes in backups and pins for each restore. Releases 0.3.0 and 0.4.0 restore and archive the setting unread.
 
-## What remains
+## The fix in 0.6.0
 
-A cluster in between leaves no trace if it ran 0.4.0, or if the last one was not restored from it. Nor is one noticed that began within the database's first period. Only `--served-until` can then tell when callers left.
-By reading, a backup that a node of 0.4.0 serves may lack the setting too. `PeriodRepairTest.norAfterARestoreThatLeftNoTrace` is expected to fail.
+A cluster in between left no trace if it ran 0.4.0, or if the last one was not restored from it. Nothing can rule such a cluster out, so a former cluster's archive now completes a period only with `--served-until`.
+That deleted the recording of restores, and all that `adopt` inferred from it. `PeriodRepairTest.norAnythingUnlessTheOperatorSaysWhenTheyLeft` replaces the tests above.

@@ -21,8 +21,8 @@ At first each jump was judged alone, so several short ones could misdate moments
 ## Cost
 
 A real step of up to 3 minutes that an old node leaves out counts only once a newer node has told of it, as in 0.4.0. The archiver asks at least once a minute.
-So does a step back of any size, which only makes the log's time stand still. `WrongClockTest.aStepBackAmongOldNodesIsInDoubt` is expected to fail. No fix for that was tried.
+So does a step back of any size, which only makes the log's time stand still.
 
 ## Test
 
-`WrongClockTest.aShortOutageAmongOldNodesLeavesLaterMomentsDated` fails without the fix, and `shortJumpsAmongOldNodesAddUp` without the sum.
+Since 0.6.0 no archiver reads from such a node, so that code and its tests are gone.

@@ -1,7 +1,7 @@
 # Small steps and drift of most clocks leave wrong bills exact
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** assumed
 - **Found by:** a model-run review of bills
 - **Cases:** none
 
@@ -38,16 +38,10 @@ So does a short reset by an old release that came very late, and the mirror then
 
 `TrueTimeTest.smallStepsAddUpOnlyIfMostClocksMakeThem`, `ClockStepsTest.aLongerRestartDoesNotExplainAStepBackThatADriftCanExplain`, and `WrongClocksTest.anOutageDoesNotHideADrift`, which had been expected to fail.
 
+## The fix in 0.6.0
+
+No rule among the voters can see a drift, since each has a twin with right clocks in which they read just the same. So [a clock outside them](../outside-clock.md) must agree before a period is exact. `WitnessedBillsTest` replaces `ClockStepsTest.aDriftOfEveryClockIsInDoubt`, which asked the voters to notice.
+
 ## What remains
 
-No rule can mend the first three. Each has a twin in which the voters read and send just the same, and in which the present behaviour is right. Only a clock outside the voters could tell them apart.
-
-| Fault | Its twin |
-|---|---|
-| Both clocks of most machines drift, and are never stepped back | Those are right, and the others drift the opposite way |
-| A sole voter's clock is ahead, and dates its records. A step still makes its periods provisional | The machine was suspended or off for that long |
-| Of two voters that are up, one is corrected back as the other goes ahead, or one runs slow on both clocks | The first goes wrong as the second is corrected, or the other runs fast |
-
-`ClockStepsTest.aDriftOfEveryClockIsInDoubt` and `LogTimeTest.aSoleVotersWrongClockIsIgnored` are expected to fail.
-
-Two limits are chosen. Steps that add up to under 3.6 s an hour count as corrections of an oscillator. And an outage still hides a drift of over 268 s, or one that is at least half as long as the outage.
+An error passes only if the reader shares it, or if it begins and ends without a step while no reader runs. That is [an assumption](../assumptions.md). Records still get the wrong time, so `LogTimeTest.aSoleVotersWrongClockIsIgnored` is expected to fail.

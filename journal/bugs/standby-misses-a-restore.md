@@ -1,7 +1,7 @@
 # A standby mirror moved on rows that a restore had replaced
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** a model-run reading of the code, and then a test
 - **Cases:** none
 
@@ -32,8 +32,15 @@ Rejected: a standby could note the index at each of its looks, and so see it fal
 
 A takeover takes about 3 s longer, and reads the view once, as a restart does. For the inventory that is a read of every object's row.
 
-## What remains
+## The fix in 0.6.0
 
-A restore of data alone to exactly the index of a mirror's own last commit is found only by the periodic audit. It takes a mirror that committed nothing between the dump and the restore.
+A restore of data alone to exactly the index of a mirror's last commit was found only by the periodic audit. Each commit now compares a stamp of the view with the one that this process left, and reads the rows again if it differs.
 
-`DamageTest.aRestoreToTheIndexOfAMirrorsLastCommitIsNoticedBeforeItsNext` is expected to fail.
+| Stamp | Judgement |
+|---|---|
+| SQLite's `data_version` | Any other process's commit changes it, so a second mirror for a custom view would have every view read again at each commit. Not built |
+| A silence of some seconds | Each election would cost a reading of the inventory. Not built |
+| **The `xmin` of the catalog's row** | Exact, but only PostgreSQL has it |
+| **The view's last key** | It shows an emptied table in both, and SQLite's dumps bring that key last |
+
+That costs two small queries a commit in SQLite, and four in PostgreSQL. `DamageTest.aRestoreToTheIndexOfAMirrorsLastCommitIsNoticedBeforeItsNext` had been expected to fail, and the test after it restores only some rows.

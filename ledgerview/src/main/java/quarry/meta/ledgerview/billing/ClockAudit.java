@@ -32,11 +32,6 @@ final class ClockAudit {
     return clock.millis();
   }
 
-  /** Whether the next comparison may confirm more of the time before this one. */
-  boolean isUndecidedBefore(long timeMs) {
-    return witnessed.agreedMs() < timeMs && !witnessed.isDisputed();
-  }
-
   /**
    * Whether the period lies in the future by this clock, and the voters saw theirs step to it. Its
    * rows are not kept, since a step of years would fill the database with them.

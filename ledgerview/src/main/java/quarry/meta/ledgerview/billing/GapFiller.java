@@ -147,7 +147,10 @@ final class GapFiller {
           return end();
         }
       }
-      boolean isProved = walk.hashes().getOrDefault(end.hashIndex(), 0L) == end.hash();
+      // Pages leave out an election's entry, at which a gap may end.
+      boolean isProved =
+          walk.index() >= end.hashIndex()
+              && walk.hashes().getOrDefault(end.hashIndex(), end.hash()) == end.hash();
       attempt = new Replay(gap, isProved ? 0 : gap.lastIndex());
       return nowMs;
     }
@@ -349,6 +352,10 @@ final class GapFiller {
       long number = meter.openNumber();
       GapStore.Span span =
           peek() == null ? new GapStore.Span(number, 0, Long.MAX_VALUE) : store.spanFrom(number);
+      if (span.awaitsClock()) {
+        // So that readers see its amounts change only as it becomes exact.
+        return nowMs + RETRY_MS;
+      }
       boolean isPruned = span.number() > number;
       long endMs = isPruned ? span.startMs() : span.endMs();
       for (ChangeEntry entry; (entry = peek()) != null && entry.getIndex() <= meterIndex; ) {

@@ -14,7 +14,11 @@ public interface GapStore {
   int MAX_GAPS = 16;
 
   /** A period's number and time. One that is open ends at {@link Long#MAX_VALUE}. */
-  record Span(long number, long startMs, long endMs) {}
+  record Span(long number, long startMs, long endMs, boolean awaitsClock) {
+    public Span(long number, long startMs, long endMs) {
+      this(number, startMs, endMs, false);
+    }
+  }
 
   /** How {@link #takeOver} ended. */
   enum TakeOver {

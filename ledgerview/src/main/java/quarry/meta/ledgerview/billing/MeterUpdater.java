@@ -258,7 +258,7 @@ final class MeterUpdater {
         || closedComplete == 0
         || isBehindReset
         || !feed.isCaughtUp()
-        || !audit.isUndecidedBefore(open.startMs())) {
+        || !audit.witnessed().isUndecidedBefore(open.startMs())) {
       return false;
     }
     comparisonDueMs = Math.min(comparisonDueMs, nowMs + COMPARISON_WAIT_MS);

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.sql;
 
+import quarry.meta.ledgerview.sql.periods.WitnessedRows;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,7 +110,8 @@ final class SqlGapStore implements GapStore {
           PeriodTables periods = new PeriodTables(sql);
           ClosedPeriod stored = periods.firstClosedFrom(number);
           if (stored != null) {
-            return new Span(stored.number(), stored.startMs(), stored.endMs());
+            boolean awaitsClock = new WitnessedRows(sql).read().isUndecidedBefore(stored.endMs());
+            return new Span(stored.number(), stored.startMs(), stored.endMs(), awaitsClock);
           }
           OpenPeriod open = meter.state().open();
           long startMs = open == null ? Long.MAX_VALUE : open.startMs();

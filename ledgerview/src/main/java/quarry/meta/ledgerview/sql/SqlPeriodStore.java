@@ -261,10 +261,14 @@ final class SqlPeriodStore implements PeriodStore {
           long closedBefore = new PeriodTables(sql).closeStaged();
           if (commit.doubts() != null) {
             new DoubtTable(sql).replace(commit.doubts());
-            new WitnessedRows(sql).write(commit.witnessed());
           } else {
             new DoubtTable(sql).markAfter(closedBefore);
+          }
+          if (commit.doubts() == null || commit.doubts().isEmpty()) {
             new WitnessedRows(sql).writeIfPeriodsDependOn(commit.witnessed());
+          } else {
+            // The next mirror hears of these steps too, and must know that they were watched.
+            new WitnessedRows(sql).write(commit.witnessed());
           }
           if (commit.gap() != null) {
             SqlGapStore.addIfNew(sql, commit.gap());

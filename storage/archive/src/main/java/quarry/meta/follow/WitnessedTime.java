@@ -47,6 +47,11 @@ public record WitnessedTime(long agreedMs, List<Dispute> disputes) {
     return !disputes.isEmpty() && disputes.getLast().toMs == Dispute.OPEN;
   }
 
+  /** Whether some time before this one is neither confirmed nor disputed yet. */
+  public boolean isUndecidedBefore(long timeMs) {
+    return agreedMs < timeMs && !isDisputed();
+  }
+
   /** Whether this time is longer after the last agreement than a running reader would leave it. */
   public boolean isUnwatchedAt(long timeMs) {
     return timeMs - agreedMs > 2 * TimeStep.TOLERANCE_MS;

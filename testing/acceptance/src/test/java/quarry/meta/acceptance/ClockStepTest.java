@@ -4,6 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static quarry.meta.acceptance.NamedCluster.VOTERS;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import java.util.List;
+import java.sql.Statement;
+import java.sql.SQLException;
+import java.sql.ResultSet;
+import java.sql.DriverManager;
+import java.sql.Connection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.archive.Archive;
 import quarry.meta.launcher.Commands;
 
-/** Every voter's clock steps an hour ahead, beside a mirror and an archiver. Needs libfaketime. */
+/** Wrong clocks among real voters, mirrors and archivers. Needs libfaketime. */
 @Tag("slow")
 class ClockStepTest {
   private static final String[] IPS = {"127.0.0.11", "127.0.0.12", "127.0.0.13"};
@@ -60,14 +69,67 @@ class ClockStepTest {
 
       assertThat(Cli.PLAIN.ok("reset-time", seeds, admin).out()).contains("Confirmed");
 
-      // The operator was wrong, which this machine's clock still shows.
+      // The operator was wrong, which the mirror's and the archiver's clocks still show.
       eventually(
           () ->
               assertThat(bill().err())
-                  .contains("cannot be billed", "in the future")
-                  .doesNotContain("provisional", "closed early"));
-      eventually(() -> Cli.PLAIN.ok(export));
+                  .contains("cannot be billed", "in the future", "the mirror's clock")
+                  .doesNotContain("time has jumped", "closed early"));
+      eventually(() -> assertThat(Cli.PLAIN.run(export).err()).contains("the archiver's clock"));
+      assertThat(confirmClocks().out()).contains("stay provisional");
     }
+  }
+
+  /** The voters see the same whether it is their clocks that are wrong or the mirror's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"+1m", "-1m"})
+  void anErrorThatNoVoterSeesLeavesNoPeriodExactUntilAnOperatorVouches(String error)
+      throws Exception {
+    Path offset = Files.writeString(dir.resolve("offset"), error);
+    try (NamedCluster cluster = new NamedCluster(dir, IPS)) {
+      for (int i = 0; i < IPS.length; i++) {
+        cluster.start(VOTERS.get(i), IPS[i]);
+      }
+      cluster.awaitReady(IPS);
+      List<String> mirror = new ArrayList<>(List.of(NamedCluster.withClockOffsetIn(offset)));
+      mirror.addAll(
+          Commands.small(
+              "ledgerview",
+              "run",
+              database(),
+              "--billing-period=1s",
+              "--seeds=" + cluster.at(IPS[0]),
+              "--credentials=" + cluster.folder("admin")));
+      cluster.spawn("mirror", mirror);
+      eventually(() -> assertThat(confirmClocks().out()).contains("stay provisional"));
+      eventually(() -> assertThat(completeColumn()).isNotEmpty());
+      assertThat(completeColumn()).containsOnly(0);
+
+      Files.move(
+          Files.writeString(dir.resolve("next"), "+0m"), offset, StandardCopyOption.ATOMIC_MOVE);
+      eventually(() -> assertThat(completeColumn()).contains(1));
+      assertThat(completeColumn()).startsWith(0);
+
+      assertThat(confirmClocks().out()).contains("Confirmed");
+      eventually(() -> assertThat(completeColumn()).containsOnly(1));
+    }
+  }
+
+  private Cli.Run confirmClocks() {
+    return Cli.PLAIN.run("ledgerview", "confirm-clocks", database(), "--since", Instant.EPOCH);
+  }
+
+  private List<Integer> completeColumn() throws SQLException {
+    List<Integer> cells = new ArrayList<>();
+    try (Connection views = DriverManager.getConnection("jdbc:sqlite:" + dir.resolve("views.db"));
+        Statement query = views.createStatement();
+        ResultSet rows =
+            query.executeQuery("SELECT complete FROM billing_periods ORDER BY period")) {
+      while (rows.next()) {
+        cells.add(rows.getInt(1));
+      }
+    }
+    return cells;
   }
 
   private Cli.Run bill() {

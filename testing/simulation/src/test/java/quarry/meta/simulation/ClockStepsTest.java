@@ -144,17 +144,6 @@ class ClockStepsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/clocks-that-nobody-watched.md",
-      withExceptions = AssertionError.class)
-  void soAreOnesThatCameUpAMinuteAhead() {
-    long beforeMs = nowMs();
-    restartAll(60_000);
-
-    assertOneDoubt(beforeMs, true);
-  }
-
-  @Test
   void aStepBackThatNothingExplainsPutsAMonthInDoubtUnlessItIsUndone() {
     long beforeMs = nowMs();
     step(-HOUR_MS);
@@ -177,20 +166,6 @@ class ClockStepsTest {
     step(-20_000);
 
     assertThat(doubts()).singleElement().matches(doubt -> doubt.covers(beforeMs - HOUR_MS));
-  }
-
-  /** Both clocks of every machine gain a tenth. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/small-steps-and-drift-leave-bills-exact.md",
-      withExceptions = AssertionError.class)
-  void aDriftOfEveryClockIsInDoubt() {
-    for (int second = 0; second < 100; second++) {
-      voters.forEach(voter -> voter.clock().leap(100 * MILLIS));
-      run(1);
-    }
-
-    assertThat(doubts()).isNotEmpty();
   }
 
   private ClockDoubt assertOneDoubt(long fromMs, boolean isOpen) {

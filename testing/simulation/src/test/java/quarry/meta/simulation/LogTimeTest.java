@@ -97,7 +97,7 @@ class LogTimeTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/small-steps-and-drift-leave-bills-exact.md",
+      value = "journal/assumptions.md",
       withExceptions = AssertionError.class)
   void aSoleVotersWrongClockIsIgnored() {
     Story story = new Story(1, 1, 1);
