@@ -78,7 +78,7 @@ class BillingFixtureTest {
         ResultSet row =
             statement.executeQuery(
                 "SELECT count(*), max(complete), format FROM usage_periods, ledgerview_meta")) {
-      assertThat(List.of(row.getInt(1), row.getInt(2), row.getInt(3))).containsExactly(2, 0, 5);
+      assertThat(List.of(row.getInt(1), row.getInt(2), row.getInt(3))).containsExactly(2, 0, 6);
     }
     Engine.execute(url, "UPDATE ledgerview_periods SET closed_early = 0");
     assertThatThrownBy(() -> bill(url)).hasMessageContaining("checksum");

@@ -346,6 +346,7 @@ final class FakeCluster implements Source {
               .putAllSettings(settings)
               .setEstimatedObjects(states.get((int) applied).size())
               .setCursor(cursor(applied))
+              .setTimeMs(log.get((int) applied).getTimeMs())
               .mergeFrom(inPins.build())
               .build());
     }

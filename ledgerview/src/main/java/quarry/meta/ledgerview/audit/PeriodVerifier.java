@@ -142,7 +142,8 @@ public final class PeriodVerifier implements Closeable {
     }
     long afterIndex = indexAt(period.startMs() - 1);
     long lastIndex = indexAt(period.endMs() - 1);
-    if (!archive.witnessed().confirms(period.startMs(), period.endMs())) {
+    // The mirror's clock has confirmed only the log that it read then.
+    if (isLeft && !archive.witnessed().confirms(period.startMs(), period.endMs())) {
       throw new Unproved("the archiver's clock has not confirmed its times");
     }
     return sum(period, afterIndex, lastIndex);

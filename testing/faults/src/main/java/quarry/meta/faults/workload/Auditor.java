@@ -82,10 +82,12 @@ final class Auditor implements Actor {
     long index = random.nextLong(first, reach.index() + 1);
     String bucket = Keyspace.any(buckets, random);
     long timeMs = random.nextLong(base.timeMs(), reach.timeMs());
+    // An archiver that is catching up has yet to confirm its times. It may dispute none.
+    boolean isJudged = timeMs < archive.witnessed().agreedMs();
     export(
         switch (steps++ % 5) {
           case 0 -> new Event.Export.Asked(true, index, null, null, false);
-          case 1 -> new Event.Export.Asked(true, null, timeMs, null, false);
+          case 1 -> new Event.Export.Asked(true, isJudged ? null : index, isJudged ? timeMs : null, null, false);
           case 2 -> new Event.Export.Asked(true, index, null, bucket, true);
           case 3 -> new Event.Export.Asked(true, index, null, bucket, false);
           default -> new Event.Export.Asked(false, null, null, null, false);
