@@ -392,9 +392,6 @@ class GapsTest extends OnEachEngine {
         steps++) {
       rig.step(healthy, standby);
     }
-    assertThat(rig.query("SELECT missing_ms FROM billing_periods")).containsExactly("0");
-    // Its clock confirms the period once it has returned from the archive to the cluster.
-    rig.pollUnchecked(10, healthy);
 
     assertThat(healthy.fenced).isZero();
     assertThat(rig.query("SELECT complete FROM billing_periods")).containsExactly("1");

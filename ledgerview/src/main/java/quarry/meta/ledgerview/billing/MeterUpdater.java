@@ -257,7 +257,7 @@ final class MeterUpdater {
     if (open == null
         || closedComplete == 0
         || isBehindReset
-        || !feed.isCaughtUp()
+        || feed.index() < feed.sourceIndex()
         || !audit.witnessed().isUndecidedBefore(open.startMs())) {
       return false;
     }

@@ -1,6 +1,5 @@
 package quarry.meta.ledgerview.sql;
 
-import quarry.meta.ledgerview.sql.periods.WitnessedRows;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +25,7 @@ import quarry.meta.ledgerview.sql.periods.PeriodTables;
 import quarry.meta.ledgerview.sql.periods.RecoverablePeriods;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.periods.TimeTables;
+import quarry.meta.ledgerview.sql.periods.WitnessedRows;
 
 /** {@code ledgerview_gaps}. Its writers hold the lock on {@link MeterRow}. For one thread. */
 final class SqlGapStore implements GapStore {

@@ -149,7 +149,8 @@ class BillingTest {
       }
       if (i == count / 2) {
         for (int k = 0; k < 6; k++) {
-          replace(bucket, "k" + k, client.delete(bucket, "k" + k).index(), null, 0);
+          replace(
+              bucket, "k" + k, client.withObjectModel().delete(bucket, "k" + k).index(), null, 0);
         }
         long deleted = client.deleteBucket(bucket).index();
         if (bucket.equals("photos")) {
@@ -158,13 +159,17 @@ class BillingTest {
         last = client.createBucket(bucket).index();
       } else if (old != null && random.nextInt(4) == 0) {
         String to = "k" + (key.charAt(1) - '0' + 1) % 6;
-        last = client.rename(bucket, key, to).index();
+        last = client.withObjectModel().rename(bucket, key, to).index();
         replace(bucket, key, last, null, 0);
         replace(bucket, to, last, old.tier, old.size);
       } else {
         String tier = random.nextBoolean() ? "STANDARD" : "GLACIER";
         long size = random.nextInt(3) == 0 ? Long.MAX_VALUE - i : random.nextInt(5000);
-        last = client.put(bucket, PutOp.of(key, size, "e").storageClass(tier)).index();
+        last =
+            client
+                .withObjectModel()
+                .put(bucket, PutOp.of(key, size, "e").storageClass(tier))
+                .index();
         replace(bucket, key, last, tier, size);
       }
     }

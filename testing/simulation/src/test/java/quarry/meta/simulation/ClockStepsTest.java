@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.write.op.ResetTimeOp;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.TimeStep;

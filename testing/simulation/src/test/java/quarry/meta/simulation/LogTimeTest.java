@@ -96,9 +96,7 @@ class LogTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/assumptions.md",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/assumptions.md", withExceptions = AssertionError.class)
   void aSoleVotersWrongClockIsIgnored() {
     Story story = new Story(1, 1, 1);
     story.leader().clock().stepWall(YEAR);

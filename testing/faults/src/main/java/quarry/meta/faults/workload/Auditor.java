@@ -87,7 +87,9 @@ final class Auditor implements Actor {
     export(
         switch (steps++ % 5) {
           case 0 -> new Event.Export.Asked(true, index, null, null, false);
-          case 1 -> new Event.Export.Asked(true, isJudged ? null : index, isJudged ? timeMs : null, null, false);
+          case 1 ->
+              new Event.Export.Asked(
+                  true, isJudged ? null : index, isJudged ? timeMs : null, null, false);
           case 2 -> new Event.Export.Asked(true, index, null, bucket, true);
           case 3 -> new Event.Export.Asked(true, index, null, bucket, false);
           default -> new Event.Export.Asked(false, null, null, null, false);
