@@ -12,7 +12,7 @@ GIB = 1 << 30
 # No job starts beside others with less memory available than this.
 MEMORY_RESERVE = 8 * GIB
 # A job's share of the cores is its mean use, but no less than this, since its use comes in bursts.
-LEAST_SHARE = 2.0
+LEAST_SHARE = 1.5
 # Exclusive jobs take turns on this many cores. On a machine with under twice as many, they take all.
 EXCLUSIVE_CORES = 8
 
