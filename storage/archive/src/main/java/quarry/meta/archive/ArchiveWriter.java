@@ -20,7 +20,6 @@ import quarry.meta.archive.wire.NextBase;
 import quarry.meta.archive.wire.Witnessed;
 import quarry.meta.client.Cursor;
 import quarry.meta.protocol.ClockDoubt;
-import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
@@ -147,9 +146,6 @@ final class ArchiveWriter implements Closeable {
       Point end = Pages.endOf(block.page(), start);
       String name = sink.write(file, block.bytes());
       noteDoubts(block.page(), manifest);
-      if (!manifest.getHasNewData()) {
-        manifest.setHasNewData(block.page().getEntriesList().stream().anyMatch(NewData::isIn));
-      }
       manifest
           .getFilesBuilder(place)
           .setName(name)
@@ -267,10 +263,7 @@ final class ArchiveWriter implements Closeable {
     long index = base.getAt().getIndex();
     int place = (int) current().bases().stream().filter(other -> other.index() < index).count();
     commit(
-        edit()
-            .setHasNewData(current().manifest.getHasNewData() || base.getHasNewData())
-            .clearNextBase()
-            .addBases(place, base.toBuilder().setAddedAtSteadyMs(steadyMs)),
+        edit().clearNextBase().addBases(place, base.toBuilder().setAddedAtSteadyMs(steadyMs)),
         manifest -> sink.commitBase(base, manifest));
   }
 

@@ -29,10 +29,7 @@ import quarry.meta.files.DurableFiles;
 import quarry.meta.files.Presence;
 import quarry.meta.follow.Source;
 import quarry.meta.namespace.Tally.DamagedStoreException;
-import quarry.meta.protocol.NewData;
-import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.StoredRow;
 import quarry.meta.sort.Background;
 
 /**
@@ -54,20 +51,6 @@ final class BaseCopier {
       Runnable releasePin,
       CompletableFuture<BaseFile> result,
       AtomicBoolean cancelled) {}
-
-  private static final class NewDataSearch implements BackupFile.Visitor {
-    boolean hasFound;
-
-    @Override
-    public void otherRow(StoredRow row) {
-      hasFound = true;
-    }
-
-    @Override
-    public void objects(BucketObjects run) {
-      hasFound = hasFound || NewData.isIn(run);
-    }
-  }
 
   private final ArchiveSink sink;
   private final ArchiveFolder folder;
@@ -293,32 +276,29 @@ final class BaseCopier {
   }
 
   private BaseFile parseFinished(Point at, String clusterId) throws IOException {
-    NewDataSearch search = new NewDataSearch();
-    BackupInfo found = BackupFile.read(folder.nextBase(), search);
+    BackupInfo found = BackupFile.read(folder.nextBase(), new BackupFile.Visitor() {});
     if (!found.clusterId().equals(clusterId) || found.index() != at.index()) {
       throw new IOException(folder.nextBase() + " is not the base at " + at);
     }
     failedReads.set(0);
-    return describe(at, found, search);
+    return describe(at, found);
   }
 
   /** Retention will delete older bases on the strength of this one. */
   private BaseFile readBack(Point at, BackupInfo written) throws IOException {
-    NewDataSearch search = new NewDataSearch();
-    if (!BackupFile.read(folder.nextBase(), search).equals(written)) {
+    if (!BackupFile.read(folder.nextBase(), new BackupFile.Visitor() {}).equals(written)) {
       Files.delete(folder.nextBase());
       throw new IOException(folder.nextBase() + " does not hold what was written");
     }
-    return describe(at, written, search);
+    return describe(at, written);
   }
 
-  private BaseFile describe(Point at, BackupInfo written, NewDataSearch search) throws IOException {
+  private BaseFile describe(Point at, BackupInfo written) throws IOException {
     return BaseFile.newBuilder()
         .setAt(at.toStored())
         .setBytes(Files.size(folder.nextBase()))
         .setObjects(written.objects())
         .setDigest(written.digest())
-        .setHasNewData(search.hasFound)
         .build();
   }
 }

@@ -7,16 +7,13 @@ import quarry.meta.archive.wire.Manifest;
 
 /** The bytes of a manifest. Its version is that of the whole archive's layout. */
 final class ManifestFormat {
-  private static final int FOLDER_VERSION = 1;
+  private static final int FOLDER_VERSION = 3;
+
+  /** The same layout, which is only read. */
+  private static final int OLDEST_VERSION = 1;
 
   /** Files may have a {@code name}, and then each of their blocks is an object. */
   private static final int BUCKET_VERSION = 2;
-
-  /**
-   * The layout of version 1, with data that release 0.3.0 would drop. That release reads no bucket,
-   * so the layout for buckets needs no such version.
-   */
-  private static final int FOLDER_WITH_NEW_DATA_VERSION = 3;
 
   /** "QMAM". */
   private static final int MAGIC = 0x514d414d;
@@ -26,8 +23,7 @@ final class ManifestFormat {
   private ManifestFormat() {}
 
   static byte[] forFolder(Manifest manifest) {
-    return encode(
-        manifest, manifest.getHasNewData() ? FOLDER_WITH_NEW_DATA_VERSION : FOLDER_VERSION);
+    return encode(manifest, FOLDER_VERSION);
   }
 
   static byte[] forBucket(Manifest manifest) {
@@ -51,12 +47,11 @@ final class ManifestFormat {
     }
     int version = bytes.getInt(Integer.BYTES);
     if (version != FOLDER_VERSION
-        && version != FOLDER_WITH_NEW_DATA_VERSION
+        && version != OLDEST_VERSION
         && !(isInBucket && version == BUCKET_VERSION)) {
       throw new IOException(
           "%s has format version %d, but this release reads only versions %d and %d, and in a bucket also version %d"
-              .formatted(
-                  name, version, FOLDER_VERSION, FOLDER_WITH_NEW_DATA_VERSION, BUCKET_VERSION));
+              .formatted(name, version, OLDEST_VERSION, FOLDER_VERSION, BUCKET_VERSION));
     }
     return Manifest.parseFrom(bytes.slice(HEADER_BYTES, end - HEADER_BYTES));
   }

@@ -11,7 +11,7 @@ public record BackupInfo(
   static final String MAGIC = "quarry-meta backup";
   static final int VERSION = 3;
 
-  /** Still written for a namespace of only buckets and objects, so that 0.3.0 can restore it. */
+  /** Version 2 had only buckets and objects. */
   static final int VERSION_WITHOUT_OTHER_ROWS = 2;
 
   /** Version 1 had no settings and no digest. */

@@ -121,8 +121,7 @@ public final class BackupWriter {
   private void writeHeader(List<BucketRecord> buckets) throws IOException {
     try (DataOutputStream out = frame(target.append())) {
       out.writeUTF(BackupInfo.MAGIC);
-      int level = source.otherRowsLevel();
-      out.writeInt(level == 0 ? BackupInfo.VERSION_WITHOUT_OTHER_ROWS : BackupInfo.VERSION);
+      out.writeInt(BackupInfo.VERSION);
       out.writeUTF(source.clusterId());
       out.writeLong(source.index());
       Map<String, ByteString> settings = source.settings();
@@ -136,10 +135,12 @@ public final class BackupWriter {
         appended.add(bucket);
         bucket.writeDelimitedTo(out);
       }
+      int level = source.otherRowsLevel();
+      out.writeInt(level);
       if (level > 0) {
-        out.writeInt(level);
         writeOtherRows(out);
       }
+      out.writeBoolean(false);
     }
   }
 
@@ -150,7 +151,6 @@ public final class BackupWriter {
           out.writeBoolean(true);
           row.writeDelimitedTo(out);
         });
-    out.writeBoolean(false);
   }
 
   private void copyInParallel(int first) throws IOException {

@@ -13,6 +13,7 @@ import quarry.meta.files.DurableFiles;
 import quarry.meta.follow.Copier;
 import quarry.meta.follow.ScanProgress;
 import quarry.meta.follow.SessionSource;
+import quarry.meta.follow.StoredCursors;
 import quarry.meta.namespace.Tally.DamagedStoreException;
 import quarry.meta.protocol.wire.ErrorCode;
 
@@ -69,7 +70,7 @@ public final class LiveCopies {
           copy.sealed()
               .filter(source -> isRecent && source.token().equals(partial.token()))
               .filter(source -> source.historyId() == session.cursor().historyId())
-              .filter(source -> Branch.of(source.cursor(), session) != Branch.LOST);
+              .filter(source -> !StoredCursors.isLost(source.cursor(), session));
       if (begun.isPresent()) {
         observer.onNotice("Going on with the backup at index " + begun.get().index());
       } else if (partial.token().isPresent() || !copy.isIntact()) {

@@ -8,43 +8,34 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.archive.upgrade.ArchivedOwners;
 import quarry.meta.archive.wire.Manifest;
 import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangePage;
 
-/** A folder has the version that release 0.3.0 reads only while that would miss nothing. */
 class ArchiveVersionTest extends ArchiveFixture {
-  @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void dataOfLevelThreeRaisesTheVersionForGood(boolean isInBase, boolean isRecord)
-      throws IOException {
-    if (isInBase) {
-      writeNewData(isRecord);
-    }
+  @Test
+  void aFolderOfTheOldestVersionIsTakenUpAndRaised() throws IOException {
     try (Archiver archiver = archiver()) {
-      catchUp(archiver);
       churn(archiver, 5);
-      assertThat(version()).isEqualTo(isInBase ? 3 : 1);
-
-      writeNewData(isRecord);
-      catchUp(archiver);
       assertThat(version()).isEqualTo(3);
     }
+    ByteBuffer old = ByteBuffer.wrap(Files.readAllBytes(folder().resolve("manifest")));
+    int end = old.putInt(Integer.BYTES, 1).limit() - Integer.BYTES;
+    Files.write(
+        folder().resolve("manifest"), old.putInt(end, Block.checksum(old.slice(0, end))).array());
+
     try (Archiver archiver = archiver()) {
       assertExact(churn(archiver, 5));
       assertThat(version()).isEqualTo(3);
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFolderMayBeCopiedToABucketButNotTheOtherWay(boolean hasNewData) throws IOException {
-    Manifest manifest = Manifest.newBuilder().setHasNewData(hasNewData).build();
+  @Test
+  void aFolderMayBeCopiedToABucketButNotTheOtherWay() throws IOException {
+    Manifest manifest = Manifest.newBuilder().setClusterId("one").build();
 
     assertThat(ManifestFormat.decode(ManifestFormat.forFolder(manifest), "it", true))
         .isEqualTo(manifest);
@@ -63,14 +54,6 @@ class ArchiveVersionTest extends ArchiveFixture {
         .hasMessageContaining("left out its change of an upload");
     page.getEntriesBuilder(0).addChangesBuilder().setKind(Change.Kind.UPLOAD);
     ArchivedOwners.requireChanges(page.build());
-  }
-
-  private void writeNewData(boolean isRecord) {
-    if (isRecord) {
-      cluster.put("logs", "contract", ByteString.copyFromUtf8("acl=private")).commit();
-    } else {
-      cluster.writeOther("k", "value").commit();
-    }
   }
 
   private int version() throws IOException {

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import quarry.meta.backup.BackupSource;
-import quarry.meta.backup.Branch;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.follow.StoredCursors;
 import quarry.meta.namespace.state.LastMigration;
 import quarry.meta.protocol.NewData;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -51,8 +51,8 @@ final class ExportFormat {
       boolean own =
           clusterId.equals(cluster.clusterId())
               && (historyId == 0 || historyId == cluster.historyId())
-              && Branch.of(new Cursor(clusterId, cluster.historyId(), index, hash), cluster)
-                  != Branch.LOST;
+              && !StoredCursors.isLost(
+                  new Cursor(clusterId, cluster.historyId(), index, hash), cluster);
       return new Origin(clusterId, historyId, index, hash, lastMigration, mayMissDeletes, own);
     }
   }

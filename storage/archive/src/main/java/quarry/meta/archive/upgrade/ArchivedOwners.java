@@ -1,4 +1,4 @@
-package quarry.meta.archive;
+package quarry.meta.archive.upgrade;
 
 import java.io.IOException;
 import quarry.meta.namespace.codec.OtherRows;
