@@ -58,7 +58,7 @@ paths:
     post:
       operationId: patch
       tags: [writes]
-      summary: Replace a record's attributes, and keep its time. Needs format level 3
+      summary: Replace a record's attributes, and keep its time
       parameters:
         - $ref: "#/components/parameters/Deadline"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -395,7 +395,7 @@ paths:
     post:
       operationId: updateBucket
       tags: [writes]
-      summary: Change a bucket's settings. Needs format level 3
+      summary: Change a bucket's settings
       parameters:
         - $ref: "#/components/parameters/Deadline"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -752,7 +752,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Attempts with the same key take effect once, for at least 15 minutes. Below format level 3, the write gets UpgradeRequired
+      description: Attempts with the same key take effect once, for at least 15 minutes
       schema: {type: string, minLength: 1, maxLength: 255}
     Deadline:
       name: x-quarry-deadline

@@ -70,6 +70,27 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** What opens an old release's data has few callers, so that new code never depends on it. */
+  @ParameterizedTest
+  @CsvSource({
+    "consensus, Campaign|RollCall",
+    "namespace, WritePipeline",
+    "listenerstore, RunStore|RunFiles|RangeWriter",
+    "ledgerview, Schema|SqlPeriodStore|FileRepair|PageRepair"
+  })
+  void onlyTheNamedClassesUseAnUpgradePackage(String module, String users) {
+    String upgrade = "quarry.meta." + module + ".upgrade..";
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(upgrade)
+        .and()
+        .haveNameNotMatching("quarry\\.meta\\.%s\\..*\\b(%s)\\b.*".formatted(module, users))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(upgrade)
+        .check(PRODUCT);
+  }
+
   /** The top package holds the ports and their values, so every part can depend on it. */
   @Test
   void thePortsOfConsensusKnowNoneOfItsParts() {

@@ -3,7 +3,6 @@ package quarry.meta.faults.workload;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import quarry.meta.client.Indexed;
-import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.Summary;
 import quarry.meta.faults.history.Event;
@@ -11,7 +10,6 @@ import quarry.meta.faults.history.Event.Summed.Totals;
 import quarry.meta.faults.history.Freshness;
 import quarry.meta.faults.history.Listed;
 import quarry.meta.faults.history.Query;
-import quarry.meta.protocol.wire.ErrorCode;
 
 /** Asks one node for summaries, globs and the changes under a prefix. */
 final class PrefixReader implements Actor {
@@ -49,16 +47,6 @@ final class PrefixReader implements Actor {
     this.changes = changes;
     this.firstIndex = firstIndex;
     this.random = random;
-  }
-
-  /** Whether the cluster's format level has these reads. */
-  static boolean isPossible(Session session, String bucket) {
-    try {
-      var _ = session.summarize(bucket, "");
-      return true;
-    } catch (QuarryException e) {
-      return e.code() != ErrorCode.UPGRADE_REQUIRED;
-    }
   }
 
   @Override

@@ -2,7 +2,6 @@ package quarry.meta.faults.workload;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,12 +75,7 @@ final class Tour implements Actor {
 
   /** The JSON reads that workers do not make, less those that need a pin. */
   static Tour of(
-      Caller caller,
-      JsonApi api,
-      boolean upgraded,
-      String bucket,
-      Witness witness,
-      RandomGenerator random) {
+      Caller caller, JsonApi api, String bucket, Witness witness, RandomGenerator random) {
     return new Tour(
         caller,
         List.of(
@@ -90,18 +84,20 @@ final class Tour implements Actor {
             freshness -> api.send("read-index", Map.of(), freshness),
             freshness -> api.send("open-pin", Map.of("leaseMs", 1), freshness),
             freshness -> api.send("close-pin", Map.of("pin", "0000000000000001"), freshness),
-            freshness -> readChanges(api, upgraded, witness.cursor(), freshness)),
+            freshness ->
+                api.send(
+                    "changes",
+                    Map.of(
+                        "afterIndex",
+                        witness.cursor(),
+                        "trustIndex",
+                        true,
+                        "maxBytes",
+                        1,
+                        "objectModel",
+                        true),
+                    freshness)),
         random);
-  }
-
-  /** Before the upgrade no bucket shares blobs, and a node of 0.3.0 refuses the field for that. */
-  private static long readChanges(JsonApi api, boolean upgraded, long index, Freshness freshness) {
-    Map<String, Object> body =
-        new HashMap<>(Map.of("afterIndex", index, "trustIndex", true, "maxBytes", 1));
-    if (upgraded) {
-      body.put("objectModel", true);
-    }
-    return api.send("changes", body, freshness);
   }
 
   @Override

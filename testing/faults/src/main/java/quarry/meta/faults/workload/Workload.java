@@ -161,9 +161,7 @@ public final class Workload implements AutoCloseable {
     if (upgraded) {
       TIMEOUTS.forEach(this::startRetrying);
     }
-    if (upgraded || PrefixReader.isPossible(client.newSession(), buckets.getFirst())) {
-      target.nodes().forEach(this::startPrefixReaders);
-    }
+    target.nodes().forEach(this::startPrefixReaders);
     Session session = client.newSession();
     traffic.start(
         new Follower(caller(new NativeApi(session)), session, changes, witness, random.split()),
@@ -384,8 +382,7 @@ public final class Workload implements AutoCloseable {
         Tour.of(callerAt(node, wire), wire, upgraded, bucket, witness, random.split()),
         PROBE_PERIOD);
     traffic.start(
-        Tour.of(callerAt(node, http), http, upgraded, bucket, witness, random.split()),
-        PROBE_PERIOD);
+        Tour.of(callerAt(node, http), http, bucket, witness, random.split()), PROBE_PERIOD);
     JsonApi pins = new JsonApi(json, PROBE_TIMEOUT);
     traffic.start(
         new JsonPinReader(callerAt(node, pins), pins, keyspace, random.split()), HTTP_PROBE_PERIOD);
