@@ -130,7 +130,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One voter that was restored from another backup overwrote the others](one-backup-overrides-the-others.md) |
 | fixed | [A URL was taken for the name of a local folder](url-taken-for-a-folder.md) |
 | narrowed | [An SDK's hidden retry was a new write](sdk-retry-is-a-new-write.md) |
-| narrowed | [Versions repeat after all voters went back to old disks](versions-repeat-after-old-disks.md) |
+| fixed | [Versions repeat after all voters went back to old disks](versions-repeat-after-old-disks.md) |
 | fixed | [A copy takes the wrong source for a key with a space](copy-source-reads-a-plus-as-a-plus.md) |
 | fixed | [An S3 put that was refused takes effect during an upgrade](refused-put-takes-effect-in-an-upgrade.md) |
 | narrowed | [A bucket that is made again loses its mark of shared blobs](removed-bucket-loses-its-mark.md) |
@@ -464,7 +464,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The example store failed a stale read of a replaced object](example-store-fails-a-stale-read.md) |
 | fixed | [A listener did not report voters that went back past a promotion](listener-hides-voters-that-went-back.md) |
 | fixed | [A collector that followed a prefix missed a tenant's withheld blobs](prefix-collector-misses-withheld-blobs.md) |
-| narrowed | [Three S3 requests get another status than the manual gives](s3-port-differs-from-its-manual.md) |
+| fixed | [Three S3 requests get another status than the manual gives](s3-port-differs-from-its-manual.md) |
 | fixed | [Undoing deletes that 0.4.0 archived needs the cluster's log](undo-from-an-old-archive-needs-the-log.md) |
 | narrowed | [A mirror of 0.4.0 spoiled a renewed checksum](old-mirror-spoils-a-renewed-checksum.md) |
 | fixed | [A bad sector in an old segment stops a rescue](bad-sector-in-an-unneeded-segment-stops-the-rescue.md) |

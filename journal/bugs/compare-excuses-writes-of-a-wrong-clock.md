@@ -28,7 +28,7 @@ The first version of that rule failed its test: just after a step back, the log'
 
 ## Tests
 
-`CompareLogTest`, as an admin and as a tenant, and `CompareAtAnOldNodeTest`.
+`CompareLogTest`, as an admin and as a tenant.
 
 ## Cost
 

@@ -29,4 +29,4 @@ The listener then raises its estimate to twice what it had written. It therefore
 
 ## Tests
 
-`OldFormatCopyTest.aCopyThatOutgrowsItsEstimateStopsAtTheReserve`, with simulated free space.
+The test went in 0.6.0, which [refuses the node that it needed](../only-the-previous-release.md).

@@ -41,11 +41,8 @@ Release 0.4.0 refuses the new versions too, so importers and the readers of an a
 
 ## What remains
 
-- Exports that 0.4.0 wrote have version 1. Its archives get version 3 only at the next base or entry with new data.
-- Puts are not checked while the leader runs 0.4.0.
-- [A move in two calls](batch-moves-lose-parts.md#what-remains) is not recognised, nor is an old import's row that has no time.
-
-`OldReleaseBugsTest.anOldImportKeepsTheAttributesInALaterReleasesExportOrFails` shows the loss from an export of 0.4.0, and is expected to fail. So is `anOldImportOfARowWithNoTimeRevivesNoKey`, which passes if the row has a time.
+From 0.6.0, [nodes refuse every write, scan and change of such a program](../only-the-previous-release.md), which `OldClientsTest` shows.
+No node sees an offline command, so one of 0.3.0 still drops attributes from an archive or export that 0.4.0 wrote under version 1.
 
 ## Tests
 

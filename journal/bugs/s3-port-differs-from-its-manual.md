@@ -1,7 +1,7 @@
 # Three S3 requests get another status than the manual gives
 
 - **Kind:** other
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/retries/s3-port-differs-from-its-manual
 
@@ -27,4 +27,4 @@ Any checksum used to satisfy any announced algorithm. The two are now compared.
 
 ## What remains
 
-`OldReleaseBugsTest.anEmptyObjectWithALocationIsCopiedUnderAnOldLeader` shows the 403 under a leader of 0.4.0, and is expected to fail.
+Nothing. The 403 needed a leader of 0.4.0, which [no longer runs beside this release](../only-the-previous-release.md).

@@ -32,4 +32,4 @@ An undo from entries that such a node gave needs the log to go back to them, or 
 
 ## Test
 
-`UndoInAnUpgradeTest`, with a listener of 0.4.0.
+The test went in 0.6.0, which [refuses the node that it needed](../only-the-previous-release.md).

@@ -27,4 +27,4 @@ One setting, written once.
 
 ## Test
 
-`UndoInAnUpgradeTest.anArchiveOfAnOldLeaderNeedsNoLogFromBeforeItsEnd`.
+`UndoFromAnOldArchiveTest.anArchiveOfAnOldLeaderNeedsNoLogFromBeforeItsEnd`.

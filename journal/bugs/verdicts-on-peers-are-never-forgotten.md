@@ -19,4 +19,4 @@ It keeps at most 1,024. A peer that has been forgotten is called back again.
 
 ## Test
 
-`UnnamedReleasesTest`.
+The test went in 0.6.0, which [refuses the node that it needed](../only-the-previous-release.md).

@@ -1,7 +1,7 @@
 # Versions repeat after all voters went back to old disks
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing
 - **Cases:** none
 
@@ -48,6 +48,4 @@ The test is `RestoredVersionsTest.versionsDifferThoughTheClocksWentBackWithTheDi
 
 ## What remains
 
-A leader of 0.4.0 skips only the time, and one of 0.3.0 nothing.
-
-`OldReleaseBugsTest.anOldLeaderOnAnOldDiskRepeatsNoVersion` shows it for 0.3.0, and is expected to fail.
+Nothing. A leader of 0.4.0 skipped only the time, and one of 0.3.0 nothing, but [neither runs beside this release](../only-the-previous-release.md).

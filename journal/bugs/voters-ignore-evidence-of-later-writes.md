@@ -56,10 +56,10 @@ Requiring the wait of only a majority would have passed over a listener that onl
 
 ## What remains
 
-- A witness that no voter hears within the wait stops nothing. A candidate of release 0.4.0 follows its own rules.
+- A witness that no voter hears within the wait stops nothing.
 - A listener of a lost branch stops a roll call if it has never met the present voters, and is ahead of their commits in both index and term. Nothing tells it from a listener beside old images, so the operator decides, [once](discarded-proof-stops-a-later-roll-call.md).
 - Folders that 0.4.0 loaded, or that were loaded without the voter's `--watermark-dir`, have no note. Copies of them from before the first start still pass for a new restore.
 - `bootstrap` from an unused or read-only admin folder has [its own entry](bootstrap-founds-a-lost-cluster.md).
 
 `CommitEvidenceTest.oldImagesDoNotServeWhileTheListenerIsCutOff` shows the unheard witness, and is expected to fail.
-So is `OldReleaseBugsTest.anOldVoterOnAnImageDoesNotServeBesideAListenerWithLaterWrites`, which passes if the image is started on 0.5.0.
+A candidate of 0.4.0 followed its own rules, but [no longer runs beside this release](../only-the-previous-release.md).
