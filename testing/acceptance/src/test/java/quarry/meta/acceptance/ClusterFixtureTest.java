@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,8 @@ class ClusterFixtureTest {
         address("voter-1"),
         "--state-dir",
         temp,
-        "--timeout=120");
+        "--timeout=120",
+        "--as-of=" + Instant.now());
     Path archive = temp.resolve("archive");
     long start = Archive.open(archive).start().index();
     spawn("archiver", Commands.small("archive", archive.toString(), "--seeds", address("voter-1")));

@@ -16,7 +16,7 @@ import quarry.meta.launcher.LocalCluster;
 @Tag("slow")
 class OldNodesTest {
   @Test
-  void whatNeedsNothingNewWorksAndTheRestAsksForTheUpgrade(@TempDir Path dir) throws Exception {
+  void theyWorkBeforeAnyNodeIsUpgraded(@TempDir Path dir) throws Exception {
     try (MixedCluster cluster = new MixedCluster(dir, 1, 1)) {
       Cli cli = new Cli(dir.resolve("c"));
       cluster.stop(LocalCluster.LEDGERVIEW);
@@ -52,8 +52,8 @@ class OldNodesTest {
           .contains("YmxvYg==");
       cli.ok("backup", dir.resolve("all.qmb"));
       cli.ok("export", dir.resolve("all.jsonl"));
-      Path rows = Files.writeString(dir.resolve("rows.csv"), "bucket,key,size\nfresh,k,7\n");
-      cli.ok("import", rows, "--state-dir", dir, "--revive");
+      Path rows = Files.writeString(dir.resolve("rows.csv"), "bucket,key,size,etag\nfresh,k,7,e\n");
+      cli.ok("import", rows, "--state-dir", dir);
       await()
           .atMost(MixedCluster.PATIENCE)
           .untilAsserted(
@@ -64,7 +64,6 @@ class OldNodesTest {
       cli.ok("ledgerview", "verify");
 
       cli.ok("cp", "logs/b", "logs/c");
-      assertThat(cli.run("birth-token").err()).contains("quarry-meta upgrade");
     }
   }
 }

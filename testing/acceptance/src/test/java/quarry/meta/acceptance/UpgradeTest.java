@@ -21,12 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.ListQuery;
-import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.protocol.FormatLevel;
-import quarry.meta.protocol.wire.ErrorCode;
 
 /** The rolling upgrade of docs/operations/upgrading.md, under load, from the real 0.5.0. */
 @Tag("slow")
@@ -54,7 +52,6 @@ class UpgradeTest {
     Process oldClient = runReleasedProgram(OLD, "old-client");
     Process recompiled = runReleasedProgram(NEW, "recompiled");
     traffic.awaitMore(2000);
-    assertThat(askForBirthToken()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
 
     // The releases feed and fill one another.
     restart.asItIs("listener-1", NEW);
@@ -91,10 +88,9 @@ class UpgradeTest {
     assertThat(waiting.code()).isNotZero();
     assertThat(waiting.err()).contains("at 127.0.0.1", "release 0.4.0", "--refuse-old-callers");
     finish(fourthClient, "fourth-client");
-    assertThat(askForBirthToken()).isEqualTo(ErrorCode.UPGRADE_REQUIRED);
+    cluster.ok(Build.FOURTH, "put old-client/by-fourth --size 2 --etag e");
     await().atMost(PATIENCE).until(() -> upgrade("--refuse-old-callers").code() == 0);
 
-    assertThat(askForBirthToken()).isEqualTo(ErrorCode.OK);
     assertThat(cluster.run(Build.FOURTH, "rm old-client/by-fourth").out()).contains("upgrade it");
     cluster.ok(Build.FOURTH, "stat old-client/by-fourth");
     assertAnOldListenerIsShutOut("listener-3");
@@ -136,16 +132,6 @@ class UpgradeTest {
     assertThat(Path.of(cluster.file.node(id).dataDir(), "damaged")).doesNotExist();
     cluster.start(id, NEW);
     cluster.awaitReady(id);
-  }
-
-  /** An operation of the newest level. */
-  private ErrorCode askForBirthToken() {
-    try {
-      var _ = cluster.client.birthToken();
-      return ErrorCode.OK;
-    } catch (QuarryException e) {
-      return e.code();
-    }
   }
 
   /** Only for while a voter is old, since no try may succeed. */
