@@ -42,6 +42,11 @@
     </dependency>
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
+      <artifactId>quarry-meta-object-store-example</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-ledgerview</artifactId>
       <version>${project.version}</version>
     </dependency>

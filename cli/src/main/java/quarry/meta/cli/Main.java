@@ -47,6 +47,7 @@ public final class Main {
     commands.put("listener", ListenerCommand.class);
     commands.put("bootstrap", BootstrapCommand.class);
     commands.put("seeds", SeedsCommand.class);
+    commands.put("example-store", ExampleStoreCommand.class);
     commands.put("bench", BenchCommand.class);
     commands.put("faults", FaultsCommand.class);
 

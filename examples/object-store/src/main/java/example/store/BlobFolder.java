@@ -1,140 +1,235 @@
 package example.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Stream;
-import quarry.meta.client.BucketUpdate;
-import quarry.meta.client.ListQuery;
-import quarry.meta.client.Session;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryClient;
 
 /**
- * Tells a bucket's folder from another bucket's, and from the mount point that stands in its place
- * while its volume is away. The folder has a mark that names the cluster and the bucket.
- * Thread-safe.
+ * The store's bytes: a folder for each bucket, of files that never change. No name is used twice,
+ * so deleting one again is harmless. Thread-safe.
+ *
+ * <p>The store gives its own blobs the location {@code BUCKET/blob-STORE-RANDOM}. Any other location
+ * is the name of a file that an operator has moved into the folder of the record's bucket.
+ *
+ * <p>The file {@code .object-store} names the cluster's history and the store. An empty mount point
+ * lacks it, so nothing counts as written or deleted unless that file is still there afterwards.
  */
-final class BlobFolder {
-  private static final String SETTING = "object-store/";
-  private static final int RECORDS_TRIED = 1000;
+public final class BlobFolder {
+  private static final String MARKER = ".object-store";
+  private static final String CURSOR = ".cursor";
 
-  private final Session metadata;
-  private final String bucket;
-  private final Blobs blobs;
-  private volatile boolean isPrefixRecorded;
+  /** A tenant can put any location into a record, so none may lead out of a bucket's folder. */
+  private static final Pattern LOCATION =
+      Pattern.compile("(?:([a-z0-9][a-z0-9.-]{0,62})/)?(\\w[\\w.-]{0,200})");
 
-  BlobFolder(Session metadata, String bucket, Blobs blobs) {
-    this.metadata = metadata;
-    this.bucket = bucket;
-    this.blobs = blobs;
+  private final Path root;
+  private final String ownPrefix;
+
+  private BlobFolder(Path root, String ownPrefix) {
+    this.root = root;
+    this.ownPrefix = ownPrefix;
   }
 
   /**
-   * Marks the folder as this bucket's, unless it is another's or lacks its blobs. The mark's
-   * further lines adopt the blobs that the bucket had in earlier clusters.
+   * Opens a store's folder, or makes a new one.
+   *
+   * @param owner see {@link #ownerName}
+   * @param mount the mount point of the folder's volume; without it, no new store is made
+   * @param adopts whether to take over a folder whose records have moved to this owner
    */
-  void init() throws IOException {
-    requireNoOtherOwner(blobs.readMark());
-    if (locations().noneMatch(blobs::exists) && locations().findAny().isPresent()) {
+  public static BlobFolder open(Path root, String owner, @Nullable Path mount, boolean adopts)
+      throws IOException {
+    if (mount != null) {
+      requireOnVolume(root, mount);
+    }
+    List<String> marker = read(root.resolve(MARKER)).orElse("").lines().toList();
+    if (marker.isEmpty() && mount == null) {
       throw new IOException(
-          "the folder holds no blob of the objects in "
-              + bucket
-              + "; mount its volume, or delete those objects");
+          "%s lacks the file %s. Mount its volume, or name that with --mount if the store is new"
+              .formatted(root, MARKER));
+    } else if (marker.isEmpty()) {
+      Files.createDirectories(root);
+      sync(root.toAbsolutePath().getParent());
+      marker = List.of(owner, "blob-" + UUID.randomUUID() + "-");
+      replace(root.resolve(MARKER), String.join("\n", marker));
+    } else if (marker.size() != 2 || !marker.getFirst().startsWith("cluster ")) {
+      throw new IOException(root + " holds one bucket's blobs. Move it to FOLDER/BUCKET");
+    } else if (!marker.getFirst().equals(owner) && adopts) {
+      Files.deleteIfExists(root.resolve(CURSOR));
+      replace(root.resolve(MARKER), owner + "\n" + marker.getLast());
+    } else if (!marker.getFirst().equals(owner)) {
+      throw new IOException(
+          ("%s holds the blobs of %s, not of %s. Once all its records are there, add --adopt,"
+                  + " which deletes the blobs that they do not name")
+              .formatted(root, marker.getFirst(), owner));
     }
-    recordPrefix();
-    List<String> earlier =
-        recordedPrefixes().stream().filter(each -> !each.equals(ownPrefix())).toList();
-    blobs.mark((owner() + "\n" + String.join("\n", earlier)).strip());
+    return new BlobFolder(root, marker.getLast());
   }
 
-  /**
-   * Whether the folder is this bucket's. One without a mark is accepted, and marked, only if it
-   * holds the objects' blobs: an empty folder looks just like a mount point.
-   */
-  boolean recognize() throws IOException {
-    Optional<String> mark = blobs.readMark();
-    requireNoOtherOwner(mark);
-    if (mark.isEmpty() && holdsEveryBlobTried()) {
-      blobs.mark(owner());
-      return true;
+  /** A restored cluster is another owner, since its records may lack the newest blobs. */
+  public static String ownerName(QuarryClient client) {
+    return "cluster %s, history %016x".formatted(client.clusterId(), client.historyId());
+  }
+
+  /** Nothing on a disk tells a new folder from an empty mount point, so the caller says. */
+  private static void requireOnVolume(Path root, Path mount) throws IOException {
+    Path top = mount.toRealPath();
+    Path existing = root.toAbsolutePath();
+    while (Files.notExists(existing)) {
+      existing = existing.getParent();
     }
-    return mark.isPresent();
-  }
-
-  void require() throws IOException {
-    if (!recognize()) {
-      throw blobs.unmarked();
-    }
-    recordPrefix();
-  }
-
-  /**
-   * How the names of this store's blobs begin. Other files may belong to a store that is moving in,
-   * whose records are yet to come or lie in another bucket.
-   */
-  String ownPrefix() {
-    return "blob-" + UUID.nameUUIDFromBytes(owner().getBytes(UTF_8)) + "-";
-  }
-
-  /** Returns {@link #ownPrefix}, and the earlier ones that {@link #init} has adopted. */
-  List<String> sweptPrefixes() throws IOException {
-    Stream<String> adopted =
-        blobs.readMark().orElse("").lines().skip(1).filter(line -> !line.isBlank());
-    return Stream.concat(Stream.of(ownPrefix()), adopted).distinct().toList();
-  }
-
-  /** The marks of release 0.3.0 are empty, and name no owner. */
-  private void requireNoOtherOwner(Optional<String> mark) throws IOException {
-    String named = mark.flatMap(text -> text.lines().findFirst()).orElse("");
-    if (!named.isEmpty() && !named.equals(owner())) {
-      throw new IOException("the folder holds the blobs of " + named + ", not of " + owner());
+    if (top.getParent() != null
+        && Files.getFileStore(top).equals(Files.getFileStore(top.getParent()))) {
+      throw new IOException("no volume is mounted at " + mount);
+    } else if (!Files.getFileStore(existing).equals(Files.getFileStore(top))) {
+      throw new IOException(root + " is not on the volume that is mounted at " + mount);
     }
   }
 
-  private String owner() {
-    if (metadata.cursor().clusterId().isEmpty()) {
-      metadata.readIndex(); // A client learns its cluster's id from its first call.
+  /** Returns a location that no blob has had, and makes sure that its folder exists. */
+  String newLocation(String bucket) throws IOException {
+    requireMarker();
+    if (Files.notExists(root.resolve(bucket))) {
+      Files.createDirectories(root.resolve(bucket));
     }
-    return "bucket " + bucket + " in cluster " + metadata.cursor().clusterId();
+    return bucket + "/" + ownPrefix + UUID.randomUUID();
   }
 
-  /** A backup keeps a bucket's settings, and so tells a restored cluster what the prefix was. */
-  private void recordPrefix() {
-    if (!isPrefixRecorded && !recordedPrefixes().contains(ownPrefix())) {
-      metadata.updateBucket(
-          bucket,
-          BucketUpdate.of().setting(SETTING + ownPrefix(), ByteString.copyFromUtf8(bucket)));
+  /** Returns the file that a location stands for in a record of this bucket, if any. */
+  Optional<Path> fileOf(String bucket, String location) {
+    Matcher parts = LOCATION.matcher(location);
+    // A file has only one location, since the leader counts the holders of each separately.
+    if (!parts.matches() || parts.group(2).startsWith(ownPrefix) != (parts.group(1) != null)) {
+      return Optional.empty();
     }
-    isPrefixRecorded = true;
+    return Optional.of(parts.group(1) == null ? root.resolve(bucket).resolve(location) : root.resolve(location));
   }
 
-  /** Leaves out those that came with another bucket's settings. */
-  private List<String> recordedPrefixes() {
-    return metadata.describeBucket(bucket).value().settings().entrySet().stream()
-        .filter(each -> each.getKey().matches(SETTING + "blob-[0-9a-f-]{36}-"))
-        .filter(each -> each.getValue().toStringUtf8().equals(bucket))
-        .map(each -> each.getKey().substring(SETTING.length()))
+  /** The same, unless the blob was stored for another bucket. */
+  Optional<Path> servedFileOf(String bucket, String location) {
+    return fileOf(bucket, location).filter(file -> root.resolve(bucket).equals(file.getParent()));
+  }
+
+  /** Returns the blob's size once the blob would survive a power cut. */
+  long write(String location, InputStream data) throws IOException {
+    Path file = root.resolve(location);
+    long size;
+    try (FileChannel out = FileChannel.open(file, CREATE_NEW, WRITE)) {
+      size = data.transferTo(Channels.newOutputStream(out));
+      out.force(true);
+    }
+    sync(file.getParent());
+    sync(root);
+    requireMarker();
+    if (Files.notExists(file)) {
+      throw new NoSuchFileException(location, null, "freed, or hidden by a mount");
+    }
+    return size;
+  }
+
+  void delete(Collection<Path> files) throws IOException {
+    requireMarker();
+    Set<Path> changed = new HashSet<>();
+    for (Path file : files) {
+      Files.deleteIfExists(file);
+      changed.add(file.getParent());
+    }
+    for (Path folder : changed) {
+      if (!Files.notExists(folder)) {
+        sync(folder);
+      }
+    }
+    requireMarker();
+  }
+
+  /** Returns the buckets that the store has written to. */
+  List<String> buckets() throws IOException {
+    return list(root, "[a-z0-9]*").stream()
+        .map(folder -> folder.getFileName().toString())
+        .filter(name -> LOCATION.matcher(name + "/x").matches())
         .toList();
   }
 
-  /** One blob is no proof, since release 0.2.0 may have written it on the mount point. */
-  private boolean holdsEveryBlobTried() {
-    List<String> tried = locations().limit(RECORDS_TRIED).toList();
-    List<String> missing = tried.stream().filter(location -> !blobs.exists(location)).toList();
-    // A blob may be missing because its object has just gone.
-    return missing.size() < tried.size()
-        && (missing.isEmpty() || locations().limit(RECORDS_TRIED).noneMatch(missing::contains));
+  /** Leaves out the files that were moved in, since their records may be yet to come. */
+  List<Path> ownBlobs(String bucket) throws IOException {
+    Path folder = root.resolve(bucket);
+    return Files.isDirectory(folder) ? list(folder, ownPrefix + "*") : List.of();
   }
 
-  /** An upload is no proof: a write that loses its volume leaves its blob on the mount point. */
-  private Stream<String> locations() {
-    return metadata
-        .listAll(ListQuery.of(bucket).fullRecords())
-        .objects()
-        .flatMap(object -> Blobs.locationsOf(object, bucket, metadata.uploads()).stream())
-        .filter(Blobs::isLocation);
+  private List<Path> list(Path folder, String glob) throws IOException {
+    List<Path> found = new ArrayList<>();
+    try (var entries = Files.newDirectoryStream(folder, glob)) {
+      entries.forEach(found::add);
+    }
+    requireMarker();
+    return found;
+  }
+
+  Optional<String> readCursor() throws IOException {
+    Optional<String> cursor = read(root.resolve(CURSOR));
+    requireMarker();
+    return cursor;
+  }
+
+  void saveCursor(String cursor) throws IOException {
+    requireMarker();
+    replace(root.resolve(CURSOR), cursor);
+  }
+
+  /** Waits until no other process collects here. Closing the result lets the next one in. */
+  FileChannel lockCollector() throws IOException {
+    requireMarker();
+    FileChannel file = FileChannel.open(root.resolve(".collector"), CREATE, WRITE);
+    file.lock();
+    return file;
+  }
+
+  private void requireMarker() throws IOException {
+    if (!Files.exists(root.resolve(MARKER))) {
+      throw new IOException("%s lacks the file %s. Mount its volume".formatted(root, MARKER));
+    }
+  }
+
+  private static Optional<String> read(Path file) throws IOException {
+    try {
+      return Optional.of(Files.readString(file));
+    } catch (NoSuchFileException absent) {
+      return Optional.empty();
+    }
+  }
+
+  private static void replace(Path file, String text) throws IOException {
+    Path next = file.resolveSibling(file.getFileName() + ".next");
+    Files.writeString(next, text, CREATE, TRUNCATE_EXISTING, SYNC);
+    Files.move(next, file, ATOMIC_MOVE);
+    sync(file.getParent());
+  }
+
+  private static void sync(@Nullable Path folder) throws IOException {
+    try (FileChannel entries = FileChannel.open(folder)) {
+      entries.force(true);
+    }
   }
 }

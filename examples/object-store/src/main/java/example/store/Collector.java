@@ -1,20 +1,19 @@
 package example.store;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLockInterruptionException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.InterruptedCallException;
@@ -24,9 +23,12 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.client.Upload;
-import quarry.meta.client.Uploads;
+import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.UploadPage;
 
 /**
@@ -34,124 +36,78 @@ import quarry.meta.protocol.wire.UploadPage;
  * cursor after the deletes, so it may be killed at any moment.
  */
 public final class Collector {
+  private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
   private static final Duration WAIT = Duration.ofSeconds(1);
 
   private final Session metadata;
-  private final String bucket;
-  private final Blobs blobs;
-  private final BlobFolder folder;
-  private final Path cursorFile;
-  private final Duration uploadTime;
+  private final ObjectStore store;
+  private final BlobFolder blobs;
+  private final Duration writeTime;
+  private long nextAbortNanos = System.nanoTime();
 
-  /** An upload that has not been committed within {@code uploadTime} is abandoned. */
-  public Collector(
-      QuarryClient metadata, String bucket, Path folder, Path cursorFile, Duration uploadTime) {
-    this.metadata = metadata.withObjectModel();
-    this.bucket = bucket;
-    this.blobs = new Blobs(folder);
-    this.folder = new BlobFolder(metadata, bucket, blobs);
-    this.cursorFile = cursorFile;
-    this.uploadTime = uploadTime;
-  }
-
-  public static void main(String[] args) throws IOException {
-    if (args.length != 5) {
-      System.err.println("Arguments: SEED,... BUCKET FOLDER CURSOR_FILE UPLOAD_SECONDS");
-      System.exit(2);
-    }
-    Duration uploadTime = Duration.ofSeconds(Long.parseLong(args[4]));
-    try (QuarryClient client = QuarryClient.builder(List.of(args[0].split(",", -1))).build()) {
-      new Collector(client, args[1], Path.of(args[2]), Path.of(args[3]), uploadTime).run();
-    }
+  /** A put or a part that has not been committed within {@code writeTime} is abandoned. */
+  public Collector(QuarryClient client, ObjectStore store, BlobFolder blobs, Duration writeTime) {
+    this.metadata = client.withObjectModel();
+    this.store = store;
+    this.blobs = blobs;
+    this.writeTime = writeTime;
   }
 
   /**
    * Runs until its thread is interrupted, or an error that an operator must look at, such as
    * WRONG_CLUSTER after a restore. It then throws.
    */
-  public void run() throws IOException {
+  public void run() throws InterruptedException {
+    boolean mustSweep = false;
     while (true) {
-      try {
-        awaitFolder();
-        requireCounts();
-        follow(Files.notExists(cursorFile) ? sweep() : Cursor.parse(Files.readString(cursorFile)));
-      } catch (InterruptedCallException e) {
-        throw e;
+      try (FileChannel _ = blobs.lockCollector()) {
+        Optional<String> saved = blobs.readCursor();
+        Cursor start = mustSweep || saved.isEmpty() ? sweep() : Cursor.parse(saved.get());
+        mustSweep = false;
+        follow(start);
+      } catch (InterruptedCallException | ClosedByInterruptException | FileLockInterruptionException e) {
+        throw new InterruptedException();
       } catch (QuarryException e) {
         switch (e.code()) {
-          case CURSOR_COMPACTED -> Files.delete(cursorFile);
-          case UNAVAILABLE, OUTCOME_UNKNOWN, PIN_LOST -> {
-            System.err.println("Trying again: " + e);
-            pause();
-          }
+          case CURSOR_COMPACTED -> mustSweep = true;
+          case UNAVAILABLE, OUTCOME_UNKNOWN, PIN_LOST -> LOG.warn("Trying again: {}", e.toString());
           default -> throw e;
         }
+      } catch (IOException e) {
+        LOG.warn("Trying again: {}", e.toString());
       }
+      Thread.sleep(WAIT);
     }
-  }
-
-  /** On a mount point every blob would seem to be deleted already. */
-  private void awaitFolder() throws IOException {
-    if (!folder.recognize()) {
-      System.err.println("Waiting for the folder's volume to be mounted, or for ObjectStore.init");
-      do {
-        pause();
-      } while (!folder.recognize());
-    }
-  }
-
-  private void requireCounts() {
-    if (!metadata.describeBucket(bucket).value().countsBlobs()) {
-      throw new IllegalStateException(bucket + " lacks countBlobs, so no blob would ever be freed");
-    }
-  }
-
-  /** An interrupt cuts it short, and fails the next call. */
-  private static void pause() {
-    LockSupport.parkNanos(WAIT.toNanos());
   }
 
   private void follow(Cursor start) throws IOException {
     ChangeStream stream = metadata.changesAfter(start);
     while (true) {
+      List<Path> dead = new ArrayList<>();
       for (ChangeEntry entry : stream.next(WAIT)) {
-        for (String location : freedBy(entry)) {
-          blobs.delete(location);
+        for (Change change : entry.getChangesList()) {
+          for (var location : change.getFreesList()) {
+            blobs.fileOf(change.getBucket(), location.toStringUtf8()).ifPresent(dead::add);
+          }
         }
       }
-      save(stream.cursor());
-      if (stream.lag() == 0) {
-        abandonOldUploads();
+      blobs.delete(dead);
+      blobs.saveCursor(stream.cursor().token());
+      if (System.nanoTime() - nextAbortNanos >= 0) {
+        abortOldWrites();
+        nextAbortNanos = System.nanoTime() + writeTime.toNanos() / 10;
       }
     }
-  }
-
-  private List<String> freedBy(ChangeEntry entry) {
-    return entry.getChangesList().stream()
-        .filter(change -> change.getBucket().equals(bucket))
-        .flatMap(change -> change.getFreesList().stream())
-        .map(ByteString::toStringUtf8)
-        .filter(Blobs::isLocation)
-        .toList();
   }
 
   /**
-   * Only aborts them, and deletes their blobs when the stream says so. The log puts this before or
-   * after the writer's commit, so a wrong clock can fail an upload but never lose an object.
+   * Only aborts their uploads, and deletes their blobs when the stream says so. So a wrong clock can
+   * fail a write, but never lose an object.
    */
-  private void abandonOldUploads() {
-    long oldestMs = Instant.now().minus(uploadTime).toEpochMilli();
-    for (UploadPage page : metadata.uploads().list(bucket, "")) {
-      for (ObjectRecord upload : page.getUploadsList()) {
-        if (upload.getModifiedMs() < oldestMs) {
-          ObjectStore.unlessMissing(() -> metadata.uploads().abort(nameOf(upload)));
-        }
-      }
+  private void abortOldWrites() throws IOException {
+    for (String bucket : blobs.buckets()) {
+      unlessRemoved(() -> store.abortStaging(bucket, System.currentTimeMillis() - writeTime.toMillis()));
     }
-  }
-
-  private Upload nameOf(ObjectRecord upload) {
-    return new Upload(bucket, upload.getKey().toStringUtf8(), upload.getUploadId());
   }
 
   /**
@@ -162,33 +118,53 @@ public final class Collector {
   private Cursor sweep() throws IOException {
     metadata.readIndex();
     Cursor start = metadata.cursor();
-    Set<String> dead = new HashSet<>();
-    for (String prefix : folder.sweptPrefixes()) {
-      dead.addAll(blobs.list(prefix));
+    List<String> buckets = blobs.buckets();
+    Set<Path> dead = new HashSet<>();
+    for (String bucket : buckets) {
+      dead.addAll(blobs.ownBlobs(bucket));
     }
-    try (Snapshot snapshot = metadata.snapshot()) {
-      Uploads uploads = snapshot.uploads();
-      snapshot
-          .listAll(ListQuery.of(bucket).fullRecords())
-          .objects()
-          .forEach(object -> Blobs.locationsOf(object, bucket, uploads).forEach(dead::remove));
-      for (UploadPage page : uploads.list(bucket, "")) {
-        for (ObjectRecord upload : page.getUploadsList()) {
-          Blobs.locationsIn(uploads.parts(nameOf(upload))).forEach(dead::remove);
+    if (!dead.isEmpty()) {
+      try (Snapshot snapshot = metadata.snapshot()) {
+        for (String bucket : buckets) {
+          Consumer<Part> keep =
+              part -> blobs.fileOf(bucket, part.getLocation().toStringUtf8()).ifPresent(dead::remove);
+          unlessRemoved(() -> forEachBlob(snapshot, bucket, keep));
         }
       }
     }
-    for (String location : dead) {
-      blobs.delete(location);
-    }
-    save(start);
+    blobs.delete(dead);
+    blobs.saveCursor(start.token());
     return start;
   }
 
-  private void save(Cursor cursor) throws IOException {
-    blobs.sync();
-    Path next = cursorFile.resolveSibling(cursorFile.getFileName() + ".next");
-    Files.writeString(next, cursor.token(), CREATE, TRUNCATE_EXISTING, SYNC);
-    Files.move(next, cursorFile, ATOMIC_MOVE);
+  private static void forEachBlob(Snapshot snapshot, String bucket, Consumer<Part> action) {
+    Consumer<PartPage> ofParts = page -> page.getPartsList().forEach(action);
+    snapshot
+        .listAll(ListQuery.of(bucket).fullRecords())
+        .objects()
+        .forEach(
+            object -> {
+              action.accept(Part.newBuilder().setLocation(object.location()).build());
+              if (object.partCount() > 0) {
+                ofParts.accept(snapshot.uploads().parts(bucket, object.key()));
+              }
+            });
+    for (UploadPage page : snapshot.uploads().list(bucket, "")) {
+      for (ObjectRecord open : page.getUploadsList()) {
+        Upload upload = new Upload(bucket, open.getKey().toStringUtf8(), open.getUploadId());
+        ofParts.accept(snapshot.uploads().parts(upload));
+      }
+    }
+  }
+
+  /** A bucket's folder outlives the bucket. */
+  private static void unlessRemoved(Runnable ofBucket) {
+    try {
+      ofBucket.run();
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.NO_SUCH_BUCKET && e.code() != ErrorCode.INVALID_BUCKET_NAME) {
+        throw e;
+      }
+    }
   }
 }

@@ -1,131 +1,302 @@
 package example.store;
 
-import java.io.ByteArrayOutputStream;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Arrays;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.BucketUpdate;
-import quarry.meta.client.CopyOp;
+import quarry.meta.client.ListQuery;
 import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
-import quarry.meta.client.Uploads;
+import quarry.meta.client.Upload;
+import quarry.meta.gateway.DataLayer;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.ReplyErrors;
+import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.CompleteUpload;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
+import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.PutPart;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.UploadPage;
+import quarry.meta.protocol.wire.Write;
 
 /**
- * One bucket of an object store, with its records in quarry-meta and its data in a folder.
+ * An object store in which the record is the commit: an object exists exactly when its record does,
+ * and the store keeps no index of its own. Thread-safe.
  *
  * <p>A part holds each blob from before its file is made, and the leader tells the {@link
  * Collector} when nothing holds it any more. So a writer may die at any step, and need never learn
- * the outcome of a write. Thread-safe.
+ * the outcome of a write.
  */
-public final class ObjectStore {
-  private static final int PART_BYTES = 8 << 20;
+public final class ObjectStore implements DataLayer {
+  /** The attributes of an upload that holds one attempt's blob, and that no S3 caller began. */
+  private static final ByteString STAGING = ByteString.copyFromUtf8("example-store");
+
+  /** Where a write stands. A test can stop the process at each. */
+  public enum Step {
+    BEGUN,
+    RECORDED,
+    SYNCED,
+    CHECKED,
+    COMMITTED
+  }
 
   private final Session metadata;
-  private final String bucket;
-  private final Blobs blobs;
-  private final BlobFolder folder;
+  private final BlobFolder blobs;
+  private final Consumer<Step> onStep;
 
-  public ObjectStore(Session metadata, String bucket, Path folder) {
-    this.metadata = metadata;
-    this.bucket = bucket;
-    this.blobs = new Blobs(folder);
-    this.folder = new BlobFolder(metadata, bucket, blobs);
+  public ObjectStore(QuarryClient client, BlobFolder blobs, Consumer<Step> onStep) {
+    this.metadata = client.withObjectModel();
+    this.blobs = blobs;
+    this.onStep = onStep;
   }
 
-  /**
-   * Makes the folder this bucket's, and has the bucket count its blobs, for which it must be empty.
-   * Call it once, when the store is set up and its volume is mounted. A program that called it at
-   * every start could mark an empty mount point.
-   */
-  public void init() throws IOException {
-    folder.init();
-    metadata.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
-  }
-
-  public void put(String key, byte[] data) throws IOException {
-    PendingObject object = begin(key);
-    int from = 0;
-    do {
-      int to = from + Math.min(PART_BYTES, data.length - from);
-      object.append(Arrays.copyOfRange(data, from, to));
-      from = to;
-    } while (from < data.length);
-    object.commit();
-  }
-
-  /** Begins an object that is written piece by piece. */
-  public PendingObject begin(String key) throws IOException {
-    folder.require();
-    Uploads uploads = metadata.uploads();
-    return new PendingObject(
-        uploads, uploads.begin(bucket, PutOp.of(key, 0, "")), blobs, folder.ownPrefix());
-  }
-
-  public Optional<byte[]> get(String key) throws IOException {
-    Optional<PartPage> object = find(key);
-    while (object.isPresent()) {
+  @Override
+  public Reply write(Write write, InputStream data, Commit commit) throws IOException {
+    try {
+      requireCounts(write.getBucket());
+      String location = blobs.newLocation(write.getBucket());
+      Upload staging = beginStaging(write);
+      onStep.accept(Step.BEGUN);
+      boolean hasEnded = false;
       try {
-        return Optional.of(read(object.get()));
-      } catch (NoSuchFileException missing) {
-        // The object may have been replaced, and its blobs collected, since it was found.
-        long version = object.get().getRecord().getVersion();
-        metadata.withMaxStaleness(Duration.ZERO).readIndex(); // A stale read would miss that.
-        object = find(key);
-        if (object.isPresent() && object.get().getRecord().getVersion() == version) {
-          throw missing;
+        long size = write.hasPut() ? write.getPut().getRecord().getSize() : write.getPutPart().getPart().getSize();
+        // A blob that was written before its record could be swept just before its commit.
+        Part part = Part.newBuilder().setNumber(1).setSize(size).setEtag("staged").setLocation(ByteString.copyFromUtf8(location)).build();
+        metadata.uploads().putNewPart(staging, part, metadata.birthToken());
+        onStep.accept(Step.RECORDED);
+        String etag = writeBlob(staging, part, data);
+        onStep.accept(Step.CHECKED);
+        Write.Builder last = Write.newBuilder().setBucket(write.getBucket());
+        if (write.hasPut()) {
+          last.setCompleteUpload(completion(staging, part, etag, write.getPut()));
+        } else {
+          // Until now, an earlier attempt's blob has stayed the numbered part.
+          PutPart.Builder numbered = last.getPutPartBuilder().mergeFrom(write.getPutPart());
+          numbered.getPartBuilder().setEtag(etag).setLocation(part.getLocation());
+        }
+        Reply reply = forward(commit.request(etag).setWrite(last).build());
+        onStep.accept(Step.COMMITTED);
+        hasEnded = write.hasPut() && reply.getError() == ErrorCode.OK;
+        return reply;
+      } finally {
+        if (!hasEnded) {
+          abort(staging);
+        }
+      }
+    } catch (QuarryException e) {
+      return replyOf(e);
+    }
+  }
+
+  /** A put stages its blob in the upload that becomes the object. A part gets a key of its own. */
+  private Upload beginStaging(Write write) {
+    if (write.hasPut()) {
+      return metadata
+          .uploads()
+          .begin(write.getBucket(), PutOp.of(write.getPut().getRecord()).attributes(STAGING));
+    }
+    return metadata
+        .uploads()
+        .begin(write.getBucket(), PutOp.of(".part-" + UUID.randomUUID(), 0, "").attributes(STAGING));
+  }
+
+  /** Returns the blob's MD5. */
+  private String writeBlob(Upload staging, Part part, InputStream data) throws IOException {
+    String location = part.getLocation().toStringUtf8();
+    MessageDigest md5 = DigestUtils.getMd5Digest();
+    boolean isHeld = false;
+    try {
+      if (blobs.write(location, new DigestInputStream(data, md5)) != part.getSize()) {
+        throw new Refusal(400, "IncompleteBody", "the body is not of the stated length");
+      }
+      onStep.accept(Step.SYNCED);
+      // If the upload was aborted by now, the collector may have looked for the file too early.
+      metadata.uploads().parts(staging);
+      isHeld = true;
+    } finally {
+      if (!isHeld) {
+        blobs.delete(blobs.fileOf(staging.bucket(), location).stream().toList());
+      }
+    }
+    return HexFormat.of().formatHex(md5.digest());
+  }
+
+  private static CompleteUpload.Builder completion(Upload upload, Part part, String etag, Put put) {
+    CompleteUpload.Builder complete =
+        CompleteUpload.newBuilder()
+            .setKey(put.getRecord().getKey())
+            .setUploadId(upload.id())
+            .setEtag(etag)
+            .addParts(Part.newBuilder().setNumber(part.getNumber()).setEtag(part.getEtag()))
+            .setIfAbsent(put.getIfAbsent())
+            .setIfExists(put.getIfExists());
+    return put.hasIfMatch() ? complete.setIfMatch(put.getIfMatch()) : complete;
+  }
+
+  /** Without counts, no blob would ever be freed. Only an empty bucket can begin to count. */
+  private void requireCounts(String bucket) {
+    try {
+      if (!metadata.describeBucket(bucket).value().countsBlobs()) {
+        metadata.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
+      }
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.BUCKET_NOT_EMPTY) {
+        throw e;
+      }
+      throw new Refusal(409, "InvalidBucketState", "the bucket was made without --count-blobs");
+    }
+  }
+
+  private void abort(Upload staging) {
+    try {
+      metadata.uploads().abort(staging);
+    } catch (QuarryException _) {
+      // It has ended already, or the collector will abort it once it is old.
+    }
+  }
+
+  /** Aborts the staging uploads that began before a time. The log orders that against a commit. */
+  void abortStaging(String bucket, long beforeMs) {
+    for (UploadPage page : metadata.uploads().list(bucket, "")) {
+      for (ObjectRecord upload : page.getUploadsList()) {
+        if (upload.getAttributes().equals(STAGING) && upload.getModifiedMs() < beforeMs) {
+          abort(new Upload(bucket, upload.getKey().toStringUtf8(), upload.getUploadId()));
         }
       }
     }
-    return Optional.empty();
   }
 
-  private byte[] read(PartPage object) throws IOException {
-    ByteArrayOutputStream data = new ByteArrayOutputStream();
-    object.getRecord().getBody().writeTo(data);
-    for (String location : Blobs.locationsIn(object)) {
-      data.writeBytes(blobs.read(location));
+  @Override
+  public @Nullable InputStream read(String bucket, ObjectRecord object, long first, long length)
+      throws IOException {
+    if (length == 0) {
+      return InputStream.nullInputStream();
+    } else if (object.hasBody()) {
+      return object.getBody().substring((int) first, (int) (first + length)).newInput();
     }
-    if (data.size() != object.getRecord().getSize()) {
-      throw new IOException(
-          "the record has a size of %d, but names %d bytes of data"
-              .formatted(object.getRecord().getSize(), data.size()));
-    }
-    return data.toByteArray();
-  }
-
-  private Optional<PartPage> find(String key) {
-    return unlessMissing(() -> metadata.uploads().parts(bucket, key));
-  }
-
-  /** Copies no data. Returns false if there is no such object. */
-  public boolean copy(String key, String to) {
-    return unlessMissing(() -> metadata.copy(bucket, CopyOp.of(key, to))).isPresent();
-  }
-
-  /** Returns false if there is no such object. */
-  public boolean rename(String key, String to) {
-    return unlessMissing(() -> metadata.rename(bucket, key, to)).isPresent();
-  }
-
-  public void delete(String key) {
-    metadata.delete(bucket, key);
-  }
-
-  static <T> Optional<T> unlessMissing(Supplier<T> call) {
+    String key = object.getKey().toStringUtf8();
+    BlobReader reader = new BlobReader(first, length);
+    boolean isOpen = false;
     try {
-      return Optional.of(call.get());
-    } catch (QuarryException e) {
-      if (e.code() != ErrorCode.NO_SUCH_KEY && e.code() != ErrorCode.NO_SUCH_UPLOAD) {
-        throw e;
+      List<Part> parts =
+          List.of(Part.newBuilder().setSize(object.getSize()).setLocation(object.getLocation()).build());
+      if (object.getPartCount() > 0) {
+        PartPage found = metadata.uploads().parts(bucket, key, first, first + length);
+        if (found.getRecord().getUploadId() != object.getUploadId()) {
+          return null;
+        }
+        parts = found.getPartsList();
       }
-      return Optional.empty();
+      try {
+        for (Part part : parts) {
+          reader.add(servedFile(bucket, part), part.getOffset(), part.getSize());
+        }
+      } catch (NoSuchFileException missing) {
+        // The object may have been replaced, and its blobs collected, since it was found.
+        if (metadata.stat(bucket, key).object().filter(now -> now.version() == object.getVersion()).isPresent()) {
+          throw missing;
+        }
+        return null;
+      }
+      isOpen = true;
+      return reader;
+    } catch (QuarryException e) {
+      if (e.code() == ErrorCode.NO_SUCH_KEY) {
+        return null;
+      }
+      throw ReplyErrors.toRefusal(replyOf(e));
+    } finally {
+      if (!isOpen) {
+        reader.close();
+      }
     }
+  }
+
+  private Path servedFile(String bucket, Part part) {
+    Optional<Path> file = blobs.servedFileOf(bucket, part.getLocation().toStringUtf8());
+    return file.orElseThrow(
+        () -> new Refusal(403, "InvalidObjectState", "the record names no blob of this bucket"));
+  }
+
+  @Override
+  public Reply send(Request request) throws IOException {
+    Write write = request.getWrite();
+    try {
+      if (request.hasListUploads()) {
+        return listUploads(request);
+      } else if (write.hasCreateBucket()) {
+        // The store has no other index, so every object of the new bucket will have its record.
+        Request.Builder create = request.toBuilder();
+        create.getWriteBuilder().getCreateBucketBuilder().getInitialBuilder().setComplete(true).setCountBlobs(true);
+        return forward(create.build());
+      } else if (write.hasBeginUpload()) {
+        requireCounts(write.getBucket());
+      } else if (write.hasDeleteBucket()
+          && metadata.list(ListQuery.of(write.getBucket()).maxKeys(1)).objects().isEmpty()) {
+        abortStaging(write.getBucket(), Long.MAX_VALUE);
+      }
+      return forward(request);
+    } catch (QuarryException e) {
+      return replyOf(e);
+    }
+  }
+
+  /** Hides staging uploads, which a job that cleans up after itself would abort. */
+  private Reply listUploads(Request first) throws IOException {
+    Request.Builder request = first.toBuilder();
+    while (true) {
+      Reply reply = forward(request.build());
+      if (reply.getError() != ErrorCode.OK) {
+        return reply;
+      }
+      UploadPage all = UploadPage.parseFrom(reply.getBody());
+      UploadPage.Builder shown = all.toBuilder().clearUploads();
+      all.getUploadsList().stream()
+          .filter(upload -> !upload.getAttributes().equals(STAGING))
+          .forEach(shown::addUploads);
+      if (shown.getUploadsCount() > 0 || all.getContinuationToken().isEmpty()) {
+        return reply.toBuilder().setBody(shown.build().toByteString()).build();
+      }
+      request.getListUploadsBuilder().setContinuationToken(all.getContinuationToken());
+    }
+  }
+
+  private Reply forward(Request request) {
+    Request.Builder sent = request.toBuilder();
+    if (request.hasWrite()) {
+      sent.getWriteBuilder().setObjectModel(true);
+    }
+    return metadata.async().send(sent.build()).join();
+  }
+
+  /** For a failure before the commit, which has therefore not happened and may be retried. */
+  private static Reply replyOf(QuarryException e) {
+    boolean isTemporary = e.code() == ErrorCode.OUTCOME_UNKNOWN || e.code() == ErrorCode.NO_SUCH_UPLOAD;
+    return Reply.newBuilder()
+        .setError(isTemporary ? ErrorCode.UNAVAILABLE : e.code())
+        .setMessage(String.valueOf(e.getMessage()))
+        .setCause(
+            e.isQuotaExceeded()
+                ? Cause.QUOTA_EXCEEDED
+                : e.isUnknownStorageClass() ? Cause.UNKNOWN_STORAGE_CLASS : Cause.NO_CAUSE)
+        .build();
   }
 }

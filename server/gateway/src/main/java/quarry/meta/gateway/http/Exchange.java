@@ -31,7 +31,7 @@ import quarry.meta.protocol.wire.Request;
  * One HTTP request, from its arrival to its one response. Front ends reach the node only through
  * {@link #call}, so rights are checked in one place. Event loop only.
  */
-public final class Exchange {
+public final class Exchange implements Responder {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final AsciiString INDEX_HEADER = AsciiString.cached("x-quarry-index");
   private static final Rights NO_RIGHTS = Rights.of(null, _ -> false);
@@ -79,16 +79,19 @@ public final class Exchange {
     this.head = head;
   }
 
+  @Override
   public HttpRequest head() {
     return head;
   }
 
   /** The log index of the last reply, or 0 if there was none. */
+  @Override
   public long index() {
     return index;
   }
 
   /** For an answer that reflects an earlier reply than the last. */
+  @Override
   public void setIndex(long reflected) {
     index = reflected;
   }
@@ -125,12 +128,11 @@ public final class Exchange {
     return endsConnection;
   }
 
-  /** Asks the node. An error ends the exchange; a success goes on, on the event loop. */
-  public void call(Request request, Continuation then) {
-    call(request, then, _ -> false);
-  }
-
-  /** The same, but an error first goes to {@code onError}, which returns whether it went on. */
+  /**
+   * Asks the node. A success goes on, on the event loop. An error ends the exchange, unless {@code
+   * onError} returns that it went on.
+   */
+  @Override
   public void call(Request request, Continuation then, Predicate<Reply> onError) {
     boolean isChange = Operations.of(request).isChange();
     Request admitted = rights.admit(isChange ? withAge(request) : request);
@@ -160,6 +162,7 @@ public final class Exchange {
   }
 
   /** A response for which there is no room gives way to a refusal, unless it tells of a write. */
+  @Override
   public void respond(Response response) {
     if (index != 0) {
       response.add(INDEX_HEADER, index);
@@ -182,6 +185,7 @@ public final class Exchange {
   }
 
   /** The length past which a response could not be sent even by an idle node. */
+  @Override
   public int maxResponseBytes() {
     return (int) Math.min(budget.replies.mostBytes(), Integer.MAX_VALUE);
   }

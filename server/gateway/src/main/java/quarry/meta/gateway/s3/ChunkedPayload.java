@@ -2,10 +2,11 @@ package quarry.meta.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,95 +14,107 @@ import quarry.meta.gateway.http.Refusal;
 
 /**
  * Reads one {@code aws-chunked} body: chunks, an empty chunk, then perhaps a checksum trailer. In
- * the signed forms, each part's signature covers the one before.
+ * the signed forms, each part's signature covers the one before. A chunk's bytes are passed on
+ * before its signature is checked.
  */
 final class ChunkedPayload {
   private static final Pattern CHUNK_HEAD =
       Pattern.compile("([0-9a-fA-F]{1,7})(?:;chunk-signature=([0-9a-f]{64}))?\r\n");
   private static final String TRAILER_SIGNATURE = "x-amz-trailer-signature:";
+  private static final int MAX_LINE_BYTES = 128;
+  private static final int MAX_TRAILER_BYTES = 1024;
 
-  /** One character for each byte sent. */
-  private final String sent;
-
+  private final InputStream sent;
   private final Signature signature;
-
-  private final SignatureChecker checker;
+  private final MessageDigest sha256 = BodyChecksum.digest("SHA-256");
 
   /** Null when the chunks are unsigned. */
   private final @Nullable SigningKey key;
 
   private String lastSignature;
-  private int position;
+  private String chunkSignature = "";
+  private int chunkBytesLeft;
 
-  ChunkedPayload(
-      byte[] sent, Signature signature, SignatureChecker checker, @Nullable SigningKey key) {
-    this.key = key;
-    this.sent = new String(sent, ISO_8859_1);
+  ChunkedPayload(InputStream sent, Signature signature, @Nullable SigningKey key) {
+    this.sent = sent;
     this.signature = signature;
-    this.checker = checker;
+    this.key = key;
     this.lastSignature = signature.value();
   }
 
-  RequestBody read(S3Request request) {
-    ByteArrayOutputStream chunks = new ByteArrayOutputStream();
-    for (byte[] chunk = nextChunk(); chunk.length > 0; chunk = nextChunk()) {
-      chunks.writeBytes(chunk);
+  /** As {@link InputStream#read(byte[], int, int)}. After -1, call only {@link #readTrailer}. */
+  int read(byte[] into, int offset, int most) throws IOException {
+    if (chunkBytesLeft == 0) {
+      Matcher head = CHUNK_HEAD.matcher(readLine());
+      if (!head.matches()) {
+        throw incomplete("a chunk has no valid size line");
+      }
+      chunkBytesLeft = Integer.parseInt(head.group(1), 16);
+      chunkSignature = String.valueOf(head.group(2));
+      if (chunkBytesLeft == 0) {
+        checkChunk();
+        return -1;
+      }
     }
-    byte[] body = chunks.toByteArray();
-    if (!request.has(RequestField.DECODED_LENGTH)) {
-      throw incomplete("it comes without " + RequestField.DECODED_LENGTH);
-    }
-    List<String> trailer = sent.substring(position).lines().filter(l -> !l.isEmpty()).toList();
-    String checksumName = request.get(RequestField.TRAILER);
-    if (checksumName != null) {
-      String name = checksumName.toLowerCase(Locale.ROOT);
-      return new RequestBody(body, Map.of(name, checkTrailer(trailer, name, body)));
-    }
-    if (!trailer.isEmpty()) {
-      throw incomplete("there are bytes after its last chunk");
-    }
-    return new RequestBody(body, Map.of());
-  }
-
-  private byte[] nextChunk() {
-    Matcher head = CHUNK_HEAD.matcher(sent).region(position, sent.length());
-    if (!head.lookingAt()) {
-      throw incomplete("a chunk has no valid size line");
-    }
-    int size = Integer.parseInt(head.group(1), 16);
-    int end = head.end() + size;
-    if (size > 0 && !sent.startsWith("\r\n", end)) {
+    int count = sent.read(into, offset, Math.min(most, chunkBytesLeft));
+    if (count < 0 || (count == chunkBytesLeft && !readLine().equals("\r\n"))) {
       throw incomplete("a chunk is not as long as it says");
     }
-    byte[] chunk = sent.substring(head.end(), end).getBytes(ISO_8859_1);
-    position = size > 0 ? end + 2 : end;
+    chunkBytesLeft -= count;
     if (key != null) {
-      String hashes = checker.sha256Hex(new byte[0]) + '\n' + checker.sha256Hex(chunk);
-      String claimed = String.valueOf(head.group(2));
-      key.check(signature, "-PAYLOAD", lastSignature + '\n' + hashes, claimed);
-      lastSignature = claimed;
+      sha256.update(into, offset, count);
     }
-    return chunk;
+    if (chunkBytesLeft == 0) {
+      checkChunk();
+    }
+    return count;
   }
 
-  /** Returns the checksum in the trailer. */
-  private String checkTrailer(List<String> lines, String checksumName, byte[] body) {
+  private String readLine() throws IOException {
+    StringBuilder line = new StringBuilder();
+    for (int next = 0; next != '\n' && line.length() < MAX_LINE_BYTES; line.append((char) next)) {
+      if ((next = sent.read()) < 0) {
+        break;
+      }
+    }
+    return line.toString();
+  }
+
+  private void checkChunk() {
+    if (key != null) {
+      String hashes = SignatureChecker.EMPTY_SHA256 + '\n' + hashSoFar();
+      key.check(signature, "-PAYLOAD", lastSignature + '\n' + hashes, chunkSignature);
+      lastSignature = chunkSignature;
+    }
+  }
+
+  private String hashSoFar() {
+    return HexFormat.of().formatHex(sha256.digest());
+  }
+
+  /** Returns the value of the checksum that was announced, or the empty string if none was. */
+  String readTrailer(@Nullable String checksumName) throws IOException {
+    String rest = new String(sent.readNBytes(MAX_TRAILER_BYTES), ISO_8859_1);
+    List<String> lines = rest.lines().filter(line -> !line.isEmpty()).toList();
+    if (sent.read() >= 0 || (checksumName == null && !lines.isEmpty())) {
+      throw incomplete("there are bytes after its last chunk");
+    } else if (checksumName == null) {
+      return "";
+    }
     String label = checksumName + ':';
     if (lines.size() != (key == null ? 1 : 2)
         || !lines.getFirst().regionMatches(true, 0, label, 0, label.length())) {
       throw incomplete("its trailer is not the " + checksumName + " that was announced");
     }
     if (key != null) {
-      String hash = checker.sha256Hex((lines.getFirst() + '\n').getBytes(ISO_8859_1));
+      sha256.update((lines.getFirst() + '\n').getBytes(ISO_8859_1));
       String claimed = lines.getLast().replace(TRAILER_SIGNATURE, "").trim();
-      key.check(signature, "-TRAILER", lastSignature + '\n' + hash, claimed);
+      key.check(signature, "-TRAILER", lastSignature + '\n' + hashSoFar(), claimed);
     }
-    String checksum = lines.getFirst().substring(label.length()).trim();
-    BodyChecksum.check(checksumName, checksum, body);
-    return checksum;
+    return lines.getFirst().substring(label.length()).trim();
   }
 
-  private static Refusal incomplete(String why) {
+  static Refusal incomplete(String why) {
     return new Refusal(400, "IncompleteBody", "the aws-chunked body is malformed: " + why);
   }
 }

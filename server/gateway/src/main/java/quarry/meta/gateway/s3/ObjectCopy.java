@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
+import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -21,7 +22,7 @@ import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
-/** CopyObject, for inline objects. One instance serves one request. */
+/** CopyObject, for inline objects, or within one bucket of a store. One instance serves one request. */
 final class ObjectCopy {
   private final S3Call call;
   private final S3Request request;
@@ -36,8 +37,8 @@ final class ObjectCopy {
     this.test =
         ReadConditions.OF_COPY_SOURCE
             .forWrite(request)
-            .setHoldsData(true)
-            .setLacksAttributes(replacesAttributes(request))
+            .setHoldsData(!request.isInStore())
+            .setLacksAttributes(!request.isInStore() && replacesAttributes(request))
             .build();
   }
 
@@ -47,7 +48,7 @@ final class ObjectCopy {
         || request.getOrEmpty(RequestField.TAGGING_DIRECTIVE).equalsIgnoreCase("REPLACE");
   }
 
-  private static Copy parse(S3Request request) {
+  static Copy parse(S3Request request) {
     Target source = source(request.getOrEmpty(RequestField.COPY_SOURCE));
     String storageClass = request.get(RequestField.STORAGE_CLASS);
     Copy.Builder copy =
@@ -59,7 +60,7 @@ final class ObjectCopy {
             .setIfAbsent(S3Writes.requiresAbsence(request));
     if (request.getOrEmpty(RequestField.METADATA_DIRECTIVE).equalsIgnoreCase("REPLACE")) {
       copy.getDescriptionBuilder()
-          .setContentType(request.getOrEmpty(RequestField.CONTENT_TYPE))
+          .setContentType(request.contentType())
           .addAllUserMetadata(UserMetadata.read(request));
     } else if (storageClass == null
         && source.bucket().equals(request.bucket())
@@ -167,12 +168,15 @@ final class ObjectCopy {
   }
 
   private void respond(WriteResult result, String etag) {
-    call.respond(
-        Xml.result("CopyObjectResult")
-            .markup("<LastModified>")
-            .time(result.getModifiedMs())
-            .markup("</LastModified>")
-            .element("ETag", '"' + etag + '"')
-            .finish(OK));
+    call.respond(result("CopyObjectResult", result.getModifiedMs(), etag));
+  }
+
+  static Response result(String root, long modifiedMs, String etag) {
+    return Xml.result(root)
+        .markup("<LastModified>")
+        .time(modifiedMs)
+        .markup("</LastModified>")
+        .element("ETag", '"' + etag + '"')
+        .finish(OK);
   }
 }

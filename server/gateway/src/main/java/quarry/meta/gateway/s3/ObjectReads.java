@@ -25,9 +25,15 @@ final class ObjectReads {
       EnumSet.range(RequestField.RESPONSE_CACHE_CONTROL, RequestField.RESPONSE_EXPIRES)
           .toArray(RequestField[]::new);
 
+  /** Makes the answer to a GET. Without a range, that has the whole object. */
+  interface Data {
+    Response respond(
+        HttpResponseStatus status, CharSequence type, ObjectRecord record, @Nullable ByteRange range);
+  }
+
   private ObjectReads() {}
 
-  static void serve(S3Call call) {
+  static void serve(S3Call call, Data data) {
     S3Request request = call.request();
     int part = request.count(RequestField.PART_NUMBER, 1);
     if (part < 1 || part > Limits.PARTS) {
@@ -45,25 +51,25 @@ final class ObjectReads {
                 part,
                 (current, found) ->
                     call.respond(
-                        answer(request, current, found)
+                        answer(request, current, found, data)
                             .add("x-amz-mp-parts-count", record.getPartCount())),
-                () -> serve(call));
+                () -> serve(call, data));
           } else if (call.isProxied() && request.operation() == Operation.HEAD_OBJECT) {
-            call.respond(ProxiedHead.answer(record, () -> answer(request, record, null)));
+            call.respond(ProxiedHead.answer(record, () -> answer(request, record, null, data)));
           } else {
-            call.respond(answer(request, record, null));
+            call.respond(answer(request, record, null, data));
           }
         });
   }
 
-  private static Response answer(S3Request request, ObjectRecord record, @Nullable Part part) {
+  private static Response answer(S3Request request, ObjectRecord record, @Nullable Part part, Data data) {
     if (!ReadConditions.OF_OBJECT.isUnchanged(request, record)) {
       throw Refusal.preconditionFailed();
     }
     Response response =
         ReadConditions.OF_OBJECT.isCurrentAtCaller(request, record)
             ? Response.empty(HttpResponseStatus.NOT_MODIFIED)
-            : content(request, record, part);
+            : content(request, record, part, data);
     if (!record.getEtag().isEmpty()) {
       response.add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
     }
@@ -93,7 +99,7 @@ final class ObjectReads {
     response.set(parameter.substring("response-".length()), value);
   }
 
-  private static Response content(S3Request request, ObjectRecord record, @Nullable Part part) {
+  private static Response content(S3Request request, ObjectRecord record, @Nullable Part part, Data data) {
     ByteRange range =
         part == null
             ? range(request, record)
@@ -109,7 +115,7 @@ final class ObjectReads {
     Response response =
         request.operation() == Operation.HEAD_OBJECT
             ? Response.head(status, type, range == null ? record.getSize() : range.length())
-            : Response.of(status, type, data(record, range));
+            : data.respond(status, type, record, range);
     if (range != null && range.length() > 0) {
       String span = "bytes " + range.first() + '-' + range.last() + '/' + record.getSize();
       response.add(HttpHeaderNames.CONTENT_RANGE, span);
@@ -131,12 +137,13 @@ final class ObjectReads {
         : null;
   }
 
-  private static byte[] data(ObjectRecord record, @Nullable ByteRange range) {
+  /** A node's {@link Data}. */
+  static Response inline(HttpResponseStatus status, CharSequence type, ObjectRecord record, @Nullable ByteRange range) {
     ByteString body = record.getBody();
     if (body.size() != record.getSize()) {
       throw ReplyErrors.dataIsElsewhere();
     }
-    return (range == null ? body : body.substring((int) range.first(), (int) range.last() + 1))
-        .toByteArray();
+    ByteString sent = range == null ? body : body.substring((int) range.first(), (int) range.last() + 1);
+    return Response.of(status, type, sent.toByteArray());
   }
 }

@@ -15,8 +15,14 @@ enum Operation {
   // Before GetObject, since the first that fits is taken.
   LIST_PARTS("ListParts", "GET", Resource.OBJECT, "uploadId"),
   GET_OBJECT("GetObject", "GET", Resource.OBJECT, null),
+  // Only a store serves these five.
+  CREATE_UPLOAD("CreateMultipartUpload", "POST", Resource.OBJECT, "uploads"),
+  UPLOAD_PART("UploadPart", "PUT", Resource.OBJECT, "uploadId"),
+  COPY_PART("UploadPartCopy", "PUT", Resource.OBJECT, "uploadId"),
+  COMPLETE_UPLOAD("CompleteMultipartUpload", "POST", Resource.OBJECT, "uploadId"),
+  ABORT_UPLOAD("AbortMultipartUpload", "DELETE", Resource.OBJECT, "uploadId"),
   PUT_OBJECT("PutObject", "PUT", Resource.OBJECT, null),
-  // Selected by a header, in place of PutObject.
+  // Selected by a header, in place of PutObject, as UploadPartCopy is in place of UploadPart.
   COPY_OBJECT("CopyObject", "PUT", Resource.OBJECT, null),
   DELETE_OBJECT("DeleteObject", "DELETE", Resource.OBJECT, null),
   DELETE_OBJECTS("DeleteObjects", "POST", Resource.BUCKET, "delete"),
@@ -38,8 +44,8 @@ enum Operation {
     OBJECT
   }
 
-  /** Fits 1,000 longest keys and their markup. */
-  private static final int MAX_DELETE_LIST_BYTES = 2 << 20;
+  /** Fits 1,000 longest keys, or 10,000 parts, and their markup. */
+  private static final int MAX_LIST_BYTES = 2 << 20;
 
   /** Fits an inline body in signed chunks as small as eight bytes. */
   private static final int MAX_OTHER_BYTES = 16 * Limits.INLINE_BODY_BYTES;
@@ -73,19 +79,25 @@ enum Operation {
       }
     }
     if (method.equals(HttpMethod.POST) && resource != Resource.SERVICE) {
-      throw Refusal.notImplemented(
-          "writing multipart uploads, forms, or any POST but DeleteObjects");
+      throw Refusal.notImplemented("forms, or this kind of POST");
     }
     throw new Refusal(405, "MethodNotAllowed", "S3 has no such operation on this resource");
   }
 
+  boolean needsStore() {
+    return compareTo(CREATE_UPLOAD) >= 0 && compareTo(ABORT_UPLOAD) <= 0;
+  }
+
   boolean takesBody() {
-    return this == PUT_OBJECT || this == DELETE_OBJECTS || this == CREATE_BUCKET;
+    return this == PUT_OBJECT
+        || this == DELETE_OBJECTS
+        || this == CREATE_BUCKET
+        || this == COMPLETE_UPLOAD;
   }
 
   /** The most that is read of a body, with its framing. */
   int maxSentBytes() {
-    return this == DELETE_OBJECTS ? MAX_DELETE_LIST_BYTES : MAX_OTHER_BYTES;
+    return this == DELETE_OBJECTS || this == COMPLETE_UPLOAD ? MAX_LIST_BYTES : MAX_OTHER_BYTES;
   }
 
   /** Refuses a body that holds more than this operation takes. */
@@ -97,7 +109,7 @@ enum Operation {
               "EntityTooLarge",
               "quarry-meta keeps bodies of up to %d bytes; write larger objects through Quarry"
                   .formatted(Limits.INLINE_BODY_BYTES));
-      case DELETE_OBJECTS, CREATE_BUCKET ->
+      case DELETE_OBJECTS, CREATE_BUCKET, COMPLETE_UPLOAD ->
           new Refusal(
               400, "EntityTooLarge", "%s takes up to %d bytes".formatted(this, maxSentBytes()));
       default -> new Refusal(400, "UnexpectedContent", this + " takes no body");

@@ -1,6 +1,11 @@
 package quarry.meta.gateway.s3;
 
+import static quarry.meta.gateway.s3.Operation.ABORT_UPLOAD;
+import static quarry.meta.gateway.s3.Operation.COMPLETE_UPLOAD;
 import static quarry.meta.gateway.s3.Operation.COPY_OBJECT;
+import static quarry.meta.gateway.s3.Operation.COPY_PART;
+import static quarry.meta.gateway.s3.Operation.CREATE_UPLOAD;
+import static quarry.meta.gateway.s3.Operation.UPLOAD_PART;
 import static quarry.meta.gateway.s3.Operation.CREATE_BUCKET;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECT;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECTS;
@@ -42,8 +47,8 @@ enum RequestField {
   DELETE(parameter("delete", DELETE_OBJECTS).only("")),
   LIST_TYPE(parameter("list-type", LIST_OBJECTS_V2)),
   VERSIONS(parameter("versions", LIST_VERSIONS).only("")),
-  UPLOADS(parameter("uploads", LIST_UPLOADS).only("")),
-  UPLOAD_ID(parameter("uploadId", LIST_PARTS)),
+  UPLOADS(parameter("uploads", LIST_UPLOADS, CREATE_UPLOAD).only("")),
+  UPLOAD_ID(parameter("uploadId", LIST_PARTS, UPLOAD_PART, COPY_PART, COMPLETE_UPLOAD, ABORT_UPLOAD)),
   LOCATION(parameter("location", GET_LOCATION).only("")),
   VERSIONING(parameter("versioning", GET_VERSIONING).only("")),
 
@@ -69,13 +74,14 @@ enum RequestField {
 
   // Conditions, and parts of objects.
   EXPECTED_OWNER(header("x-amz-expected-bucket-owner", Operation.values())),
-  IF_MATCH(header("if-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, COPY_OBJECT, DELETE_OBJECT)),
-  IF_NONE_MATCH(header("if-none-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, COPY_OBJECT)),
+  IF_MATCH(header("if-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, COPY_OBJECT, DELETE_OBJECT, COMPLETE_UPLOAD)),
+  IF_NONE_MATCH(header("if-none-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, COPY_OBJECT, COMPLETE_UPLOAD)),
   IF_MODIFIED_SINCE(header("if-modified-since", HEAD_OBJECT, GET_OBJECT)),
   IF_UNMODIFIED_SINCE(header("if-unmodified-since", HEAD_OBJECT, GET_OBJECT)),
   IF_RANGE(header("if-range", HEAD_OBJECT, GET_OBJECT)),
   RANGE(header("range", HEAD_OBJECT, GET_OBJECT)),
-  PART_NUMBER(parameter("partNumber", HEAD_OBJECT, GET_OBJECT)),
+  PART_NUMBER(parameter("partNumber", HEAD_OBJECT, GET_OBJECT, UPLOAD_PART, COPY_PART)),
+  OBJECT_SIZE(header("x-amz-mp-object-size", COMPLETE_UPLOAD)),
   VERSION_ID(parameter("versionId", HEAD_OBJECT, GET_OBJECT, DELETE_OBJECT)),
 
   // Headers that the caller wants in the reply.
@@ -88,15 +94,16 @@ enum RequestField {
 
   // What a put stores. Clients give other requests a content type too, with or without a body.
   CONTENT_TYPE(header("content-type", Operation.values())),
-  STORAGE_CLASS(header("x-amz-storage-class", PUT_OBJECT, COPY_OBJECT)),
-  METADATA(header("x-amz-meta-*", PUT_OBJECT, COPY_OBJECT)),
+  STORAGE_CLASS(header("x-amz-storage-class", PUT_OBJECT, COPY_OBJECT, CREATE_UPLOAD)),
+  METADATA(header("x-amz-meta-*", PUT_OBJECT, COPY_OBJECT, CREATE_UPLOAD)),
 
   // What a copy reads.
-  COPY_SOURCE(header("x-amz-copy-source", COPY_OBJECT)),
-  SOURCE_IF_MATCH(header("x-amz-copy-source-if-match", COPY_OBJECT)),
-  SOURCE_IF_NONE_MATCH(header("x-amz-copy-source-if-none-match", COPY_OBJECT)),
-  SOURCE_IF_MODIFIED_SINCE(header("x-amz-copy-source-if-modified-since", COPY_OBJECT)),
-  SOURCE_IF_UNMODIFIED_SINCE(header("x-amz-copy-source-if-unmodified-since", COPY_OBJECT)),
+  COPY_SOURCE(header("x-amz-copy-source", COPY_OBJECT, COPY_PART)),
+  SOURCE_RANGE(header("x-amz-copy-source-range", COPY_PART)),
+  SOURCE_IF_MATCH(header("x-amz-copy-source-if-match", COPY_OBJECT, COPY_PART)),
+  SOURCE_IF_NONE_MATCH(header("x-amz-copy-source-if-none-match", COPY_OBJECT, COPY_PART)),
+  SOURCE_IF_MODIFIED_SINCE(header("x-amz-copy-source-if-modified-since", COPY_OBJECT, COPY_PART)),
+  SOURCE_IF_UNMODIFIED_SINCE(header("x-amz-copy-source-if-unmodified-since", COPY_OBJECT, COPY_PART)),
   METADATA_DIRECTIVE(header("x-amz-metadata-directive", COPY_OBJECT).only("COPY", "REPLACE")),
 
   // No object has annotations, and only attributes can hold tags. See ObjectCopy.
@@ -118,7 +125,7 @@ enum RequestField {
 
   // Settings with the values that ask for what happens here anyway.
   ACL(
-      header("x-amz-acl", PUT_OBJECT, COPY_OBJECT, CREATE_BUCKET)
+      header("x-amz-acl", PUT_OBJECT, COPY_OBJECT, CREATE_UPLOAD, CREATE_BUCKET)
           .only("private", "bucket-owner-full-control", "")),
   OBJECT_OWNERSHIP(header("x-amz-object-ownership", CREATE_BUCKET).only("BucketOwnerEnforced")),
   OBJECT_LOCK(header("x-amz-bucket-object-lock-enabled", CREATE_BUCKET).only("false")),
@@ -164,7 +171,7 @@ enum RequestField {
   ACCEPTED_TRAILERS(header("x-amz-te", Operation.values())),
   OPERATION_HINT(parameter("x-id", Operation.values())),
 
-  // HTTP's headers that no operation takes, since they would be lost.
+  // HTTP's headers that no node takes, since they would be lost.
   CONTENT_DISPOSITION(header("content-disposition")),
   CONTENT_LANGUAGE(header("content-language")),
   CONTENT_RANGE(header("content-range")),
@@ -172,6 +179,10 @@ enum RequestField {
   HTTP_TRAILER(header("trailer"));
 
   static final String S3_HEADER_PREFIX = "x-amz-";
+
+  /** What a store keeps with an object's user metadata, and sends back in each read. */
+  static final List<RequestField> RECORDED_BY_STORE =
+      List.of(CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_ENCODING, CONTENT_LANGUAGE, EXPIRES);
 
   /**
    * One row.
@@ -260,6 +271,14 @@ enum RequestField {
       // The value is not shown, since it may be a secret.
       throw Refusal.notImplemented("this value of " + this + "; it takes " + shownValues());
     }
+  }
+
+  /** Whether a store takes this field, with any value, though a node does not. */
+  boolean isTakenByStore(Operation operation) {
+    return this == CHECKSUM_TYPE
+        ? operation == CREATE_UPLOAD || operation == COMPLETE_UPLOAD
+        : RECORDED_BY_STORE.contains(this)
+            && (operation == PUT_OBJECT || operation == COPY_OBJECT || operation == CREATE_UPLOAD);
   }
 
   private String shownValues() {

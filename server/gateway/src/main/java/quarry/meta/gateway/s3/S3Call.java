@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Exchange;
+import quarry.meta.gateway.http.Responder;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -22,12 +23,12 @@ final class S3Call {
   private static final AsciiString REQUIRE_COMPLETE =
       AsciiString.cached("x-quarry-require-complete");
 
-  private final Exchange exchange;
+  private final Responder exchange;
   private final S3Request request;
   private final Signature signature;
   private final CommonHeaders commonHeaders;
 
-  S3Call(Exchange exchange, S3Request request, Signature signature, CommonHeaders commonHeaders) {
+  S3Call(Responder exchange, S3Request request, Signature signature, CommonHeaders commonHeaders) {
     this.exchange = exchange;
     this.request = request;
     this.signature = signature;

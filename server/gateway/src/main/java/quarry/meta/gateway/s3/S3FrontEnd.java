@@ -5,6 +5,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import quarry.meta.gateway.http.Admission;
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.FrontEnd;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.Responder;
 import quarry.meta.gateway.http.Response;
 
 /** Authenticates one event loop's S3 requests and picks their operations. */
@@ -51,27 +54,47 @@ public final class S3FrontEnd implements FrontEnd {
     return hostNames;
   }
 
-  @Override
-  public Admission admit(Exchange exchange) {
-    HttpRequest head = exchange.head();
+  /** A request whose head has the signature of a known key. */
+  record Signed(Target target, Signature signature, SignatureChecker.Signer signer) {
+    RequestBody body(S3Request request, InputStream sent) {
+      return new RequestBody(request, sent, signature, signer.key());
+    }
+  }
+
+  Signed authenticate(HttpRequest head) {
     String hostBucket = hosts.bucketIn(head.headers().get(HttpHeaderNames.HOST, ""));
     Target target = Target.parse(head.uri(), hostBucket);
     Signature signature = Signature.of(head.headers(), target);
-    SignatureChecker.Signer signer = checker.check(head, target, signature);
-    exchange.grant(signer.rights());
-    S3Request request = new S3Request(head, target);
+    return new Signed(target, signature, checker.check(head, target, signature));
+  }
+
+  S3Call newCall(Responder exchange, S3Request request, Signed signed) {
+    return new S3Call(exchange, request, signed.signature(), commonHeaders);
+  }
+
+  @Override
+  public Admission admit(Exchange exchange) {
+    Signed signed = authenticate(exchange.head());
+    exchange.grant(signed.signer().rights());
+    S3Request request = new S3Request(exchange.head(), signed.target(), /* isInStore= */ false);
     return new Admission(
         request.operation().maxSentBytes(),
         request.operation()::tooLarge,
-        body ->
-            run(
-                new S3Call(exchange, request, signature, commonHeaders),
-                RequestBody.open(request, body, signature, checker, signer.key())));
+        sent -> {
+          S3Call call = newCall(exchange, request, signed);
+          RequestBody payload = signed.body(request, new ByteArrayInputStream(sent));
+          if (request.operation() == Operation.PUT_OBJECT) {
+            new S3Writes(call).putObject(payload);
+          } else {
+            run(call, payload.readAll(sent.length));
+          }
+        });
   }
 
-  private void run(S3Call call, RequestBody payload) {
+  /** Serves an operation that needs only records. */
+  static void run(S3Call call, byte[] body) {
     switch (call.request().operation()) {
-      case HEAD_OBJECT, GET_OBJECT -> ObjectReads.serve(call);
+      case HEAD_OBJECT, GET_OBJECT -> ObjectReads.serve(call, ObjectReads::inline);
       case LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS -> new ObjectListing(call).start();
       case LIST_BUCKETS -> new BucketListing(call).start();
       case LIST_UPLOADS -> new UploadListing(call).start();
@@ -79,24 +102,28 @@ public final class S3FrontEnd implements FrontEnd {
       case HEAD_BUCKET -> BucketReads.head(call);
       case GET_LOCATION -> BucketReads.emptySetting(call, "LocationConstraint");
       case GET_VERSIONING -> BucketReads.emptySetting(call, "VersioningConfiguration");
-      case PUT_OBJECT -> new S3Writes(call).putObject(payload);
       case COPY_OBJECT -> new ObjectCopy(call).start();
       case DELETE_OBJECT -> new S3Writes(call).deleteObject();
-      case DELETE_OBJECTS -> new S3Writes(call).deleteObjects(payload.body());
-      case CREATE_BUCKET -> new S3Writes(call).createBucket(payload.body());
+      case DELETE_OBJECTS -> new S3Writes(call).deleteObjects(body);
+      case CREATE_BUCKET -> new S3Writes(call).createBucket(body);
       case DELETE_BUCKET -> new S3Writes(call).deleteBucket();
+      default -> throw new IllegalArgumentException(call.request().operation() + " moves bytes");
     }
   }
 
   @Override
   public Response render(Exchange exchange, Refusal refusal) {
+    return render(exchange.head(), refusal);
+  }
+
+  Response render(HttpRequest head, Refusal refusal) {
     AsciiString requestId = commonHeaders.nextRequestId();
     Response response =
-        exchange.head().method().equals(HttpMethod.HEAD)
+        head.method().equals(HttpMethod.HEAD)
             ? Response.head(refusal.status(), HttpHeaderValues.APPLICATION_XML, 0)
             : explain(refusal, requestId.toString());
     commonHeaders.addTo(response, requestId);
-    if (exchange.head().headers().contains(WHICH_CLUSTER)) {
+    if (head.headers().contains(WHICH_CLUSTER)) {
       response.add(CLUSTER, PercentCoding.encodePath(clusterId));
     }
     return response;

@@ -3,6 +3,7 @@ package quarry.meta.gateway.s3;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -21,19 +22,26 @@ final class S3Request {
 
   private final Operation operation;
   private final Target target;
+  private final boolean isInStore;
 
   private final Map<RequestField, String> values = new EnumMap<>(RequestField.class);
 
   /** The headers of the rows that stand for many, by their names in lower case. */
   private final SortedMap<String, String> families = new TreeMap<>();
 
-  S3Request(HttpRequest head, Target target) {
+  S3Request(HttpRequest head, Target target, boolean isInStore) {
     this.target = target;
+    this.isInStore = isInStore;
     Operation named = Operation.of(head.method(), target);
     String source = RequestField.COPY_SOURCE.toString();
     boolean isCopy =
-        named == Operation.PUT_OBJECT && (head.headers().contains(source) || isInUrl(source));
-    this.operation = isCopy ? Operation.COPY_OBJECT : named;
+        (named == Operation.PUT_OBJECT || named == Operation.UPLOAD_PART)
+            && (head.headers().contains(source) || isInUrl(source));
+    this.operation =
+        !isCopy ? named : named == Operation.PUT_OBJECT ? Operation.COPY_OBJECT : Operation.COPY_PART;
+    if (operation.needsStore() && !isInStore) {
+      throw Refusal.notImplemented("writing multipart uploads");
+    }
     target.query().forEach(this::addParameter);
     for (var all = head.headers().iteratorCharSequence(); all.hasNext(); ) {
       Map.Entry<CharSequence, CharSequence> header = all.next();
@@ -71,7 +79,9 @@ final class S3Request {
   }
 
   private void add(RequestField field, String name, String value) {
-    field.check(operation, value);
+    if (!isInStore || !field.isTakenByStore(operation)) {
+      field.check(operation, value);
+    }
     BinaryOperator<String> join = (earlier, later) -> repeated(field, name, earlier, later);
     if (field.isFamily()) {
       families.merge(name, value, join);
@@ -107,6 +117,17 @@ final class S3Request {
 
   Operation operation() {
     return operation;
+  }
+
+  /** Whether it has come to a store, which has the objects' bytes, and not to a node. */
+  boolean isInStore() {
+    return isInStore;
+  }
+
+  /** The one to record. A store always states it, so that listeners can answer its HEADs. */
+  String contentType() {
+    String sent = getOrEmpty(RequestField.CONTENT_TYPE);
+    return sent.isEmpty() && isInStore ? HttpHeaderValues.APPLICATION_OCTET_STREAM.toString() : sent;
   }
 
   String bucket() {

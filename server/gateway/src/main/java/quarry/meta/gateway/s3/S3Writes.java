@@ -61,18 +61,18 @@ final class S3Writes {
   }
 
   void putObject(RequestBody payload) {
-    if (payload.body().length > Limits.INLINE_BODY_BYTES) {
-      throw Operation.PUT_OBJECT.tooLarge();
-    }
-    ObjectRecord record = record(payload.body());
+    byte[] body = payload.readAll(Limits.INLINE_BODY_BYTES);
+    ObjectRecord.Builder record =
+        described(request)
+            .setSize(body.length)
+            .setEtag(HexFormat.of().formatHex(BodyChecksum.digest("MD5").digest(body)))
+            .setBody(ByteString.copyFrom(body));
     Put.Builder put = Put.newBuilder().setRecord(record).setIfAbsent(requiresAbsence(request));
-    Response response = Response.empty(OK);
-    response.add(HttpHeaderNames.ETAG, Etags.header(record.getEtag()));
-    payload.checksums().forEach(response::add);
-    if (!payload.checksums().isEmpty()) {
-      response.add(RequestField.CHECKSUM_TYPE.toString(), "FULL_OBJECT");
-    }
-    submit(Write.newBuilder().setPut(put), response);
+    submit(Write.newBuilder().setPut(put), stored(record.getEtag(), payload));
+  }
+
+  static Response stored(String etag, RequestBody payload) {
+    return payload.echoChecksums(Response.empty(OK).add(HttpHeaderNames.ETAG, Etags.header(etag)));
   }
 
   static boolean requiresAbsence(S3Request request) {
@@ -83,17 +83,13 @@ final class S3Writes {
     return ifNoneMatch != null;
   }
 
-  private ObjectRecord record(byte[] body) {
-    String contentType = request.getOrEmpty(RequestField.CONTENT_TYPE);
+  /** Returns what the request's headers say of its object. */
+  static ObjectRecord.Builder described(S3Request request) {
     return ObjectRecord.newBuilder()
         .setKey(request.key())
-        .setSize(body.length)
-        .setEtag(HexFormat.of().formatHex(BodyChecksum.digest("MD5").digest(body)))
         .setStorageClass(request.getOrEmpty(RequestField.STORAGE_CLASS))
-        .setContentType(contentType)
-        .addAllUserMetadata(UserMetadata.read(request))
-        .setBody(ByteString.copyFrom(body))
-        .build();
+        .setContentType(request.contentType())
+        .addAllUserMetadata(UserMetadata.read(request));
   }
 
   void deleteObject() {

@@ -17,7 +17,7 @@ final class SignatureChecker {
   record Signer(Credentials.Rights rights, SigningKey key) {}
 
   /** Every read claims this hash. */
-  private static final String EMPTY_SHA256 =
+  static final String EMPTY_SHA256 =
       HexFormat.of().formatHex(BodyChecksum.digest("SHA-256").digest());
 
   private final Credentials credentials;
@@ -62,10 +62,6 @@ final class SignatureChecker {
       throw new Refusal(
           403, "RequestTimeTooSkewed", "the request's time is over 15 minutes from this node's");
     }
-  }
-
-  String sha256Hex(byte[] bytes) {
-    return bytes.length == 0 ? EMPTY_SHA256 : sha256Hex(bytes, bytes.length);
   }
 
   private String sha256Hex(byte[] bytes, int length) {

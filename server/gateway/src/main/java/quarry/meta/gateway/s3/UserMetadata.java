@@ -1,9 +1,11 @@
 package quarry.meta.gateway.s3;
 
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.MetadataEntry;
 
 /**
@@ -22,20 +24,46 @@ final class UserMetadata {
               + "|website-redirect-location))");
 
   /** With this entry, the data layer states that the record has every header of its own HEAD. */
-  private static final MetadataEntry WHOLE =
-      MetadataEntry.newBuilder().setName(":headers").setValue("whole").build();
+  private static final MetadataEntry WHOLE = entry(":headers", "whole");
+
+  /** The member of a {@code Content-Encoding} that describes the request, and not the object. */
+  private static final Pattern FRAMING = Pattern.compile("(?i)^aws-chunked *,? *| *, *aws-chunked$");
 
   private UserMetadata() {}
 
+  /** Returns the entries to record. A store's hold every header that its own HEAD will give. */
   static List<MetadataEntry> read(S3Request request) {
-    return request.all(RequestField.METADATA).entrySet().stream()
-        .map(
-            header ->
-                MetadataEntry.newBuilder()
-                    .setName(header.getKey().substring(PREFIX.length()))
-                    .setValue(EncodedWords.decode(header.getValue(), header.getKey()))
-                    .build())
-        .toList();
+    List<MetadataEntry> entries = new ArrayList<>();
+    request
+        .all(RequestField.METADATA)
+        .forEach(
+            (name, value) ->
+                entries.add(
+                    entry(name.substring(PREFIX.length()), EncodedWords.decode(value, name))));
+    if (request.isInStore()) {
+      for (RequestField header : RequestField.RECORDED_BY_STORE) {
+        String value = request.getOrEmpty(header);
+        if (header == RequestField.CONTENT_ENCODING) {
+          value = FRAMING.matcher(value).replaceAll("");
+        }
+        if (!value.isEmpty()) {
+          entries.add(entry(":" + header, value));
+        }
+      }
+      if (entries.stream().mapToInt(UserMetadata::bytes).sum() + bytes(WHOLE)
+          <= Limits.USER_METADATA_BYTES) {
+        entries.add(WHOLE);
+      }
+    }
+    return entries;
+  }
+
+  private static MetadataEntry entry(String name, String value) {
+    return MetadataEntry.newBuilder().setName(name).setValue(value).build();
+  }
+
+  private static int bytes(MetadataEntry entry) {
+    return entry.getNameBytes().size() + entry.getValueBytes().size();
   }
 
   /** Whether the entries are declared whole, and {@link #write} sends each as it is stored. */

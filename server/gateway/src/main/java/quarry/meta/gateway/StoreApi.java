@@ -1,0 +1,25 @@
+package quarry.meta.gateway;
+
+import io.netty.channel.Channel;
+import java.time.InstantSource;
+import quarry.meta.gateway.http.StreamingConnection;
+import quarry.meta.gateway.s3.S3FrontEnd;
+import quarry.meta.gateway.s3.StoreFrontEnd;
+
+/**
+ * The S3 port of an object store, which runs in the store's own process. It answers from records
+ * with the same code as a node's port, and leaves the bytes to a {@link DataLayer}. Thread-safe.
+ */
+public record StoreApi(S3Api.Node identity, Credentials credentials, DataLayer data) {
+  /** Serves a new connection. Add TLS to its pipeline first. */
+  public void install(Channel channel) {
+    S3FrontEnd common =
+        new S3FrontEnd(
+            identity.id(),
+            identity.clusterId(),
+            identity.hosts().get(),
+            credentials,
+            InstantSource.system());
+    StreamingConnection.install(channel, new StoreFrontEnd(common, data));
+  }
+}
