@@ -87,7 +87,7 @@ final class ExampleStoreCommand extends ClientCommand {
         new StoreServer(api, address, tls == null ? null : StoreServer.tls(tls.certificate, tls.key))) {
       String url = (tls == null ? "http://" : "https://") + listen;
       output.print(() -> "Serving S3 at " + url, () -> Output.object().put("url", url));
-      output.flush();
+      output.out().flush();
       new Collector(client, store, blobs, WRITE_TIME).run();
     }
     return ExitCode.OK;

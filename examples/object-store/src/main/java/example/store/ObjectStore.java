@@ -58,11 +58,13 @@ public final class ObjectStore implements DataLayer {
     COMMITTED
   }
 
+  private final QuarryClient client;
   private final Session metadata;
   private final BlobFolder blobs;
   private final Consumer<Step> onStep;
 
   public ObjectStore(QuarryClient client, BlobFolder blobs, Consumer<Step> onStep) {
+    this.client = client;
     this.metadata = client.withObjectModel();
     this.blobs = blobs;
     this.onStep = onStep;
@@ -80,7 +82,7 @@ public final class ObjectStore implements DataLayer {
         long size = write.hasPut() ? write.getPut().getRecord().getSize() : write.getPutPart().getPart().getSize();
         // A blob that was written before its record could be swept just before its commit.
         Part part = Part.newBuilder().setNumber(1).setSize(size).setEtag("staged").setLocation(ByteString.copyFromUtf8(location)).build();
-        metadata.uploads().putNewPart(staging, part, metadata.birthToken());
+        metadata.uploads().putNewPart(staging, part, client.birthToken());
         onStep.accept(Step.RECORDED);
         String etag = writeBlob(staging, part, data);
         onStep.accept(Step.CHECKED);
@@ -95,7 +97,8 @@ public final class ObjectStore implements DataLayer {
         Reply reply = forward(commit.request(etag).setWrite(last).build());
         onStep.accept(Step.COMMITTED);
         hasEnded = write.hasPut() && reply.getError() == ErrorCode.OK;
-        return reply;
+        boolean wasAbandoned = write.hasPut() && reply.getError() == ErrorCode.NO_SUCH_UPLOAD;
+        return wasAbandoned ? replyOf(QuarryException.of(reply)) : reply;
       } finally {
         if (!hasEnded) {
           abort(staging);

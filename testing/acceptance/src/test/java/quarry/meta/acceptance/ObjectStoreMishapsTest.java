@@ -5,513 +5,260 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import example.store.Collector;
-import example.store.ObjectStore;
-import example.store.PendingObject;
-import java.io.ByteArrayOutputStream;
+import example.store.AccessKeys;
+import example.store.BlobFolder;
+import example.store.ObjectStore.Step;
 import java.io.IOException;
-import java.io.PrintStream;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.FutureTask;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import quarry.meta.client.Cursor;
 import quarry.meta.client.DeleteOp;
-import quarry.meta.client.ListQuery;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
-import quarry.meta.client.Snapshot;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
-import quarry.meta.namespace.codec.RowKind;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 
-/** The store in examples/object-store, when its volume is away or its collector is stopped. */
+/** The store of examples/object-store, when its volume is away or its collector comes between. */
 @Tag("slow")
-class ObjectStoreMishapsTest {
+class ObjectStoreMishapsTest extends ExampleStoreFixture {
   private static final byte[] DATA = "data".getBytes(UTF_8);
-  private static LocalCluster cluster;
-  private static int buckets;
 
-  @TempDir Path dir;
-  private final String bucket = "photos-" + buckets++;
-  private QuarryClient client;
-  private Path blobs;
-  private ObjectStore store;
-  private Thread collector = new Thread(() -> {});
+  @Test
+  void aNewStoreIsMadeOnlyOnTheVolumeThatItsCallerNames() throws IOException {
+    Path mountPoint = Files.createDirectory(dir.resolve("mnt"));
+    Path folder = mountPoint.resolve("blobs");
 
-  @BeforeAll
-  static void startCluster(@TempDir Path home) throws IOException, InterruptedException {
-    ClusterSpec spec = new ClusterSpec(home.resolve("cluster")).voters(1).listeners(0);
-    cluster = LocalCluster.start(spec.withoutLedgerview().small());
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    cluster.discard();
-  }
-
-  @BeforeEach
-  void start() throws IOException {
-    client = QuarryClient.builder(cluster.describe().addresses()).build();
-    client.createBucket(bucket);
-    blobs = Files.createDirectory(dir.resolve("blobs"));
-    store = new ObjectStore(client, bucket, blobs);
-    store.init();
-  }
-
-  @AfterEach
-  void stop() throws InterruptedException {
-    stopCollector();
-    client.close();
+    assertThatIOException().isThrownBy(() -> BlobFolder.open(folder, "cluster c", mountPoint, false)).withMessageContaining("no volume is mounted");
+    assertThatIOException().isThrownBy(() -> BlobFolder.open(folder, "cluster c", Path.of("/proc"), false)).withMessageContaining("is not on the volume");
+    assertThatIOException().isThrownBy(() -> BlobFolder.open(mountPoint, "cluster c", null, true)).withMessageContaining("Mount its volume");
+    assertThat(mountPoint).isEmptyDirectory();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCollectorThatStartsBeforeItsVolumeFreesTheBlobsLater(boolean ofOldRelease)
-      throws Exception {
-    store.put("k", DATA);
-    Files.writeString(dir.resolve("cursor"), client.cursor().token());
-    store.delete("k");
-    if (ofOldRelease) {
-      leaveOnlyBlobs();
+  void aCollectorWithoutItsVolumeFreesTheBlobsLater(boolean wasRunning) throws Exception {
+    put("k", "data");
+    store.startCollector(HOUR);
+    store.awaitCollector();
+    if (!wasRunning) {
+      store.stopCollector();
     }
     unmount();
-
-    startCollector();
+    delete("k");
+    if (!wasRunning) {
+      store.startCollector(HOUR);
+    }
     Thread.sleep(3000);
-    mount();
-    if (ofOldRelease) {
-      store.init(); // No object is left by which to recognize the folder.
-    }
-
-    awaitCollector();
-    assertThat(files()).noneMatch(name -> name.startsWith("blob-"));
-  }
-
-  @Test
-  void aCollectorThatLosesItsVolumeKeepsItsCursor() throws Exception {
-    store.put("k", DATA);
-    startCollector();
-    awaitCollector();
-    unmount();
-    store.delete("k");
-    Thread.sleep(3000);
-    stopCollector();
+    assertThat(store.folder).isEmptyDirectory();
     mount();
 
-    startCollector();
-    awaitCollector();
-    assertThat(files()).noneMatch(name -> name.startsWith("blob-"));
+    awaitOnlyLiveBlobs();
   }
 
   @Test
-  void aWriterPutsNothingOnTheMountPoint() throws IOException {
-    store.put("old", DATA);
+  void aWriterPutsNothingOnTheMountPoint() {
     unmount();
 
-    assertThatIOException().isThrownBy(() -> store.put("k", DATA));
-    assertThatIOException().isThrownBy(() -> new ObjectStore(client, bucket, blobs).put("k", DATA));
-    assertThat(files()).isEmpty();
+    assertRefused(500, () -> put("k", "data"));
+    assertThat(store.folder).isEmptyDirectory();
 
     mount();
-    store.put("k", DATA);
-    assertThat(store.get("k")).hasValue(DATA);
+    put("k", "data");
+    assertThat(get("k")).isEqualTo("data");
   }
 
   @Test
-  void anotherWritersUnfinishedBlobDoesNotProveTheMountPoint() throws IOException {
-    store.put("old", DATA);
-    unmount();
-    Files.write(blobs.resolve("blob-unfinished"), DATA);
+  void aPutWhoseVolumeGoesIsNotConfirmed() {
+    store.onStep =
+        step -> {
+          if (step == Step.RECORDED) {
+            unmount();
+            assertThat(store.folder.resolve(bucket).toFile().mkdir()).isTrue();
+          }
+        };
 
-    assertThatIOException().isThrownBy(() -> store.put("k", DATA));
+    assertRefused(500, () -> put("k", "data"));
+    assertRefused(404, () -> get("k"));
   }
 
-  /** The folder is swapped as its blob is written, which a fast disk may finish too soon. */
+  @ParameterizedTest
+  @EnumSource(Step.class)
+  void aSweepAtAnyStepOfAWriteKeepsItsBlob(Step at) {
+    store.onStep =
+        step -> {
+          if (step == at) {
+            store.startCollector(HOUR);
+            store.awaitCollector();
+          }
+        };
+
+    put("k", "data");
+
+    assertThat(get("k")).isEqualTo("data");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "COMMITTED", mode = EnumSource.Mode.EXCLUDE)
+  void aWriteThatIsAbandonedAtAnyStepLeavesNoBlob(Step at) {
+    put("k", "old");
+    store.onStep =
+        step -> {
+          if (step == at) {
+            store.startCollector(Duration.ZERO);
+            await().atMost(MixedCluster.PATIENCE).until(() -> client.uploads().list(bucket, "").iterator().next().getUploadsCount() == 0);
+            awaitOnlyLiveBlobs();
+          }
+        };
+
+    assertRefused(503, () -> put("k", "new"));
+
+    awaitOnlyLiveBlobs();
+    assertThat(get("k")).isEqualTo("old");
+  }
+
   @Test
-  void aPutWhoseBlobTheVolumeHidesIsNotConfirmed() throws Exception {
-    store.put("old", DATA);
-    Path volume = Files.createDirectory(dir.resolve("volume"));
-    Files.createFile(volume.resolve(".object-store"));
-    Path link = Files.createSymbolicLink(dir.resolve("link"), blobs);
-    Path next = Files.createSymbolicLink(dir.resolve("next"), volume);
-    int size = 32 << 20;
-    ObjectStore linked = new ObjectStore(client, bucket, link);
-    FutureTask<Boolean> put =
-        new FutureTask<>(
-            () -> {
-              try {
-                linked.put("k", new byte[size]);
-                return true;
-              } catch (IOException refused) {
-                return false;
-              }
-            });
-    Thread.ofPlatform().start(put);
-    while (files().size() < 3 && !put.isDone()) {
-      Thread.onSpinWait();
+  void aCallersOwnUploadIsNeitherAbandonedNorSwept() {
+    String id = s3.createMultipartUpload(r -> r.bucket(bucket).key("k")).uploadId();
+    String etag = s3.uploadPart(r -> r.bucket(bucket).key("k").uploadId(id).partNumber(1), RequestBody.fromBytes(DATA)).eTag();
+    store.startCollector(Duration.ZERO);
+    for (int pass = 0; pass < 2; pass++) {
+      delete("k");
+      store.awaitCollector();
     }
-    Files.move(next, link, ATOMIC_MOVE);
-    long written = 0;
-    for (String name : files()) {
-      written += Files.size(blobs.resolve(name));
-    }
-    boolean isConfirmed = put.get();
 
-    assumeTrue(written < size, "the blob was written before the swap");
-    assertThat(isConfirmed).isFalse();
+    s3.completeMultipartUpload(r -> r.bucket(bucket).key("k").uploadId(id).multipartUpload(u -> u.parts(p -> p.partNumber(1).eTag(etag))));
+
+    assertThat(get("k")).isEqualTo("data");
   }
 
   @Test
-  void keysWithoutBlobsDoNotMakeTheBucketPassForEmpty() throws IOException {
-    store.put("old", DATA);
-    client.batch(
-        bucket, IntStream.range(0, 1000).mapToObj(i -> PutOp.of("a" + i + "/", 0, "e")).toList());
-    unmount();
+  void aReadOutlastsItsObject() throws IOException {
+    store.startCollector(HOUR);
+    byte[] large = new byte[32 << 20];
+    s3.putObject(r -> r.bucket(bucket).key("k"), RequestBody.fromBytes(large));
 
-    assertThatIOException().isThrownBy(() -> store.put("k", DATA));
+    try (InputStream read = s3.getObject(r -> r.bucket(bucket).key("k"))) {
+      delete("k");
+      awaitOnlyLiveBlobs();
+      assertThat(read.readAllBytes()).isEqualTo(large);
+    }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCollectorWaitsForAFolderThatIsAbsent(boolean isBucketEmpty) throws Exception {
-    store.put("k", DATA);
-    if (isBucketEmpty) {
-      store.delete("k");
-    }
-    unmount();
-    Files.delete(blobs);
+  void aBlobThatWasMovedInIsServedUntilItsLastRecordGoes(boolean putsFirst) throws IOException {
+    put("k", "old");
+    String name = bucket + ".dat";
+    Path file = Files.write(store.folder.resolve(bucket).resolve(name), DATA);
+    store.startCollector(HOUR);
+    store.awaitCollector();
+    client.forImport().put(bucket, PutOp.of("first", DATA.length, "e").location(name.getBytes(UTF_8)));
+    List<Op> move = List.of(DeleteOp.of("first"), PutOp.of("k", DATA.length, "e").location(name.getBytes(UTF_8)));
+    client.withObjectModel().batch(bucket, putsFirst ? move.reversed() : move);
+    store.awaitCollector();
+    assertThat(get("k")).isEqualTo("data");
 
-    startCollector();
-    Thread.sleep(3000);
-    mount();
+    delete("k");
 
-    awaitCollector();
-  }
-
-  @Test
-  void notEvenWhileTheBucketIsEmpty() throws IOException {
-    store.put("old", DATA);
-    store.delete("old");
-    unmount();
-
-    assertThatIOException().isThrownBy(() -> new ObjectStore(client, bucket, blobs).put("k", DATA));
-  }
-
-  @Test
-  void norBeforeTheFirstWrite() throws IOException {
-    unmount();
-
-    assertThatIOException().isThrownBy(() -> store.put("k", DATA)).withMessageContaining("Mount");
-    assertThat(files()).isEmpty();
-  }
-
-  @Test
-  void anotherBucketsFolderIsNeitherWrittenNorSwept() throws IOException {
-    store.put("k", DATA);
-    String other = bucket + "-other";
-    client.createBucket(other);
-    ObjectStore mistaken = new ObjectStore(client, other, blobs);
-
-    assertThatIOException().isThrownBy(mistaken::init).withMessageContaining(bucket + " in");
-    assertThatIOException().isThrownBy(() -> mistaken.put("k", DATA));
-    assertThatIOException()
-        .isThrownBy(new Collector(client, other, blobs, dir.resolve("c"), Duration.ZERO)::run);
-    assertThat(store.get("k")).hasValue(DATA);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBatchThatMovesALocationToAnotherKeyKeepsItsBlob(boolean putsFirst) throws IOException {
-    store.put("k", "old".getBytes(UTF_8));
-    String etag = client.stat(bucket, "k").object().orElseThrow().etag();
-    startCollector();
-    awaitCollector();
-    String location = bucket + ".dat";
-    Files.write(blobs.resolve(location), DATA);
-    client.put(bucket, PutOp.of("first", DATA.length, "new").location(location.getBytes(UTF_8)));
-    List<Op> commit =
-        List.of(
-            DeleteOp.of("first"),
-            PutOp.of("k", DATA.length, "new").location(location.getBytes(UTF_8)).ifMatch(etag));
-    client.batch(bucket, putsFirst ? commit.reversed() : commit);
-
-    awaitCollector();
-    assertThat(files()).containsExactlyInAnyOrder(".object-store", location);
-    assertThat(store.get("k")).hasValue(DATA);
-  }
-
-  @Test
-  void aPendingObjectCanBeNeitherListedNorDeletedNorSwept() throws IOException {
-    PendingObject pending = store.begin("k").append(DATA);
-
-    assertThat(client.list(ListQuery.of(bucket)).objects()).isEmpty();
-    store.delete("k");
-    startCollector();
-    awaitCollector();
-    pending.commit();
-
-    assertThat(store.get("k")).hasValue(DATA);
-  }
-
-  @Test
-  void aMarkThatNamesNoBucketStillHolds() throws IOException {
-    Files.writeString(blobs.resolve(".object-store"), "");
-
-    store.put("k", DATA);
-
-    assertThat(store.get("k")).hasValue(DATA);
-  }
-
-  @Test
-  void aFolderOfTheOldReleaseTakesWrites() throws IOException {
-    store.put("old", DATA);
-    leaveOnlyBlobs();
-
-    new ObjectStore(client, bucket, blobs).put("k", DATA);
-
-    assertThat(store.get("old")).hasValue(DATA);
-    assertThat(store.get("k")).hasValue(DATA);
-  }
-
-  @Test
-  void aFolderThatWasMovedInIsCollectedWithNoWriter() throws IOException {
-    Files.write(blobs.resolve("7.dat"), DATA);
-    client.put(bucket, PutOp.of("k", DATA.length, "e").location("7.dat".getBytes(UTF_8)));
-    startCollector();
-    awaitCollector();
-
-    store.delete("k");
-
-    awaitCollector();
-    assertThat(files()).doesNotContain("7.dat");
-  }
-
-  @Test
-  void aSweepDeletesOnlyWhatThisStoreNamed() throws Exception {
-    store.put("k", DATA);
-    store.delete("k");
-    List<String> others = List.of("blob-17", "blob-" + UUID.randomUUID());
-    for (String name : others) {
-      Files.write(blobs.resolve(name), DATA);
-    }
-
-    startCollector();
-    awaitCollector();
-
-    assertThat(files())
-        .filteredOn(name -> name.startsWith("blob-"))
-        .containsExactlyInAnyOrderElementsOf(others);
-  }
-
-  @Test
-  void aSweepTakesTheBlobsOfAnEarlierClusterOnceInitHasAdoptedThem() throws Exception {
-    store.put("kept", DATA);
-    store.put("dead", DATA);
-    store.delete("dead");
-    Path export = dir.resolve("export.jsonl");
-    Cli.PLAIN.ok("export", export, "--seeds", String.join(",", cluster.describe().addresses()));
-    ClusterSpec spec = new ClusterSpec(dir.resolve("next")).voters(1).listeners(0);
-    LocalCluster next = LocalCluster.start(spec.withoutLedgerview().small());
-    try {
-      new Cli(dir.resolve("next")).ok("import", export, "--state-dir", dir, "--blobs-kept");
-      client.close();
-      client = QuarryClient.builder(next.describe().addresses()).build();
-      leaveOnlyBlobs();
-      startCollector();
-      awaitCollector();
-      stopCollector();
-      assertThat(files()).filteredOn(name -> name.startsWith("blob-")).hasSize(2);
-
-      store = new ObjectStore(client, bucket, blobs);
-      store.init();
-      Files.delete(dir.resolve("cursor"));
-      startCollector();
-      awaitCollector();
-
-      assertThat(files()).filteredOn(name -> name.startsWith("blob-")).hasSize(1);
-      assertThat(store.get("kept")).hasValue(DATA);
-    } finally {
-      next.discard();
-    }
-  }
-
-  @Test
-  void initRefusesTheMountPointOfABucketWithObjects() throws IOException {
-    store.put("old", DATA);
-    unmount();
-
-    assertThatIOException().isThrownBy(store::init).withMessageContaining("mount its volume");
-    assertThat(files()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/example-store-uses-its-mount-point.md",
-      withExceptions = AssertionError.class)
-  void anEmptyBucketsMountPointIsNotWrittenEvenAfterInit() throws IOException {
-    unmount();
-
-    assertThatIOException()
-        .isThrownBy(
-            () -> {
-              store.init();
-              store.put("k", DATA);
-            });
-  }
-
-  @Test
-  void aBlobThatAnOldReleaseWroteOnTheMountPointDoesNotProveIt() throws IOException {
-    store.put("old", DATA);
-    unmount();
-    Files.write(blobs.resolve("blob-astray"), DATA);
-    client.put(
-        bucket, PutOp.of("astray", DATA.length, "e").location("blob-astray".getBytes(UTF_8)));
-
-    assertThatIOException().isThrownBy(() -> store.put("k", DATA));
-  }
-
-  @Test
-  void aMarkThatNamesNoBucketLetsNoOtherBucketSweepTheFolder() throws IOException {
-    String other = bucket + "-other";
-    client.createBucket(other);
-    Files.writeString(blobs.resolve(".object-store"), "");
-    ObjectStore owner = new ObjectStore(client, other, blobs);
-    owner.put("k", DATA);
-
-    startCollector();
-    awaitCollector();
-
-    assertThat(owner.get("k")).hasValue(DATA);
+    awaitOnlyLiveBlobs();
+    assertThat(file).doesNotExist();
   }
 
   @Test
   void anObjectIsReadWholeOrNotAtAll() throws IOException {
     client.put(bucket, PutOp.of("inline", DATA.length, "e").body(DATA));
     client.put(bucket, PutOp.of("no data", DATA.length, "e"));
+    put("cut", "data");
+    Files.writeString(store.folder.resolve(ExampleStore.blobs(store.folder, bucket).getFirst()), "da");
 
-    assertThat(store.get("inline")).hasValue(DATA);
-    assertThatIOException().isThrownBy(() -> store.get("no data"));
+    assertThat(get("inline")).isEqualTo("data");
+    assertRefused(403, () -> get("no data"));
+    assertRefused(500, () -> get("cut"));
   }
 
   @Test
-  void aCollectorMayStartBeforeTheFirstWriteAndEndsWhenInterrupted() throws Exception {
-    startCollector();
-    store.put("k", DATA);
-    awaitCollector();
+  void aBucketThatCannotCountBlobsTakesNone() {
+    bucket += "-plain";
+    client.createBucket(bucket);
+    client.put(bucket, PutOp.of("first", 0, "e"));
+    assertRefused(409, () -> put("k", "data"));
 
-    stopCollector();
+    delete("first");
+    put("k", "data");
 
-    assertThat(collector.isAlive()).isFalse();
+    assertThat(client.describeBucket(bucket).value().countsBlobs()).isTrue();
   }
 
   @Test
-  void aCollectorWhoseCallsFailAtOncePausesBetweenThem() throws Exception {
-    store.put("k", DATA);
-    client.close();
-    PrintStream original = System.err;
-    ByteArrayOutputStream printed = new ByteArrayOutputStream();
-    long start = System.nanoTime();
-    System.setErr(new PrintStream(printed, true, UTF_8));
-    try {
-      startCollector();
-      await().atMost(MixedCluster.PATIENCE).until(() -> retries(printed) >= 2);
-      stopCollector();
-    } finally {
-      System.setErr(original);
-    }
+  void anotherClusterTakesTheFolderOnlyByAdoptingIt() throws Exception {
+    put("kept", "data");
+    put("dead", "data");
+    delete("dead");
+    Path export = dir.resolve("export.jsonl");
+    Cli.PLAIN.ok("export", export, "--seeds", String.join(",", cluster.describe().addresses()));
+    ClusterSpec spec = new ClusterSpec(dir.resolve("next")).voters(1).listeners(0);
+    LocalCluster next = LocalCluster.start(spec.withoutLedgerview().small());
+    AccessKeys keys = AccessKeys.of(ProxySite.ACCESS_KEY, ProxySite.SECRET);
+    try (QuarryClient other = QuarryClient.builder(next.describe().addresses()).build()) {
+      assertThatIOException().isThrownBy(() -> new ExampleStore(other, store.folder, keys, 0)).withMessageContaining("--adopt");
+      new Cli(dir.resolve("next")).ok("import", export, "--state-dir", dir, "--blobs-kept");
+      assertThat(ExampleStore.blobs(store.folder, bucket)).hasSize(2);
 
-    assertThat(retries(printed))
-        .isLessThanOrEqualTo(Duration.ofNanos(System.nanoTime() - start).toSeconds() + 2);
-  }
+      BlobFolder.open(store.folder, BlobFolder.ownerName(other), null, true);
 
-  private static long retries(ByteArrayOutputStream printed) {
-    return printed.toString(UTF_8).lines().filter(line -> line.startsWith("Trying again")).count();
-  }
-
-  /** As release 0.2.0 left a folder. */
-  private void leaveOnlyBlobs() throws IOException {
-    for (String name : files()) {
-      if (!name.startsWith("blob-")) {
-        Files.delete(blobs.resolve(name));
+      try (ExampleStore moved = new ExampleStore(other, store.folder, keys, 0);
+          S3Client reader = ExampleStore.s3(moved.endpoint).build()) {
+        moved.startCollector(HOUR);
+        ExampleStore.awaitOnlyLiveBlobs(other, store.folder, bucket);
+        assertThat(reader.getObjectAsBytes(r -> r.bucket(bucket).key("kept")).asByteArray()).isEqualTo(DATA);
       }
+    } finally {
+      next.discard();
     }
   }
 
-  private void unmount() throws IOException {
-    Files.move(blobs, dir.resolve("volume"));
-    Files.createDirectory(blobs);
+  @Test
+  void theFolderOfOneBucketFromAnEarlierReleaseIsRefusedUntilItIsMoved() throws IOException {
+    Path old = Files.createDirectory(dir.resolve("old"));
+    String name = "blob-%s-%1$s".formatted("0f8fad5b-d9cb-469f-a165-70867728950e");
+    Files.writeString(old.resolve(".object-store"), "bucket " + bucket + " in cluster c\n");
+    Files.write(old.resolve(name), DATA);
+    client.forImport().put(bucket, PutOp.of("k", DATA.length, "e").location(name.getBytes(UTF_8)));
+    assertThatIOException().isThrownBy(() -> BlobFolder.open(old, "cluster c", ExampleStore.mountOf(old), true)).withMessageContaining("FOLDER/BUCKET");
+
+    Files.move(old, store.folder.resolve(bucket));
+    store.startCollector(HOUR);
+    store.awaitCollector();
+
+    assertThat(get("k")).isEqualTo("data");
   }
 
-  private void mount() throws IOException {
-    Files.move(dir.resolve("volume"), blobs, ATOMIC_MOVE);
-  }
-
-  private List<String> files() throws IOException {
-    try (Stream<Path> files = Files.list(blobs)) {
-      return files.map(file -> file.getFileName().toString()).toList();
+  private void unmount() {
+    try {
+      Files.move(store.folder, dir.resolve("volume"));
+      Files.createDirectory(store.folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  private void startCollector() {
-    Collector work =
-        new Collector(client, bucket, blobs, dir.resolve("cursor"), Duration.ofHours(1));
-    FutureTask<Boolean> task =
-        new FutureTask<>(
-            () -> {
-              work.run();
-              return true;
-            });
-    collector = Thread.ofPlatform().daemon().start(task);
-  }
-
-  private void stopCollector() throws InterruptedException {
-    collector.interrupt();
-    collector.join(MixedCluster.PATIENCE.toMillis());
-  }
-
-  /** Waits until the collector has passed every change so far. */
-  private void awaitCollector() {
-    awaitRemovalOfParts();
-    long index = client.readIndex();
-    Path cursor = dir.resolve("cursor");
-    await()
-        .atMost(MixedCluster.PATIENCE)
-        .failFast("the collector ended", () -> !collector.isAlive())
-        .until(
-            () -> Files.exists(cursor) && Cursor.parse(Files.readString(cursor)).index() >= index);
-  }
-
-  /** The leader frees a deleted object's parts in entries of its own. */
-  private void awaitRemovalOfParts() {
-    await()
-        .atMost(MixedCluster.PATIENCE)
-        .until(
-            () -> {
-              try (Snapshot snapshot = client.snapshot()) {
-                return StreamSupport.stream(snapshot.scanOtherRows().spliterator(), false)
-                    .flatMap(page -> page.getOtherRowsList().stream())
-                    .noneMatch(
-                        row -> RowKind.of(row.getKey().toByteArray()) == RowKind.PART_REMOVAL);
-              }
-            });
+  private void mount() {
+    try {
+      Files.move(dir.resolve("volume"), store.folder, ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

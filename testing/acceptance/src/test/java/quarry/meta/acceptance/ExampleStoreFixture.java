@@ -1,0 +1,95 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import example.store.AccessKeys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Gives each test a new {@link ExampleStore} and a new bucket, on one small cluster. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+abstract class ExampleStoreFixture {
+  static final Duration HOUR = Duration.ofHours(1);
+
+  private final AtomicInteger buckets = new AtomicInteger();
+  LocalCluster cluster;
+  QuarryClient client;
+  Path dir;
+  ExampleStore store;
+  S3Client s3;
+  String bucket;
+
+  @BeforeAll
+  final void startCluster(@TempDir Path home) throws IOException, InterruptedException {
+    ClusterSpec spec = new ClusterSpec(home.resolve("cluster")).voters(1).listeners(0);
+    cluster = LocalCluster.start(spec.withoutLedgerview().small());
+    client = QuarryClient.builder(cluster.describe().addresses()).timeout(MixedCluster.PATIENCE).build();
+  }
+
+  @AfterAll
+  final void stopCluster() throws IOException {
+    client.close();
+    cluster.discard();
+  }
+
+  @BeforeEach
+  final void startStore(@TempDir Path dir) throws IOException {
+    this.dir = dir;
+    bucket = "photos-" + buckets.incrementAndGet();
+    String keys =
+        """
+        %s %s write
+        reader %2$s read
+        # Only for one bucket.
+        neighbour %2$s write %s-next
+        """
+            .formatted(ProxySite.ACCESS_KEY, ProxySite.SECRET, bucket);
+    AccessKeys callers = AccessKeys.read(Files.writeString(dir.resolve("keys"), keys));
+    store = new ExampleStore(client, dir.resolve("blobs"), callers, 0);
+    s3 = ExampleStore.s3(store.endpoint).build();
+    s3.createBucket(r -> r.bucket(bucket));
+  }
+
+  @AfterEach
+  final void stopStore() {
+    s3.close();
+    store.close();
+  }
+
+  final void put(String key, String data) {
+    s3.putObject(r -> r.bucket(bucket).key(key), RequestBody.fromString(data));
+  }
+
+  final String get(String key) {
+    return s3.getObjectAsBytes(r -> r.bucket(bucket).key(key)).asUtf8String();
+  }
+
+  final void delete(String key) {
+    s3.deleteObject(r -> r.bucket(bucket).key(key));
+  }
+
+  final void awaitOnlyLiveBlobs() {
+    ExampleStore.awaitOnlyLiveBlobs(client, store.folder, bucket);
+  }
+
+  static void assertRefused(int status, ThrowingCallable call) {
+    assertThatExceptionOfType(S3Exception.class).isThrownBy(call).returns(status, S3Exception::statusCode);
+  }
+}
