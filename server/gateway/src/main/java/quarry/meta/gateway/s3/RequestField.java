@@ -296,6 +296,7 @@ enum RequestField {
         || this == IF_NONE_MATCH
         || this == METADATA
         || this == CACHE_CONTROL
+        || this == CONTENT_ENCODING
         || this == INVOCATION_ID;
   }
 
