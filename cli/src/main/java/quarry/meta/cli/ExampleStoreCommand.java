@@ -64,10 +64,18 @@ final class ExampleStoreCommand extends ClientCommand {
   private @Nullable Tls tls;
 
   private static final class Tls {
-    @Option(names = "--tls-certificate", required = true, paramLabel = "FILE", description = "For HTTPS, in PEM.")
+    @Option(
+        names = "--tls-certificate",
+        required = true,
+        paramLabel = "FILE",
+        description = "For HTTPS, in PEM.")
     private Path certificate;
 
-    @Option(names = "--tls-key", required = true, paramLabel = "FILE", description = "Its private key.")
+    @Option(
+        names = "--tls-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "Its private key.")
     private Path key;
   }
 
@@ -82,9 +90,11 @@ final class ExampleStoreCommand extends ClientCommand {
     BlobFolder blobs = BlobFolder.open(folder, BlobFolder.ownerName(client), mount, adopts);
     ObjectStore store = new ObjectStore(client, blobs, _ -> {});
     StoreApi api =
-        new StoreApi(new S3Api.Node("example-store", client.clusterId(), () -> hosts), callers, store);
+        new StoreApi(
+            new S3Api.Node("example-store", client.clusterId(), () -> hosts), callers, store);
     try (StoreServer _ =
-        new StoreServer(api, address, tls == null ? null : StoreServer.tls(tls.certificate, tls.key))) {
+        new StoreServer(
+            api, address, tls == null ? null : StoreServer.tls(tls.certificate, tls.key))) {
       String url = (tls == null ? "http://" : "https://") + listen;
       output.print(() -> "Serving S3 at " + url, () -> Output.object().put("url", url));
       output.out().flush();

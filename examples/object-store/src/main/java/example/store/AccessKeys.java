@@ -36,12 +36,15 @@ public final class AccessKeys implements Credentials {
       List<String> words = List.of(line.strip().split("\\s+"));
       if (line.isBlank() || words.getFirst().startsWith("#")) {
         continue;
-      } else if (words.size() < 3 || !words.get(2).matches("read|write") || all.keys.containsKey(words.get(0))) {
+      } else if (words.size() < 3
+          || !words.get(2).matches("read|write")
+          || all.keys.containsKey(words.get(0))) {
         throw new IOException(
             "%s, line %d: expected a new ACCESS_KEY, its SECRET, read or write, and any buckets"
                 .formatted(file, number));
       }
-      all.add(words.get(0), words.get(1), words.get(2).equals("write"), words.subList(3, words.size()));
+      all.add(
+          words.get(0), words.get(1), words.get(2).equals("write"), words.subList(3, words.size()));
     }
     return all;
   }
@@ -53,7 +56,8 @@ public final class AccessKeys implements Credentials {
             accessKey,
             request ->
                 (mayWrite || !request.hasWrite())
-                    && bucketsOf(request).allMatch(bucket -> BucketPatterns.allow(buckets, bucket)));
+                    && bucketsOf(request)
+                        .allMatch(bucket -> BucketPatterns.allow(buckets, bucket)));
     keys.put(accessKey, new S3Key(secret, rights));
   }
 

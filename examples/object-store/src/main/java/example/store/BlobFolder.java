@@ -30,8 +30,8 @@ import quarry.meta.client.QuarryClient;
  * The store's bytes: a folder for each bucket, of files that never change. No name is used twice,
  * so deleting one again is harmless. Thread-safe.
  *
- * <p>The store gives its own blobs the location {@code BUCKET/blob-STORE-RANDOM}. Any other location
- * is the name of a file that an operator has moved into the folder of the record's bucket.
+ * <p>The store gives its own blobs the location {@code BUCKET/blob-STORE-RANDOM}. Any other
+ * location is the name of a file that an operator has moved into the folder of the record's bucket.
  *
  * <p>The file {@code .object-store} names the cluster's history and the store. An empty mount point
  * lacks it, so nothing counts as written or deleted unless that file is still there afterwards.
@@ -124,7 +124,8 @@ public final class BlobFolder {
     if (!parts.matches() || parts.group(2).startsWith(ownPrefix) != (parts.group(1) != null)) {
       return Optional.empty();
     }
-    return Optional.of(parts.group(1) == null ? root.resolve(bucket).resolve(location) : root.resolve(location));
+    return Optional.of(
+        parts.group(1) == null ? root.resolve(bucket).resolve(location) : root.resolve(location));
   }
 
   /** The same, unless the blob was stored for another bucket. */

@@ -27,7 +27,8 @@ final class BlobReader extends InputStream {
     FileChannel file = FileChannel.open(blob);
     files.add(file);
     if (file.size() != size) {
-      throw new IOException("%s has %d bytes, and its record %d".formatted(blob, file.size(), size));
+      throw new IOException(
+          "%s has %d bytes, and its record %d".formatted(blob, file.size(), size));
     }
     file.position(Math.max(0, first - offset));
   }
@@ -41,7 +42,8 @@ final class BlobReader extends InputStream {
   @Override
   public int read(byte[] into, int offset, int most) throws IOException {
     while (bytesLeft > 0) {
-      int count = files.element().read(ByteBuffer.wrap(into, offset, (int) Math.min(most, bytesLeft)));
+      int count =
+          files.element().read(ByteBuffer.wrap(into, offset, (int) Math.min(most, bytesLeft)));
       if (count >= 0) {
         bytesLeft -= count;
         return count;

@@ -65,7 +65,9 @@ public final class Collector {
         Cursor start = mustSweep || saved.isEmpty() ? sweep() : Cursor.parse(saved.get());
         mustSweep = false;
         follow(start);
-      } catch (InterruptedCallException | ClosedByInterruptException | FileLockInterruptionException e) {
+      } catch (InterruptedCallException
+          | ClosedByInterruptException
+          | FileLockInterruptionException e) {
         throw new InterruptedException();
       } catch (QuarryException e) {
         switch (e.code()) {
@@ -101,12 +103,13 @@ public final class Collector {
   }
 
   /**
-   * Only aborts their uploads, and deletes their blobs when the stream says so. So a wrong clock can
-   * fail a write, but never lose an object.
+   * Only aborts their uploads, and deletes their blobs when the stream says so. So a wrong clock
+   * can fail a write, but never lose an object.
    */
   private void abortOldWrites() throws IOException {
     for (String bucket : blobs.buckets()) {
-      unlessRemoved(() -> store.abortStaging(bucket, System.currentTimeMillis() - writeTime.toMillis()));
+      unlessRemoved(
+          () -> store.abortStaging(bucket, System.currentTimeMillis() - writeTime.toMillis()));
     }
   }
 
@@ -127,7 +130,8 @@ public final class Collector {
       try (Snapshot snapshot = metadata.snapshot()) {
         for (String bucket : buckets) {
           Consumer<Part> keep =
-              part -> blobs.fileOf(bucket, part.getLocation().toStringUtf8()).ifPresent(dead::remove);
+              part ->
+                  blobs.fileOf(bucket, part.getLocation().toStringUtf8()).ifPresent(dead::remove);
           unlessRemoved(() -> forEachBlob(snapshot, bucket, keep));
         }
       }

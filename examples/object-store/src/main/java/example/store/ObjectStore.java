@@ -79,9 +79,18 @@ public final class ObjectStore implements DataLayer {
       onStep.accept(Step.BEGUN);
       boolean hasEnded = false;
       try {
-        long size = write.hasPut() ? write.getPut().getRecord().getSize() : write.getPutPart().getPart().getSize();
+        long size =
+            write.hasPut()
+                ? write.getPut().getRecord().getSize()
+                : write.getPutPart().getPart().getSize();
         // A blob that was written before its record could be swept just before its commit.
-        Part part = Part.newBuilder().setNumber(1).setSize(size).setEtag("staged").setLocation(ByteString.copyFromUtf8(location)).build();
+        Part part =
+            Part.newBuilder()
+                .setNumber(1)
+                .setSize(size)
+                .setEtag("staged")
+                .setLocation(ByteString.copyFromUtf8(location))
+                .build();
         metadata.uploads().putNewPart(staging, part, client.birthToken());
         onStep.accept(Step.RECORDED);
         String etag = writeBlob(staging, part, data);
@@ -118,7 +127,8 @@ public final class ObjectStore implements DataLayer {
     }
     return metadata
         .uploads()
-        .begin(write.getBucket(), PutOp.of(".part-" + UUID.randomUUID(), 0, "").attributes(STAGING));
+        .begin(
+            write.getBucket(), PutOp.of(".part-" + UUID.randomUUID(), 0, "").attributes(STAGING));
   }
 
   /** Returns the blob's MD5. */
@@ -200,7 +210,11 @@ public final class ObjectStore implements DataLayer {
     boolean isOpen = false;
     try {
       List<Part> parts =
-          List.of(Part.newBuilder().setSize(object.getSize()).setLocation(object.getLocation()).build());
+          List.of(
+              Part.newBuilder()
+                  .setSize(object.getSize())
+                  .setLocation(object.getLocation())
+                  .build());
       if (object.getPartCount() > 0) {
         PartPage found = metadata.uploads().parts(bucket, key, first, first + length);
         if (found.getRecord().getUploadId() != object.getUploadId()) {
@@ -214,7 +228,11 @@ public final class ObjectStore implements DataLayer {
         }
       } catch (NoSuchFileException missing) {
         // The object may have been replaced, and its blobs collected, since it was found.
-        if (metadata.stat(bucket, key).object().filter(now -> now.version() == object.getVersion()).isPresent()) {
+        if (metadata
+            .stat(bucket, key)
+            .object()
+            .filter(now -> now.version() == object.getVersion())
+            .isPresent()) {
           throw missing;
         }
         return null;
@@ -248,7 +266,12 @@ public final class ObjectStore implements DataLayer {
       } else if (write.hasCreateBucket()) {
         // The store has no other index, so every object of the new bucket will have its record.
         Request.Builder create = request.toBuilder();
-        create.getWriteBuilder().getCreateBucketBuilder().getInitialBuilder().setComplete(true).setCountBlobs(true);
+        create
+            .getWriteBuilder()
+            .getCreateBucketBuilder()
+            .getInitialBuilder()
+            .setComplete(true)
+            .setCountBlobs(true);
         return forward(create.build());
       } else if (write.hasBeginUpload()) {
         requireCounts(write.getBucket());
@@ -292,7 +315,8 @@ public final class ObjectStore implements DataLayer {
 
   /** For a failure before the commit, which has therefore not happened and may be retried. */
   private static Reply replyOf(QuarryException e) {
-    boolean isTemporary = e.code() == ErrorCode.OUTCOME_UNKNOWN || e.code() == ErrorCode.NO_SUCH_UPLOAD;
+    boolean isTemporary =
+        e.code() == ErrorCode.OUTCOME_UNKNOWN || e.code() == ErrorCode.NO_SUCH_UPLOAD;
     return Reply.newBuilder()
         .setError(isTemporary ? ErrorCode.UNAVAILABLE : e.code())
         .setMessage(String.valueOf(e.getMessage()))

@@ -30,7 +30,8 @@ public final class StoreServer implements AutoCloseable {
   private final Channel socket;
 
   /** Without {@code tls}, it speaks plain HTTP. */
-  public StoreServer(StoreApi api, InetSocketAddress address, @Nullable SslContext tls) throws IOException {
+  public StoreServer(StoreApi api, InetSocketAddress address, @Nullable SslContext tls)
+      throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)

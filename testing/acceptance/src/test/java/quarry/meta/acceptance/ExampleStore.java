@@ -68,7 +68,8 @@ final class ExampleStore implements AutoCloseable {
   }
 
   static StaticCredentialsProvider keys(String accessKey) {
-    return StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, ProxySite.SECRET));
+    return StaticCredentialsProvider.create(
+        AwsBasicCredentials.create(accessKey, ProxySite.SECRET));
   }
 
   /** Begins a client that does not retry. */
@@ -95,7 +96,10 @@ final class ExampleStore implements AutoCloseable {
 
   void stopCollector() {
     collector.interrupt();
-    await().atMost(MixedCluster.PATIENCE).pollInterval(Duration.ofMillis(5)).until(() -> !collector.isAlive());
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> !collector.isAlive());
   }
 
   /** Waits until the collector has passed every change so far. */
@@ -105,7 +109,8 @@ final class ExampleStore implements AutoCloseable {
     await()
         .atMost(MixedCluster.PATIENCE)
         .failFast("the collector ended", () -> !collector.isAlive())
-        .until(() -> Files.exists(cursor) && Cursor.parse(Files.readString(cursor)).index() >= index);
+        .until(
+            () -> Files.exists(cursor) && Cursor.parse(Files.readString(cursor)).index() >= index);
   }
 
   /** Returns the locations of the files in a bucket's folder, as the store gives them. */
@@ -124,7 +129,8 @@ final class ExampleStore implements AutoCloseable {
         .atMost(MixedCluster.PATIENCE)
         .untilAsserted(
             () -> {
-              assertThat(metadata.uploads().list(bucket, "")).allMatch(page -> page.getUploadsCount() == 0);
+              assertThat(metadata.uploads().list(bucket, ""))
+                  .allMatch(page -> page.getUploadsCount() == 0);
               Set<String> live = new HashSet<>();
               metadata
                   .listAll(ListQuery.of(bucket))

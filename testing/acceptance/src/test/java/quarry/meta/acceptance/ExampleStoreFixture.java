@@ -40,7 +40,8 @@ abstract class ExampleStoreFixture {
   final void startCluster(@TempDir Path home) throws IOException, InterruptedException {
     ClusterSpec spec = new ClusterSpec(home.resolve("cluster")).voters(1).listeners(0);
     cluster = LocalCluster.start(spec.withoutLedgerview().small());
-    client = QuarryClient.builder(cluster.describe().addresses()).timeout(MixedCluster.PATIENCE).build();
+    client =
+        QuarryClient.builder(cluster.describe().addresses()).timeout(MixedCluster.PATIENCE).build();
   }
 
   @AfterAll
@@ -90,6 +91,8 @@ abstract class ExampleStoreFixture {
   }
 
   static void assertRefused(int status, ThrowingCallable call) {
-    assertThatExceptionOfType(S3Exception.class).isThrownBy(call).returns(status, S3Exception::statusCode);
+    assertThatExceptionOfType(S3Exception.class)
+        .isThrownBy(call)
+        .returns(status, S3Exception::statusCode);
   }
 }

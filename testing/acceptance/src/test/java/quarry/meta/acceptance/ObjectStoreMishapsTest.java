@@ -40,9 +40,15 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
     Path mountPoint = Files.createDirectory(dir.resolve("mnt"));
     Path folder = mountPoint.resolve("blobs");
 
-    assertThatIOException().isThrownBy(() -> BlobFolder.open(folder, "cluster c", mountPoint, false)).withMessageContaining("no volume is mounted");
-    assertThatIOException().isThrownBy(() -> BlobFolder.open(folder, "cluster c", Path.of("/proc"), false)).withMessageContaining("is not on the volume");
-    assertThatIOException().isThrownBy(() -> BlobFolder.open(mountPoint, "cluster c", null, true)).withMessageContaining("Mount its volume");
+    assertThatIOException()
+        .isThrownBy(() -> BlobFolder.open(folder, "cluster c", mountPoint, false))
+        .withMessageContaining("no volume is mounted");
+    assertThatIOException()
+        .isThrownBy(() -> BlobFolder.open(folder, "cluster c", Path.of("/proc"), false))
+        .withMessageContaining("is not on the volume");
+    assertThatIOException()
+        .isThrownBy(() -> BlobFolder.open(mountPoint, "cluster c", null, true))
+        .withMessageContaining("Mount its volume");
     assertThat(mountPoint).isEmptyDirectory();
   }
 
@@ -117,7 +123,11 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
         step -> {
           if (step == at) {
             store.startCollector(Duration.ZERO);
-            await().atMost(MixedCluster.PATIENCE).until(() -> client.uploads().list(bucket, "").iterator().next().getUploadsCount() == 0);
+            await()
+                .atMost(MixedCluster.PATIENCE)
+                .until(
+                    () ->
+                        client.uploads().list(bucket, "").iterator().next().getUploadsCount() == 0);
             awaitOnlyLiveBlobs();
           }
         };
@@ -131,14 +141,23 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
   @Test
   void aCallersOwnUploadIsNeitherAbandonedNorSwept() {
     String id = s3.createMultipartUpload(r -> r.bucket(bucket).key("k")).uploadId();
-    String etag = s3.uploadPart(r -> r.bucket(bucket).key("k").uploadId(id).partNumber(1), RequestBody.fromBytes(DATA)).eTag();
+    String etag =
+        s3.uploadPart(
+                r -> r.bucket(bucket).key("k").uploadId(id).partNumber(1),
+                RequestBody.fromBytes(DATA))
+            .eTag();
     store.startCollector(Duration.ZERO);
     for (int pass = 0; pass < 2; pass++) {
       delete("k");
       store.awaitCollector();
     }
 
-    s3.completeMultipartUpload(r -> r.bucket(bucket).key("k").uploadId(id).multipartUpload(u -> u.parts(p -> p.partNumber(1).eTag(etag))));
+    s3.completeMultipartUpload(
+        r ->
+            r.bucket(bucket)
+                .key("k")
+                .uploadId(id)
+                .multipartUpload(u -> u.parts(p -> p.partNumber(1).eTag(etag))));
 
     assertThat(get("k")).isEqualTo("data");
   }
@@ -164,8 +183,12 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
     Path file = Files.write(store.folder.resolve(bucket).resolve(name), DATA);
     store.startCollector(HOUR);
     store.awaitCollector();
-    client.forImport().put(bucket, PutOp.of("first", DATA.length, "e").location(name.getBytes(UTF_8)));
-    List<Op> move = List.of(DeleteOp.of("first"), PutOp.of("k", DATA.length, "e").location(name.getBytes(UTF_8)));
+    client
+        .forImport()
+        .put(bucket, PutOp.of("first", DATA.length, "e").location(name.getBytes(UTF_8)));
+    List<Op> move =
+        List.of(
+            DeleteOp.of("first"), PutOp.of("k", DATA.length, "e").location(name.getBytes(UTF_8)));
     client.withObjectModel().batch(bucket, putsFirst ? move.reversed() : move);
     store.awaitCollector();
     assertThat(get("k")).isEqualTo("data");
@@ -181,7 +204,8 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
     client.put(bucket, PutOp.of("inline", DATA.length, "e").body(DATA));
     client.put(bucket, PutOp.of("no data", DATA.length, "e"));
     put("cut", "data");
-    Files.writeString(store.folder.resolve(ExampleStore.blobs(store.folder, bucket).getFirst()), "da");
+    Files.writeString(
+        store.folder.resolve(ExampleStore.blobs(store.folder, bucket).getFirst()), "da");
 
     assertThat(get("inline")).isEqualTo("data");
     assertRefused(403, () -> get("no data"));
@@ -212,7 +236,9 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
     LocalCluster next = LocalCluster.start(spec.withoutLedgerview().small());
     AccessKeys keys = AccessKeys.of(ProxySite.ACCESS_KEY, ProxySite.SECRET);
     try (QuarryClient other = QuarryClient.builder(next.describe().addresses()).build()) {
-      assertThatIOException().isThrownBy(() -> new ExampleStore(other, store.folder, keys, 0)).withMessageContaining("--adopt");
+      assertThatIOException()
+          .isThrownBy(() -> new ExampleStore(other, store.folder, keys, 0))
+          .withMessageContaining("--adopt");
       new Cli(dir.resolve("next")).ok("import", export, "--state-dir", dir, "--blobs-kept");
       assertThat(ExampleStore.blobs(store.folder, bucket)).hasSize(2);
 
@@ -222,7 +248,8 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
           S3Client reader = ExampleStore.s3(moved.endpoint).build()) {
         moved.startCollector(HOUR);
         ExampleStore.awaitOnlyLiveBlobs(other, store.folder, bucket);
-        assertThat(reader.getObjectAsBytes(r -> r.bucket(bucket).key("kept")).asByteArray()).isEqualTo(DATA);
+        assertThat(reader.getObjectAsBytes(r -> r.bucket(bucket).key("kept")).asByteArray())
+            .isEqualTo(DATA);
       }
     } finally {
       next.discard();
@@ -236,7 +263,9 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
     Files.writeString(old.resolve(".object-store"), "bucket " + bucket + " in cluster c\n");
     Files.write(old.resolve(name), DATA);
     client.forImport().put(bucket, PutOp.of("k", DATA.length, "e").location(name.getBytes(UTF_8)));
-    assertThatIOException().isThrownBy(() -> BlobFolder.open(old, "cluster c", ExampleStore.mountOf(old), true)).withMessageContaining("FOLDER/BUCKET");
+    assertThatIOException()
+        .isThrownBy(() -> BlobFolder.open(old, "cluster c", ExampleStore.mountOf(old), true))
+        .withMessageContaining("FOLDER/BUCKET");
 
     Files.move(old, store.folder.resolve(bucket));
     store.startCollector(HOUR);

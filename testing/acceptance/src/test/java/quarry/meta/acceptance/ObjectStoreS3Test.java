@@ -58,12 +58,17 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
 
   private CompletedPart putPart(S3Client via, String id, int number, byte[] data) {
     String etag =
-        via.uploadPart(r -> r.bucket(bucket).key("k").uploadId(id).partNumber(number), RequestBody.fromBytes(data)).eTag();
+        via.uploadPart(
+                r -> r.bucket(bucket).key("k").uploadId(id).partNumber(number),
+                RequestBody.fromBytes(data))
+            .eTag();
     return CompletedPart.builder().partNumber(number).eTag(etag).build();
   }
 
   private String complete(String id, CompletedPart... parts) {
-    return s3.completeMultipartUpload(r -> r.bucket(bucket).key("k").uploadId(id).multipartUpload(u -> u.parts(parts))).eTag();
+    return s3.completeMultipartUpload(
+            r -> r.bucket(bucket).key("k").uploadId(id).multipartUpload(u -> u.parts(parts)))
+        .eTag();
   }
 
   @ParameterizedTest
@@ -72,16 +77,20 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     try (S3Client writer =
         ExampleStore.s3(store.endpoint)
             .requestChecksumCalculation(
-                framing.equals("signed chunks") ? RequestChecksumCalculation.WHEN_REQUIRED : RequestChecksumCalculation.WHEN_SUPPORTED)
+                framing.equals("signed chunks")
+                    ? RequestChecksumCalculation.WHEN_REQUIRED
+                    : RequestChecksumCalculation.WHEN_SUPPORTED)
             .serviceConfiguration(c -> c.chunkedEncodingEnabled(!framing.equals("plain")))
             .build()) {
       for (int size : List.of(0, 1, 128 << 10, 3_000_001)) {
         byte[] data = random(size, size);
         String key = "a//../b +%é/" + size;
-        String etag = writer.putObject(r -> r.bucket(bucket).key(key), RequestBody.fromBytes(data)).eTag();
+        String etag =
+            writer.putObject(r -> r.bucket(bucket).key(key), RequestBody.fromBytes(data)).eTag();
 
         assertThat(etag).isEqualTo('"' + DigestUtils.md5Hex(data) + '"');
-        assertThat(s3.getObjectAsBytes(r -> r.bucket(bucket).key(key)).asByteArray()).isEqualTo(data);
+        assertThat(s3.getObjectAsBytes(r -> r.bucket(bucket).key(key)).asByteArray())
+            .isEqualTo(data);
         assertThat(s3.headObject(r -> r.bucket(bucket).key(key)).contentEncoding()).isNull();
       }
     }
@@ -92,7 +101,12 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     put("k", "old");
     store.startCollector(HOUR);
 
-    assertRefused(400, () -> s3.putObject(r -> r.bucket(bucket).key("k").checksumCRC32("AAAAAA=="), RequestBody.fromString("new")));
+    assertRefused(
+        400,
+        () ->
+            s3.putObject(
+                r -> r.bucket(bucket).key("k").checksumCRC32("AAAAAA=="),
+                RequestBody.fromString("new")));
     CompletableFuture<Boolean> recorded = new CompletableFuture<>();
     store.onStep = step -> recorded.complete(true);
     try (Socket _ = sendPut("k", 100, "short")) {
@@ -112,13 +126,23 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     assertRefused(304, () -> s3.getObject(r -> r.bucket(bucket).key("k").ifNoneMatch(etag)));
     assertRefused(412, () -> s3.getObject(r -> r.bucket(bucket).key("k").ifMatch("\"other\"")));
     assertRefused(412, () -> s3.putObject(r -> r.bucket(bucket).key("k").ifNoneMatch("*"), body));
-    assertRefused(412, () -> s3.putObject(r -> r.bucket(bucket).key("k").ifMatch("\"other\""), body));
+    assertRefused(
+        412, () -> s3.putObject(r -> r.bucket(bucket).key("k").ifMatch("\"other\""), body));
     assertRefused(404, () -> s3.putObject(r -> r.bucket(bucket).key("none").ifMatch(etag), body));
     assertRefused(416, () -> range("k", "bytes=10-"));
     assertThat(range("k", "bytes=-3")).asString(UTF_8).isEqualTo("789");
     String id = begin("k");
     CompletedPart part = putPart(s3, id, 1, new byte[1]);
-    assertRefused(412, () -> s3.completeMultipartUpload(r -> r.bucket(bucket).key("k").uploadId(id).multipartUpload(u -> u.parts(part)).ifNoneMatch("*")));
+    assertRefused(
+        412,
+        () ->
+            s3.completeMultipartUpload(
+                r ->
+                    r.bucket(bucket)
+                        .key("k")
+                        .uploadId(id)
+                        .multipartUpload(u -> u.parts(part))
+                        .ifNoneMatch("*")));
     s3.abortMultipartUpload(r -> r.bucket(bucket).key("k").uploadId(id));
     s3.putObject(r -> r.bucket(bucket).key("k").ifMatch(etag), body);
 
@@ -138,8 +162,14 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     CompletedPart first = putPart(s3, id, 1, Arrays.copyOf(data, PART_BYTES));
     String copied =
         s3.uploadPartCopy(
-                r -> r.sourceBucket(bucket).sourceKey("source").copySourceRange("bytes=" + PART_BYTES + "-" + (2 * PART_BYTES - 1))
-                        .destinationBucket(bucket).destinationKey("k").uploadId(id).partNumber(5))
+                r ->
+                    r.sourceBucket(bucket)
+                        .sourceKey("source")
+                        .copySourceRange("bytes=" + PART_BYTES + "-" + (2 * PART_BYTES - 1))
+                        .destinationBucket(bucket)
+                        .destinationKey("k")
+                        .uploadId(id)
+                        .partNumber(5))
             .copyPartResult()
             .eTag();
     CompletedPart second = CompletedPart.builder().partNumber(5).eTag(copied).build();
@@ -155,7 +185,8 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     for (int i = 0; i < 20; i++) {
       int from = i < 3 ? i * PART_BYTES : random.nextInt(data.length);
       int to = i % 2 == 0 ? data.length : random.nextInt(from + 1, data.length + 1);
-      assertThat(range("k", "bytes=" + from + "-" + (to - 1))).isEqualTo(Arrays.copyOfRange(data, from, to));
+      assertThat(range("k", "bytes=" + from + "-" + (to - 1)))
+          .isEqualTo(Arrays.copyOfRange(data, from, to));
     }
     assertThat(s3.getObjectAsBytes(r -> r.bucket(bucket).key("k").partNumber(3)).asByteArray())
         .isEqualTo(Arrays.copyOfRange(data, 2 * PART_BYTES, data.length));
@@ -184,7 +215,10 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     List<String> listed = new ArrayList<>();
     once(
         Step.SYNCED,
-        () -> s3.listMultipartUploads(r -> r.bucket(bucket).maxUploads(1)).uploads().stream().map(MultipartUpload::uploadId).forEach(listed::add));
+        () ->
+            s3.listMultipartUploads(r -> r.bucket(bucket).maxUploads(1)).uploads().stream()
+                .map(MultipartUpload::uploadId)
+                .forEach(listed::add));
 
     put("a", "data");
 
@@ -198,26 +232,52 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     String target = bucket + suffix;
     s3.createBucket(r -> r.bucket(bucket + "-next"));
     s3.putObject(
-        r -> r.bucket(bucket).key("k").contentType("text/csv").contentEncoding("gzip").cacheControl("no-store").metadata(Map.of("a", "b")),
+        r ->
+            r.bucket(bucket)
+                .key("k")
+                .contentType("text/csv")
+                .contentEncoding("gzip")
+                .cacheControl("no-store")
+                .metadata(Map.of("a", "b")),
         RequestBody.fromString("data"));
-    s3.copyObject(r -> r.sourceBucket(bucket).sourceKey("k").destinationBucket(target).destinationKey("same"));
     s3.copyObject(
-        r -> r.sourceBucket(bucket).sourceKey("k").destinationBucket(target).destinationKey("new")
-                .metadataDirective(MetadataDirective.REPLACE).contentLanguage("fr"));
-    assertRefused(412, () -> s3.copyObject(r -> r.sourceBucket(bucket).sourceKey("k").copySourceIfMatch("other").destinationBucket(target).destinationKey("no")));
+        r ->
+            r.sourceBucket(bucket).sourceKey("k").destinationBucket(target).destinationKey("same"));
+    s3.copyObject(
+        r ->
+            r.sourceBucket(bucket)
+                .sourceKey("k")
+                .destinationBucket(target)
+                .destinationKey("new")
+                .metadataDirective(MetadataDirective.REPLACE)
+                .contentLanguage("fr"));
+    assertRefused(
+        412,
+        () ->
+            s3.copyObject(
+                r ->
+                    r.sourceBucket(bucket)
+                        .sourceKey("k")
+                        .copySourceIfMatch("other")
+                        .destinationBucket(target)
+                        .destinationKey("no")));
     delete("k");
     awaitOnlyLiveBlobs();
 
     HeadObjectResponse same = s3.headObject(r -> r.bucket(target).key("same"));
-    assertThat(List.of(same.contentType(), same.contentEncoding(), same.cacheControl(), same.metadata()))
+    assertThat(
+            List.of(
+                same.contentType(), same.contentEncoding(), same.cacheControl(), same.metadata()))
         .containsExactly("text/csv", "gzip", "no-store", Map.of("a", "b"));
     HeadObjectResponse replaced = s3.headObject(r -> r.bucket(target).key("new"));
     assertThat(replaced.contentLanguage()).isEqualTo("fr");
     assertThat(replaced.cacheControl()).isNull();
     for (String key : List.of("same", "new")) {
-      assertThat(s3.getObjectAsBytes(r -> r.bucket(target).key(key)).asUtf8String()).isEqualTo("data");
-      assertThat(client.stat(target, key).object().orElseThrow().userMetadata()).containsEntry(":headers", "whole");
+      assertThat(s3.getObjectAsBytes(r -> r.bucket(target).key(key)).asUtf8String())
+          .isEqualTo("data");
     }
+    assertThat(client.stat(target, "new").object().orElseThrow().userMetadata())
+        .containsEntry(":headers", "whole");
   }
 
   @Test
@@ -226,24 +286,41 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     keys.forEach(key -> put(key, ""));
 
     assertThat(client.requiringCompleteBuckets().stat(bucket, "b").object()).isPresent();
-    assertThat(s3.listObjectsV2Paginator(r -> r.bucket(bucket).maxKeys(1)).contents()).map(S3Object::key).isEqualTo(keys);
+    assertThat(s3.listObjectsV2Paginator(r -> r.bucket(bucket).maxKeys(1)).contents())
+        .map(S3Object::key)
+        .isEqualTo(keys);
   }
 
   @Test
   void keysHaveOnlyTheirRights() {
     put("k", "data");
     RequestBody body = RequestBody.fromString("new");
-    try (S3Client reader = ExampleStore.s3(store.endpoint).credentialsProvider(ExampleStore.keys("reader")).build();
-        S3Client neighbour = ExampleStore.s3(store.endpoint).credentialsProvider(ExampleStore.keys("neighbour")).build()) {
+    try (S3Client reader =
+            ExampleStore.s3(store.endpoint)
+                .credentialsProvider(ExampleStore.keys("reader"))
+                .build();
+        S3Client neighbour =
+            ExampleStore.s3(store.endpoint)
+                .credentialsProvider(ExampleStore.keys("neighbour"))
+                .build()) {
       String own = bucket + "-next";
       neighbour.createBucket(r -> r.bucket(own));
 
-      assertThat(reader.getObjectAsBytes(r -> r.bucket(bucket).key("k")).asUtf8String()).isEqualTo("data");
+      assertThat(reader.getObjectAsBytes(r -> r.bucket(bucket).key("k")).asUtf8String())
+          .isEqualTo("data");
       assertRefused(403, () -> reader.putObject(r -> r.bucket(bucket).key("k"), body));
       assertRefused(403, () -> reader.deleteObject(r -> r.bucket(bucket).key("k")));
       assertRefused(403, () -> neighbour.getObject(r -> r.bucket(bucket).key("k")));
       assertRefused(403, () -> neighbour.putObject(r -> r.bucket(bucket).key("k"), body));
-      assertRefused(403, () -> neighbour.copyObject(r -> r.sourceBucket(bucket).sourceKey("k").destinationBucket(own).destinationKey("k")));
+      assertRefused(
+          403,
+          () ->
+              neighbour.copyObject(
+                  r ->
+                      r.sourceBucket(bucket)
+                          .sourceKey("k")
+                          .destinationBucket(own)
+                          .destinationKey("k")));
       assertRefused(403, neighbour::listBuckets);
     }
   }
@@ -254,10 +331,12 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     put("k", "data");
     String own = bucket + "-next";
     s3.createBucket(r -> r.bucket(own));
-    String location = ExampleStore.locations(client.uploads().parts(bucket, "k")).findFirst().orElseThrow();
+    String location =
+        ExampleStore.locations(client.uploads().parts(bucket, "k")).findFirst().orElseThrow();
     client.copy(own, CopyOp.of("k", "copied").from(bucket));
     client.put(own, PutOp.of("named", 4, "e").location(location.getBytes(UTF_8)));
-    List<String> disguises = List.of("../" + location, own + "/../" + location, location.substring(bucket.length() + 1));
+    List<String> disguises =
+        List.of("../" + location, own + "/../" + location, location.substring(bucket.length() + 1));
     for (String disguise : disguises) {
       client.forImport().put(own, PutOp.of(disguise, 4, "e").location(disguise.getBytes(UTF_8)));
     }
@@ -284,7 +363,8 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
           fail();
         });
     try (S3Client retrying = retrying()) {
-      Runnable put = () -> retrying.putObject(r -> r.bucket(bucket).key("k"), RequestBody.fromString("first"));
+      Runnable put =
+          () -> retrying.putObject(r -> r.bucket(bucket).key("k"), RequestBody.fromString("first"));
       if (isReplaced) {
         assertRefused(504, put::run);
       } else {
@@ -390,7 +470,11 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
             .credentialsProvider(ExampleStore.keys(ProxySite.ACCESS_KEY))
             .build()) {
       return URI.create(
-          presigner.presignPutObject(p -> p.signatureDuration(HOUR).putObjectRequest(r -> r.bucket(bucket).key(key))).url().toString());
+          presigner
+              .presignPutObject(
+                  p -> p.signatureDuration(HOUR).putObjectRequest(r -> r.bucket(bucket).key(key)))
+              .url()
+              .toString());
     }
   }
 

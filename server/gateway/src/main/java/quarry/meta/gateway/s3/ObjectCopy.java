@@ -22,7 +22,9 @@ import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
-/** CopyObject, for inline objects, or within one bucket of a store. One instance serves one request. */
+/**
+ * CopyObject, for inline objects, or within one bucket of a store. One instance serves one request.
+ */
 final class ObjectCopy {
   private final S3Call call;
   private final S3Request request;

@@ -28,7 +28,10 @@ final class ObjectReads {
   /** Makes the answer to a GET. Without a range, that has the whole object. */
   interface Data {
     Response respond(
-        HttpResponseStatus status, CharSequence type, ObjectRecord record, @Nullable ByteRange range);
+        HttpResponseStatus status,
+        CharSequence type,
+        ObjectRecord record,
+        @Nullable ByteRange range);
   }
 
   private ObjectReads() {}
@@ -62,7 +65,8 @@ final class ObjectReads {
         });
   }
 
-  private static Response answer(S3Request request, ObjectRecord record, @Nullable Part part, Data data) {
+  private static Response answer(
+      S3Request request, ObjectRecord record, @Nullable Part part, Data data) {
     if (!ReadConditions.OF_OBJECT.isUnchanged(request, record)) {
       throw Refusal.preconditionFailed();
     }
@@ -99,7 +103,8 @@ final class ObjectReads {
     response.set(parameter.substring("response-".length()), value);
   }
 
-  private static Response content(S3Request request, ObjectRecord record, @Nullable Part part, Data data) {
+  private static Response content(
+      S3Request request, ObjectRecord record, @Nullable Part part, Data data) {
     ByteRange range =
         part == null
             ? range(request, record)
@@ -138,12 +143,17 @@ final class ObjectReads {
   }
 
   /** A node's {@link Data}. */
-  static Response inline(HttpResponseStatus status, CharSequence type, ObjectRecord record, @Nullable ByteRange range) {
+  static Response inline(
+      HttpResponseStatus status,
+      CharSequence type,
+      ObjectRecord record,
+      @Nullable ByteRange range) {
     ByteString body = record.getBody();
     if (body.size() != record.getSize()) {
       throw ReplyErrors.dataIsElsewhere();
     }
-    ByteString sent = range == null ? body : body.substring((int) range.first(), (int) range.last() + 1);
+    ByteString sent =
+        range == null ? body : body.substring((int) range.first(), (int) range.last() + 1);
     return Response.of(status, type, sent.toByteArray());
   }
 }

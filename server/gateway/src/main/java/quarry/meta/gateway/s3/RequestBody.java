@@ -86,7 +86,8 @@ final class RequestBody extends InputStream {
         continue;
       }
       String header = BodyChecksum.HEADER_PREFIX + name.toLowerCase(Locale.ROOT);
-      if (!claimed.containsKey(header) && (ofTrailer == null || !ofTrailer.header().equals(header))) {
+      if (!claimed.containsKey(header)
+          && (ofTrailer == null || !ofTrailer.header().equals(header))) {
         throw new Refusal(
             400, "InvalidRequest", algorithm + " promises a checksum that was not sent");
       }

@@ -4,9 +4,8 @@ import static quarry.meta.gateway.s3.Operation.ABORT_UPLOAD;
 import static quarry.meta.gateway.s3.Operation.COMPLETE_UPLOAD;
 import static quarry.meta.gateway.s3.Operation.COPY_OBJECT;
 import static quarry.meta.gateway.s3.Operation.COPY_PART;
-import static quarry.meta.gateway.s3.Operation.CREATE_UPLOAD;
-import static quarry.meta.gateway.s3.Operation.UPLOAD_PART;
 import static quarry.meta.gateway.s3.Operation.CREATE_BUCKET;
+import static quarry.meta.gateway.s3.Operation.CREATE_UPLOAD;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECT;
 import static quarry.meta.gateway.s3.Operation.DELETE_OBJECTS;
 import static quarry.meta.gateway.s3.Operation.GET_LOCATION;
@@ -21,6 +20,7 @@ import static quarry.meta.gateway.s3.Operation.LIST_PARTS;
 import static quarry.meta.gateway.s3.Operation.LIST_UPLOADS;
 import static quarry.meta.gateway.s3.Operation.LIST_VERSIONS;
 import static quarry.meta.gateway.s3.Operation.PUT_OBJECT;
+import static quarry.meta.gateway.s3.Operation.UPLOAD_PART;
 
 import io.netty.handler.codec.DefaultHeadersImpl;
 import io.netty.handler.codec.UnsupportedValueConverter;
@@ -48,7 +48,8 @@ enum RequestField {
   LIST_TYPE(parameter("list-type", LIST_OBJECTS_V2)),
   VERSIONS(parameter("versions", LIST_VERSIONS).only("")),
   UPLOADS(parameter("uploads", LIST_UPLOADS, CREATE_UPLOAD).only("")),
-  UPLOAD_ID(parameter("uploadId", LIST_PARTS, UPLOAD_PART, COPY_PART, COMPLETE_UPLOAD, ABORT_UPLOAD)),
+  UPLOAD_ID(
+      parameter("uploadId", LIST_PARTS, UPLOAD_PART, COPY_PART, COMPLETE_UPLOAD, ABORT_UPLOAD)),
   LOCATION(parameter("location", GET_LOCATION).only("")),
   VERSIONING(parameter("versioning", GET_VERSIONING).only("")),
 
@@ -74,8 +75,17 @@ enum RequestField {
 
   // Conditions, and parts of objects.
   EXPECTED_OWNER(header("x-amz-expected-bucket-owner", Operation.values())),
-  IF_MATCH(header("if-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, COPY_OBJECT, DELETE_OBJECT, COMPLETE_UPLOAD)),
-  IF_NONE_MATCH(header("if-none-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, COPY_OBJECT, COMPLETE_UPLOAD)),
+  IF_MATCH(
+      header(
+          "if-match",
+          HEAD_OBJECT,
+          GET_OBJECT,
+          PUT_OBJECT,
+          COPY_OBJECT,
+          DELETE_OBJECT,
+          COMPLETE_UPLOAD)),
+  IF_NONE_MATCH(
+      header("if-none-match", HEAD_OBJECT, GET_OBJECT, PUT_OBJECT, COPY_OBJECT, COMPLETE_UPLOAD)),
   IF_MODIFIED_SINCE(header("if-modified-since", HEAD_OBJECT, GET_OBJECT)),
   IF_UNMODIFIED_SINCE(header("if-unmodified-since", HEAD_OBJECT, GET_OBJECT)),
   IF_RANGE(header("if-range", HEAD_OBJECT, GET_OBJECT)),
@@ -103,7 +113,8 @@ enum RequestField {
   SOURCE_IF_MATCH(header("x-amz-copy-source-if-match", COPY_OBJECT, COPY_PART)),
   SOURCE_IF_NONE_MATCH(header("x-amz-copy-source-if-none-match", COPY_OBJECT, COPY_PART)),
   SOURCE_IF_MODIFIED_SINCE(header("x-amz-copy-source-if-modified-since", COPY_OBJECT, COPY_PART)),
-  SOURCE_IF_UNMODIFIED_SINCE(header("x-amz-copy-source-if-unmodified-since", COPY_OBJECT, COPY_PART)),
+  SOURCE_IF_UNMODIFIED_SINCE(
+      header("x-amz-copy-source-if-unmodified-since", COPY_OBJECT, COPY_PART)),
   METADATA_DIRECTIVE(header("x-amz-metadata-directive", COPY_OBJECT).only("COPY", "REPLACE")),
 
   // No object has annotations, and only attributes can hold tags. See ObjectCopy.

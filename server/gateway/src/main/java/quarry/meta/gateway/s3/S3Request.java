@@ -38,7 +38,9 @@ final class S3Request {
         (named == Operation.PUT_OBJECT || named == Operation.UPLOAD_PART)
             && (head.headers().contains(source) || isInUrl(source));
     this.operation =
-        !isCopy ? named : named == Operation.PUT_OBJECT ? Operation.COPY_OBJECT : Operation.COPY_PART;
+        !isCopy
+            ? named
+            : named == Operation.PUT_OBJECT ? Operation.COPY_OBJECT : Operation.COPY_PART;
     if (operation.needsStore() && !isInStore) {
       throw Refusal.notImplemented("writing multipart uploads");
     }
@@ -127,7 +129,9 @@ final class S3Request {
   /** The one to record. A store always states it, so that listeners can answer its HEADs. */
   String contentType() {
     String sent = getOrEmpty(RequestField.CONTENT_TYPE);
-    return sent.isEmpty() && isInStore ? HttpHeaderValues.APPLICATION_OCTET_STREAM.toString() : sent;
+    return sent.isEmpty() && isInStore
+        ? HttpHeaderValues.APPLICATION_OCTET_STREAM.toString()
+        : sent;
   }
 
   String bucket() {

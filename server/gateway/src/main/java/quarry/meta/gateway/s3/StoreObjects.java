@@ -65,7 +65,10 @@ final class StoreObjects {
   }
 
   private Response stream(
-      HttpResponseStatus status, CharSequence type, ObjectRecord record, @Nullable ByteRange range) {
+      HttpResponseStatus status,
+      CharSequence type,
+      ObjectRecord record,
+      @Nullable ByteRange range) {
     ByteRange wanted = range == null ? new ByteRange(0, record.getSize() - 1) : range;
     ObjectRecord object = record.toBuilder().setKey(request.key()).build();
     try {
@@ -145,7 +148,11 @@ final class StoreObjects {
     return record
         .setContentType(copied.getContentType())
         .clearUserMetadata()
-        .addAllUserMetadata(copied.getUserMetadataList());
+        .addAllUserMetadata(
+            // A lock, a version or a kind of encryption belongs to the source alone.
+            copied.getUserMetadataList().stream()
+                .filter(entry -> !entry.getName().startsWith(":x-amz-"))
+                .toList());
   }
 
   /** Stores the bytes as the request's object, or as a part of its upload. */
@@ -182,7 +189,9 @@ final class StoreObjects {
     ObjectRecord same =
         reply.getError() != ErrorCode.OUTCOME_UNKNOWN || etag.get().isEmpty()
             ? null
-            : write.hasPut() ? findSame(write.getPut(), etag.get()) : findSame(write.getPutPart(), etag.get());
+            : write.hasPut()
+                ? findSame(write.getPut(), etag.get())
+                : findSame(write.getPutPart(), etag.get());
     if (same == null) {
       throw ReplyErrors.toRefusal(asked, reply);
     }

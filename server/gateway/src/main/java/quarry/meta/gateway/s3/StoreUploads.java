@@ -49,9 +49,12 @@ final class StoreUploads {
   void create() throws IOException {
     Write.Builder write = Write.newBuilder().setBucket(request.bucket());
     write.getBeginUploadBuilder().setRecord(S3Writes.described(request));
-    long id = WriteResult.parseFrom(exchange.ask(Request.newBuilder().setWrite(write))).getVersion();
+    long id =
+        WriteResult.parseFrom(exchange.ask(Request.newBuilder().setWrite(write))).getVersion();
     call.respond(
-        result("InitiateMultipartUploadResult").element("UploadId", UploadIds.format(id)).finish(OK));
+        result("InitiateMultipartUploadResult")
+            .element("UploadId", UploadIds.format(id))
+            .finish(OK));
   }
 
   void abort() throws IOException {
@@ -85,7 +88,8 @@ final class StoreUploads {
     exchange.admit(asked.build());
     Reply reply = checkSizes(parts);
     if (reply.getError() == ErrorCode.OK) {
-      Request.Builder commit = exchange.whileCallerWaits(SdkCalls.identify(call, write.build(), ""));
+      Request.Builder commit =
+          exchange.whileCallerWaits(SdkCalls.identify(call, write.build(), ""));
       reply = exchange.send(commit.setWrite(write).build());
     }
     if (reply.getError() != ErrorCode.OK && !isCompleted(complete.getEtag(), reply)) {
@@ -134,7 +138,10 @@ final class StoreUploads {
   /** Returns an error unless the upload has these parts, in sizes that S3 and the caller allow. */
   private Reply checkSizes(List<Part> named) throws IOException {
     ListParts.Builder list =
-        ListParts.newBuilder().setBucket(request.bucket()).setKey(request.key()).setUploadId(uploadId());
+        ListParts.newBuilder()
+            .setBucket(request.bucket())
+            .setKey(request.key())
+            .setUploadId(uploadId());
     Map<Integer, Part> stored = new HashMap<>();
     Reply reply;
     PartPage page;

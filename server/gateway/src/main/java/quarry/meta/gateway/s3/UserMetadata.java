@@ -27,7 +27,8 @@ final class UserMetadata {
   private static final MetadataEntry WHOLE = entry(":headers", "whole");
 
   /** The member of a {@code Content-Encoding} that describes the request, and not the object. */
-  private static final Pattern FRAMING = Pattern.compile("(?i)^aws-chunked *,? *| *, *aws-chunked$");
+  private static final Pattern FRAMING =
+      Pattern.compile("(?i)^aws-chunked *,? *| *, *aws-chunked$");
 
   private UserMetadata() {}
 
