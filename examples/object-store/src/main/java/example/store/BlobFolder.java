@@ -97,7 +97,7 @@ public final class BlobFolder {
   private static void requireOnVolume(Path root, Path mount) throws IOException {
     Path top = mount.toRealPath();
     Path existing = root.toAbsolutePath();
-    while (Files.notExists(existing)) {
+    while (Files.notExists(existing) && existing.getParent() != null) {
       existing = existing.getParent();
     }
     if (top.getParent() != null

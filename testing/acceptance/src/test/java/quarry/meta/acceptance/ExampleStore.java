@@ -59,7 +59,7 @@ final class ExampleStore implements AutoCloseable {
 
   /** Returns the mount point above a path whose parent exists. */
   static Path mountOf(Path path) throws IOException {
-    Path top = path.toAbsolutePath().getParent().toRealPath();
+    Path top = path.toAbsolutePath().resolveSibling(".").toRealPath();
     while (top.getParent() != null
         && Files.getFileStore(top).equals(Files.getFileStore(top.getParent()))) {
       top = top.getParent();

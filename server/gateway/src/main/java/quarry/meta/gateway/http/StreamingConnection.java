@@ -205,7 +205,9 @@ public final class StreamingConnection extends SimpleChannelInboundHandler<HttpO
         response.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
       }
       await(ResponseEncoder.send(channel, response, !head.method().equals(HttpMethod.HEAD)));
-      for (byte[] next; (next = rest.readNBytes(PIECE_BYTES)).length > 0; ) {
+      for (byte[] next = rest.readNBytes(PIECE_BYTES);
+          next.length > 0;
+          next = rest.readNBytes(PIECE_BYTES)) {
         await(channel.writeAndFlush(Unpooled.wrappedBuffer(next)));
       }
     }

@@ -72,10 +72,13 @@ final class ChunkedPayload {
 
   private String readLine() throws IOException {
     StringBuilder line = new StringBuilder();
-    for (int next = 0; next != '\n' && line.length() < MAX_LINE_BYTES; line.append((char) next)) {
-      if ((next = sent.read()) < 0) {
+    int next = 0;
+    while (next != '\n' && line.length() < MAX_LINE_BYTES) {
+      next = sent.read();
+      if (next < 0) {
         break;
       }
+      line.append((char) next);
     }
     return line.toString();
   }
