@@ -23,7 +23,7 @@ final class LedgerviewConfirmCommand extends LedgerviewSubcommand {
       description = "The voters' clocks have been right since this time.")
   private Instant since;
 
-  record Report(long confirmedUntilMs, boolean stillDisputed) {}
+  record Report(long agreedMs, boolean stillDisputed) {}
 
   @Override
   int run() throws IOException {
@@ -38,7 +38,7 @@ final class LedgerviewConfirmCommand extends LedgerviewSubcommand {
             ? ("No mirror's clock has agreed with the log since %s, so later periods stay"
                     + " provisional. Set the wrong clock, let a mirror run, and repeat this.")
                 .formatted(until)
-            : "Confirmed the log's time from %s to %s.".formatted(since, until));
+            : "No time since %s is disputed now.".formatted(since));
     return witnessed.isDisputed() ? ExitCode.FAILED : ExitCode.OK;
   }
 }

@@ -101,7 +101,7 @@ class ClockStepTest {
               "--seeds=" + cluster.at(IPS[0]),
               "--credentials=" + cluster.folder("admin")));
       cluster.spawn("mirror", mirror);
-      eventually(() -> assertThat(confirmClocks().out()).contains("stay provisional"));
+      eventually(() -> assertThat(cluster.log("mirror")).contains("this machine's clock shows"));
       eventually(() -> assertThat(completeColumn()).isNotEmpty());
       assertThat(completeColumn()).containsOnly(0);
 
@@ -110,7 +110,7 @@ class ClockStepTest {
       eventually(() -> assertThat(completeColumn()).contains(1));
       assertThat(completeColumn()).startsWith(0);
 
-      assertThat(confirmClocks().out()).contains("Confirmed");
+      assertThat(confirmClocks().out()).contains("No time since");
       eventually(() -> assertThat(completeColumn()).containsOnly(1));
     }
   }
