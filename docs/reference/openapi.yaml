@@ -752,7 +752,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Attempts with the same key take effect once, for at least 15 minutes
+      description: A birth token, a colon, and a value that is new for each write. Attempts with the same key take effect once
       schema: {type: string, minLength: 1, maxLength: 255}
     Deadline:
       name: x-quarry-deadline

@@ -56,7 +56,7 @@ class LoggedRefusalsTest {
     assertBinding(
         refusal,
         Requests.request(write).toBuilder()
-            .setIdempotency(IdempotencyKeys.chosen(utf8("id"), write.build()))
+            .setIdempotency(IdempotencyKeys.chosen(Requests.datedKey("id"), write.build()))
             .build());
   }
 

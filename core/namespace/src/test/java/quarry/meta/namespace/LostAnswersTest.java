@@ -1,5 +1,7 @@
 package quarry.meta.namespace;
 
+import static java.lang.Math.max;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.delete;
 import static quarry.meta.namespace.Requests.put;
@@ -8,11 +10,17 @@ import static quarry.meta.protocol.wire.SdkAttempt.FIRST_ATTEMPT;
 import static quarry.meta.protocol.wire.SdkAttempt.LATER_ATTEMPT;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.protocol.BirthTokens;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Cause;
@@ -25,10 +33,9 @@ import quarry.meta.protocol.wire.Write;
 
 /** Retries that reach a cluster which has their first attempt's effect, but not its answer. */
 class LostAnswersTest {
-  private static final String JOURNAL = "journal/bugs/sdk-retry-is-a-new-write.md";
   private static final Request KEYED =
       Requests.request(put("k", "mine")).toBuilder()
-          .setIdempotency(IdempotencyKeys.chosen(utf8("id"), put("k", "mine").build()))
+          .setIdempotency(IdempotencyKeys.chosen(Requests.datedKey("id"), put("k", "mine").build()))
           .build();
 
   private final TestNode node = TestNode.with("k");
@@ -83,23 +90,68 @@ class LostAnswersTest {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void aRetryWithAChosenKeyAfterARestoreSparesALaterPut() {
     assertLaterPutSurvives(this::restore);
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void aRetryWhoseAnswerHasExpiredSparesALaterPut() {
     assertLaterPutSurvives(() -> pass(Duration.ofMinutes(31)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "b1:0000000000000001:0", "id:b1:0000000000000001:0:"})
+  void aKeyWithNoTokenIsReportedAtTheThirdLevelAndRefusedAtTheFourth(String key) {
+    assertThat(node.write(keyed(key, "new")).getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+
+    node.formatLevel = FormatLevel.THIRD;
+    Reply first = node.write(keyed(key, "new"));
+    assertThat(first.getError()).isEqualTo(ErrorCode.OK);
+    assertThat(node.outdated).singleElement().asString().contains("birth token");
+
+    node.formatLevel = FormatLevel.FOURTH;
+    assertThat(node.write(keyed(key, "new"))).isEqualTo(first);
+  }
+
+  /** Keys begin and come again at any time, across changes of leader and restores. */
+  @Test
+  void noKeyTakesEffectTwiceAndARecentOneIsNeverRefused() {
+    Random random = new Random(1);
+    Map<String, Integer> bornAt = new LinkedHashMap<>();
+    Map<String, Reply> answers = new HashMap<>();
+    int restoredAt = 0;
+    for (int minute = 0; minute < 300; minute++) {
+      if (random.nextInt(60) == 0) {
+        restore();
+        restoredAt = minute;
+      } else if (random.nextInt(10) == 0) {
+        node.flushAndRestart();
+      }
+      bornAt.put(BirthTokens.format(node.birthToken()) + ":" + minute, minute);
+      for (String key : bornAt.keySet().stream().filter(_ -> random.nextInt(8) == 0).toList()) {
+        Reply reply = node.write(keyed(key, "e"));
+        int born = requireNonNull(bornAt.get(key));
+        if (reply.getCause() != Cause.EXPIRED_BIRTH_TOKEN || born >= max(restoredAt, minute - 14)) {
+          assertThat(reply.getError()).as(key).isEqualTo(ErrorCode.OK);
+          assertThat(reply).as(key).isEqualTo(answers.computeIfAbsent(key, _ -> reply));
+        }
+      }
+      pass(Duration.ofMinutes(1));
+    }
+  }
+
+  private static Request keyed(String key, String etag) {
+    return Requests.request(put("k", etag)).toBuilder()
+        .setIdempotency(IdempotencyKeys.chosen(utf8(key), put("k", etag).build()))
+        .build();
   }
 
   private void assertLaterPutSurvives(Runnable forget) {
     node.write(KEYED);
     node.write(put("k", "later"));
     forget.run();
-    node.write(KEYED);
 
+    assertThat(node.write(KEYED).getCause()).isEqualTo(Cause.EXPIRED_BIRTH_TOKEN);
     assertThat(node.stat("k").getEtag()).isEqualTo("later");
   }
 

@@ -200,7 +200,7 @@ class RememberedAnswersTest {
 
   private static Request keyed(String key, Write.Builder write) {
     return Requests.request(write).toBuilder()
-        .setIdempotency(IdempotencyKeys.chosen(utf8(key), write.build()))
+        .setIdempotency(IdempotencyKeys.chosen(Requests.datedKey(key), write.build()))
         .build();
   }
 

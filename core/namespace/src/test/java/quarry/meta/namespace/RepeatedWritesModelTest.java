@@ -33,7 +33,7 @@ class RepeatedWritesModelTest {
   private record Call(Write write, String id, List<CompletableFuture<Reply>> replies) {
     Request nextAttempt() {
       return Requests.request(write.toBuilder()).toBuilder()
-          .setIdempotency(IdempotencyKeys.chosen(utf8(id), write))
+          .setIdempotency(IdempotencyKeys.chosen(Requests.datedKey(id), write))
           .build();
     }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.stream.Stream;
+import quarry.meta.protocol.BirthTokens;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.CreateBucket;
@@ -32,6 +33,11 @@ final class Requests {
   static final BirthToken FIRST_TOKEN = BirthToken.newBuilder().setHistoryId(1).build();
 
   private Requests() {}
+
+  /** Returns an idempotency key that a new {@link TestNode} takes. */
+  static ByteString datedKey(String name) {
+    return utf8(BirthTokens.format(FIRST_TOKEN) + ":" + name);
+  }
 
   static ByteString utf8(String text) {
     return ByteString.copyFromUtf8(text);

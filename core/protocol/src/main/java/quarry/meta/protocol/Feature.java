@@ -12,6 +12,9 @@ package quarry.meta.protocol;
 public enum Feature {
   /** The leader requires birth tokens, and the object model of a write that drops a blob. */
   BLOB_GUARD(FormatLevel.FOURTH),
+
+  /** The leader requires a birth token at the start of each idempotency key. */
+  DATED_KEYS(FormatLevel.FOURTH),
   ;
 
   private final int level;

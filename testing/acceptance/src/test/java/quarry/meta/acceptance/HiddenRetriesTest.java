@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +31,7 @@ import quarry.meta.launcher.ChildProcess;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.BirthTokens;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
@@ -171,10 +173,11 @@ class HiddenRetriesTest {
   @Test
   void jsonAttemptsThroughEveryNodeAtOnceGetTheSameAnswer() {
     put("json", "displaced");
+    String key = newKey();
     String fields = "'key':'json','size':1,'etag':'e','ifMatch':'displaced','returnPrevious':true";
 
     List<CompletableFuture<String>> answers =
-        cluster.describe().nodes().stream().map(node -> jsonPut(node, fields, "once")).toList();
+        cluster.describe().nodes().stream().map(node -> jsonPut(node, fields, key)).toList();
 
     assertThat(answers.stream().map(CompletableFuture::join).distinct())
         .singleElement()
@@ -186,20 +189,24 @@ class HiddenRetriesTest {
   @Test
   void aKeyThatIsReusedOrMalformedIsRefused() {
     ClusterFile.Node node = cluster.describe().listeners().getFirst();
+    String key = newKey();
     String other = "'key':'reused','size':1,'etag':'second'";
-    jsonPut(node, "'key':'reused','size':1,'etag':'first'", "reused").join();
+    jsonPut(node, "'key':'reused','size':1,'etag':'first'", key).join();
 
-    assertThat(jsonPut(node, other, "reused").join())
-        .startsWith("422")
-        .contains("IdempotencyKeyReused");
+    assertThat(jsonPut(node, other, key).join()).startsWith("422").contains("IdempotencyKeyReused");
     assertThat(
             List.of(
                 jsonPut(node, other, ""),
+                jsonPut(node, other, "undated"),
                 jsonPut(node, other, "k".repeat(256)),
                 jsonPut(node, other, "a", "b")))
         .allSatisfy(
             answer -> assertThat(answer.join()).startsWith("400").contains("Idempotency-Key"));
     assertThat(etagOf("reused")).isEqualTo("first");
+  }
+
+  private static String newKey() {
+    return BirthTokens.format(client.birthToken()) + ":" + UUID.randomUUID();
   }
 
   private static String copy(S3Client s3, String from, String to) {

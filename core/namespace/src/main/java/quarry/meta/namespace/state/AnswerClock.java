@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import quarry.meta.namespace.codec.ByteReader;
 import quarry.meta.namespace.codec.ByteWriter;
+import quarry.meta.protocol.wire.BirthToken;
 
 /**
  * The replicated time by which {@link StoredAnswers} expire. Leaders count it up by their monotonic
@@ -34,7 +35,6 @@ public record AnswerClock(long steps, long emptyFrom, long spareMs) {
     return new AnswerClock(in.varint(), in.varint(), in.remaining() > 0 ? in.varint() : 0);
   }
 
-  /** Release 0.4.0 ignores the spare time and drops it, which only keeps answers longer. */
   public Settings storeIn(Settings settings) {
     ByteWriter out = new ByteWriter(0).varint(steps).varint(emptyFrom);
     return settings.with(SETTING, (spareMs == 0 ? out : out.varint(spareMs)).finish());
@@ -64,9 +64,11 @@ public record AnswerClock(long steps, long emptyFrom, long spareMs) {
     return new AnswerClock(steps, generation() + LIVE_GENERATIONS, spareMs);
   }
 
-  /** Whether that generation has begun, and none of its answers has expired. */
-  public boolean remembersAllOf(long generation) {
-    return oldestLiveGeneration() <= generation && generation <= generation();
+  /** Whether the token is of this history, and no answer has expired since it was given. */
+  public boolean honours(BirthToken token, long historyId) {
+    return token.getHistoryId() == historyId
+        && oldestLiveGeneration() <= token.getGeneration()
+        && token.getGeneration() <= generation();
   }
 
   long oldestLiveGeneration() {

@@ -269,8 +269,7 @@ final class BufferedTransaction implements Transaction {
 
   @Override
   public boolean honours(BirthToken token) {
-    return token.getHistoryId() == host.historyId()
-        && AnswerClock.of(settings()).remembersAllOf(token.getGeneration());
+    return AnswerClock.of(settings()).honours(token, host.historyId());
   }
 
   @Override

@@ -86,6 +86,9 @@ final class Decider {
       throw new WriteRefusal(
           ErrorCode.UNAVAILABLE, Cause.TOO_LATE, "the write reached the leader too late");
     }
+    if (read != null && !IdempotencyKeys.isOfSdk(request)) {
+      answers.requireUnused(request);
+    }
     Decision decision = judge(attempt);
     if (read != null && !mayApply(request, decision, remembered)) {
       answers.keepKnown(read, drafts.open());

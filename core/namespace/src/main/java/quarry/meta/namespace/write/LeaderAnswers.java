@@ -15,9 +15,13 @@ import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.LoggedOutcome;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.state.StoredAnswers.Earlier;
+import quarry.meta.protocol.BirthTokens;
+import quarry.meta.protocol.Feature;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.SdkAttempt;
 
 /**
@@ -30,6 +34,9 @@ final class LeaderAnswers {
   private static final int SPARE_ANSWERS_PER_GENERATION = 100_000;
 
   private static final Outcome NO_OUTCOME = Outcome.refused(ErrorCode.OUTCOME_UNKNOWN);
+
+  private static final String KEY_FORM =
+      "make each key of a recent result of POST /v1/birth-token, a colon, and a value of your own";
 
   private static final long FIRST_COUNT_MS = 1000;
 
@@ -109,6 +116,30 @@ final class LeaderAnswers {
     long sinceMs = RemovedBuckets.sinceMs(settings.decided()).orElse(0);
     long ageMs = draft.timeMs() - sinceMs;
     return sinceMs != 0 && ageMs >= 0 && ageMs < AnswerClock.KEPT.toMillis();
+  }
+
+  /**
+   * For a chosen key that has no answer. That shows the key to be unused only if the voters still
+   * hold every answer since its first attempt, which its birth token preceded.
+   */
+  void requireUnused(Request request) throws WriteRefusal {
+    BirthToken birth = BirthTokens.inKey(request.getIdempotency().getKey().toStringUtf8());
+    if (!Feature.DATED_KEYS.isOnAt(host.formatLevel())) {
+      if (birth == null) {
+        String caller = request.getCaller().isEmpty() ? "A JSON caller" : request.getCaller();
+        host.noteOutdated(caller, "sends an Idempotency-Key with no birth token; " + KEY_FORM);
+      }
+    } else if (birth == null) {
+      throw new WriteRefusal(
+          ErrorCode.INVALID_ARGUMENT, "the Idempotency-Key has no birth token; " + KEY_FORM);
+    } else if (!clock.honours(birth, host.historyId())) {
+      throw new WriteRefusal(
+          ErrorCode.INVALID_ARGUMENT,
+          Cause.EXPIRED_BIRTH_TOKEN,
+          "the Idempotency-Key's birth token is too old, or from before a restore, so any earlier"
+              + " attempt is forgotten; this one changed nothing. Read what is stored before you"
+              + " write again with a new token");
+    }
   }
 
   /** For a write that frees no room for its answer. */

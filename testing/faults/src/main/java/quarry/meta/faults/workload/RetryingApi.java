@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
+import quarry.meta.client.UnavailableException;
 import quarry.meta.faults.history.Call;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Event.Retry.Answer;
@@ -19,7 +22,9 @@ import quarry.meta.faults.history.Item;
 import quarry.meta.faults.history.Query;
 import quarry.meta.faults.history.Recorder;
 import quarry.meta.faults.history.Step;
+import quarry.meta.protocol.BirthTokens;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -33,6 +38,8 @@ final class RetryingApi implements Api {
 
   /** Well within the 15 minutes for which answers are kept. */
   private static final long KEPT_US = 600_000_000;
+
+  private static final long TOKEN_US = 60_000_000;
 
   /**
    * One call.
@@ -58,19 +65,24 @@ final class RetryingApi implements Api {
 
   final HttpApi api;
   private final String author;
+  private final Supplier<BirthToken> tokens;
   private final List<Target.Node> nodes;
   private final Recorder recorder;
   private final RandomGenerator random;
   private final List<Answered> kept = new ArrayList<>();
+  private @Nullable BirthToken token;
+  private long tokenUs;
 
   RetryingApi(
       HttpApi api,
       String author,
+      Supplier<BirthToken> tokens,
       List<Target.Node> nodes,
       Recorder recorder,
       RandomGenerator random) {
     this.api = api;
     this.author = author;
+    this.tokens = tokens;
     this.nodes = nodes;
     this.recorder = recorder;
     this.random = random;
@@ -79,7 +91,7 @@ final class RetryingApi implements Api {
   @Override
   public Indexed<Written> write(String bucket, List<Step> steps, boolean returnPrevious) {
     repeatOldWrite();
-    String id = UUID.randomUUID().toString();
+    String id = BirthTokens.format(recentToken()) + ":" + UUID.randomUUID();
     long startUs = recorder.nowUs();
     HttpApi.Prepared write = api.prepare(bucket, steps, returnPrevious, id);
     boolean mayRepeat =
@@ -102,6 +114,21 @@ final class RetryingApi implements Api {
       keep(answered);
     }
     return result(first.reply);
+  }
+
+  private BirthToken recentToken() {
+    if (token == null || recorder.nowUs() - tokenUs > TOKEN_US) {
+      tokenUs = recorder.nowUs();
+      try {
+        token = tokens.get();
+      } catch (UnavailableException _) {
+        // The last token is good for some minutes more.
+      }
+    }
+    if (token == null) {
+      throw JsonTransport.failure(ErrorCode.UNAVAILABLE, 0);
+    }
+    return token;
   }
 
   /** Returns the attempt that tells how the call ended. */

@@ -367,7 +367,9 @@ public final class Workload implements AutoCloseable {
     List<HttpApi> apis = new ArrayList<>(List.of(new JsonApi(json, timeout)));
     s3.forEach(each -> apis.add(new S3Api(each, timeout)));
     for (HttpApi api : apis) {
-      Api retrying = new RetryingApi(api, author(api), target.nodes(), recorder, random.split());
+      Api retrying =
+          new RetryingApi(
+              api, author(api), client::birthToken, target.nodes(), recorder, random.split());
       traffic.start(worker(retrying, 70, target.nodes()), HTTP_PROBE_PERIOD);
     }
   }

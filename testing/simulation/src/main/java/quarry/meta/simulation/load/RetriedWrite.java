@@ -3,8 +3,10 @@ package quarry.meta.simulation.load;
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.BirthTokens;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -23,8 +25,10 @@ final class RetriedWrite {
 
   private final Cluster cluster;
   private final HttpWrites http;
-  private final Request request;
+  private final Request write;
+  private final String name;
   private final Consumer<Reply> told;
+  private @Nullable Request request;
   private @Nullable Reply first;
   private int refusals;
 
@@ -35,9 +39,8 @@ final class RetriedWrite {
     this.cluster = cluster;
     this.http = http;
     this.told = told;
-    ByteString key = ByteString.copyFromUtf8("call " + cluster.world().dice().fork().nextLong());
-    this.request =
-        write.toBuilder().setIdempotency(IdempotencyKeys.chosen(key, write.getWrite())).build();
+    this.write = write;
+    this.name = "call " + cluster.world().dice().fork().nextLong();
   }
 
   void start() {
@@ -50,11 +53,21 @@ final class RetriedWrite {
 
   private void attempt() {
     Node node = http.anyFront();
-    if (node == null) {
+    if (request == null && node != null && node.replica().gate().historyId() != 0) {
+      request = withKey(node.replica().gate().historyId());
+    }
+    if (node == null || request == null) {
       onReply(Replies.unavailable("the connection was refused"));
     } else {
       http.forward(node, request, this::onReply);
     }
+  }
+
+  /** No run lasts long enough for the first generation of answers to expire. */
+  private Request withKey(long historyId) {
+    String token = BirthTokens.format(BirthToken.newBuilder().setHistoryId(historyId).build());
+    ByteString key = ByteString.copyFromUtf8(token + ":" + name);
+    return write.toBuilder().setIdempotency(IdempotencyKeys.chosen(key, write.getWrite())).build();
   }
 
   private void onReply(Reply reply) {
