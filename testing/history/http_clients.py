@@ -142,11 +142,20 @@ class JsonClient(Client):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.buckets = []
+        self.token, self.token_due = "", 0
+
+    def birth_token(self, headers):
+        """Renews it each minute. Nodes of 0.5.0 give none, and need none."""
+        if time.monotonic() >= self.token_due:
+            status, _, content = self.send(7101, "POST", "/v1/birth-token", b"{}", lambda _: headers, True)
+            if status == 200:
+                self.token, self.token_due = json.loads(content)["birthToken"], time.monotonic() + 60
+        return self.token
 
     def call(self, op, body, **fields):
         headers = self.cluster.bearer | {"Content-Type": "application/json"}
         if self.level == 3:
-            headers["Idempotency-Key"] = str(uuid.uuid4())
+            headers["Idempotency-Key"] = f"{self.birth_token(headers)}:{uuid.uuid4()}"
         start = time.monotonic_ns()
         status, _, content = self.send(
             7101,

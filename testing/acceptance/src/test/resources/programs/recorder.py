@@ -4,6 +4,7 @@ The arguments are its own port and the HTTP ports of nodes. Run it in the site's
 Tests with faults name several nodes. With one, every write must succeed at its first try.
 """
 
+import functools
 import http.client
 import json
 import os
@@ -73,24 +74,34 @@ def record(bucket, key):
 
 
 def write(operation, bucket, key, fields):
-    """Tries each node in turn. The idempotency key keeps a late try from undoing a newer write."""
+    """The idempotency key keeps a late try from undoing a newer write."""
     body = json.dumps({"bucket": bucket, "key": key, **fields})
-    headers = {"Authorization": "Bearer " + TOKEN, "Content-Type": "application/json",
-               "Idempotency-Key": str(uuid.uuid4())}
+    minute = time.monotonic() // 60
+    post(operation, body, {"Idempotency-Key": f"{birth_token(minute)}:{uuid.uuid4()}"})
+
+
+@functools.lru_cache(maxsize=1)
+def birth_token(_minute):
+    return json.loads(post("birth-token", "{}", {}))["birthToken"]
+
+
+def post(operation, body, more_headers):
+    """Tries each node in turn."""
+    headers = {"Authorization": "Bearer " + TOKEN, "Content-Type": "application/json", **more_headers}
     if len(NODE_PORTS) == 1:
         reply, text = call(NODE_PORTS[0], "POST", "/v1/" + operation, body, headers)
         assert reply.status == 200, text
-        return
+        return text
     deadline = time.monotonic() + 120
     while time.monotonic() < deadline:
         with suppress(OSError, http.client.HTTPException):
             reply, text = call(NODE_PORTS[0], "POST", "/v1/" + operation, body, headers, timeout=2)
             if reply.status not in (503, 504):
                 assert reply.status == 200, text
-                return
+                return text
         NODE_PORTS.append(NODE_PORTS.pop(0))
         time.sleep(0.1)
-    raise TimeoutError("No node recorded " + key)
+    raise TimeoutError("No node answered " + operation)
 
 
 class Recorder(BaseHTTPRequestHandler):
