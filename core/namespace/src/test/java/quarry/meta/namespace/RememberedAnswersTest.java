@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.store.StoreCursor;
+import quarry.meta.protocol.BirthTokens;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -107,17 +108,20 @@ class RememberedAnswersTest {
   void anAnswerLastsFromFifteenToThirtyMinutesAndThenLeavesNothing(int secondsAfterTheFirst) {
     node.write(keyed("first", put("other", "e")));
     pass(Duration.ofSeconds(secondsAfterTheFirst));
-    Reply first = node.write(LOCK);
+    Request.Builder lock = LOCK.toBuilder();
+    lock.getIdempotencyBuilder().setKey(utf8(BirthTokens.format(node.birthToken()) + ":lock"));
+    Reply first = node.write(lock.build());
+    assertThat(first.getError()).isEqualTo(ErrorCode.OK);
 
     pass(Duration.ofMinutes(15));
-    assertThat(node.write(LOCK)).isEqualTo(first);
+    assertThat(node.write(lock.build())).isEqualTo(first);
 
     pass(Duration.ofMinutes(15));
     assertThat(hasStoredAnswers()).isFalse();
     Settings atRest = node.namespace.settings();
     pass(Duration.ofMinutes(1));
     assertThat(node.namespace.settings()).isSameAs(atRest);
-    assertThat(node.write(LOCK).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(node.write(lock.build()).getCause()).isEqualTo(Cause.EXPIRED_BIRTH_TOKEN);
   }
 
   @Test
