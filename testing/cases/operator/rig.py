@@ -148,6 +148,10 @@ class Node(Process):
         return self.http("GET", "/v1/status", timeout=2)[1]
 
     def call(self, operation, **body):
+        """For a case's set-up, whose parts are always new. Releases before 0.6.0 give no birth token."""
+        if operation == "put-part" and "location" in body:
+            code, reply = self.http("POST", "/v1/birth-token", {"clusterId": self.cluster.id})
+            body |= {"birthToken": reply["birthToken"]} if code == 200 else {}
         for _ in range(100):
             code, reply = self.http("POST", "/v1/" + operation, body or {"clusterId": self.cluster.id})
             if code != 503:
