@@ -1,5 +1,6 @@
 package quarry.meta.faults.workload;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -48,6 +49,7 @@ final class BlobRaces implements Actor {
   private static final int RACERS = 4;
   private static final int CALLS_PER_RACER = 4;
   private static final int KEYS = 4;
+  private static final int KEPT_PUTS = 64;
 
   /** Log entries, of which an idle leader makes one a second, and a busy one hundreds. */
   private static final int ENTRIES_TO_FREE_A_PART = 5000;
@@ -73,6 +75,9 @@ final class BlobRaces implements Actor {
   private final Set<ByteString> sentParts = ConcurrentHashMap.newKeySet();
 
   private final Map<ByteString, Long> storedParts = new ConcurrentHashMap<>();
+
+  /** Earlier puts, which racers send again as late retries. Most name a blob that is free by then. */
+  private final AtomicReferenceArray<@Nullable PutOp> sentPuts = new AtomicReferenceArray<>(KEPT_PUTS);
 
   BlobRaces(String stem, QuarryClient client, Recorder recorder, SplittableRandom seeds) {
     this.recorder = recorder;
@@ -114,11 +119,19 @@ final class BlobRaces implements Actor {
     String there = buckets.get(random.nextInt(2));
     String key = "k" + random.nextInt(KEYS);
     String other = "k" + random.nextInt(KEYS);
-    switch (random.nextInt(9)) {
+    switch (random.nextInt(10)) {
       case 7, 8 -> upload(here, key, random);
-      case 0, 1 ->
-          session.put(
-              here, PutOp.of(key, 10, "e").newLocation(newLocation(random), client.birthToken()));
+      case 0, 1 -> {
+        PutOp put = PutOp.of(key, 10, "e").newLocation(newLocation(random), client.birthToken());
+        sentPuts.set(random.nextInt(KEPT_PUTS), put);
+        session.put(here, put);
+      }
+      case 9 -> {
+        PutOp late = sentPuts.get(random.nextInt(KEPT_PUTS));
+        if (late != null) {
+          session.put(here, late);
+        }
+      }
       case 2, 3 -> session.copy(here, CopyOp.of(other, key).from(there));
       case 4 ->
           session.batch(
