@@ -582,6 +582,9 @@ class ObjectModelCopiesTest {
     while (stream.cursor().index() < last) {
       stream.next(Duration.ZERO).forEach(entry -> changes.addAll(entry.getChangesList()));
     }
+    // The end of a migration removes the deleted objects' old parts meanwhile, and must free none.
+    changes.removeIf(
+        step -> step.getKind() == Change.Kind.PARTS_FREED && step.getFreesCount() == 0);
     assertThat(changes)
         .extracting(Change::getFreesList)
         .containsExactly(List.of(), List.of(), List.of(BLOB));

@@ -50,9 +50,9 @@ class TenantExportTest {
               if (Stream.of(temp.toFile().listFiles())
                       .anyMatch(file -> file.isFile() && !file.getName().contains(".scan"))
                   && !isChanged.getAndSet(true)) {
-                admin.delete(bucket, "deleted");
+                admin.withObjectModel().delete(bucket, "deleted");
                 admin.rename(bucket, "renamed", "elsewhere");
-                admin.put(bucket, PutOp.of("replaced", 1, "f"));
+                admin.withObjectModel().put(bucket, PutOp.of("replaced", 1, "f"));
               }
             }
           };

@@ -1,6 +1,5 @@
 package quarry.meta.faults.workload;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.BucketUpdate;
@@ -76,8 +76,11 @@ final class BlobRaces implements Actor {
 
   private final Map<ByteString, Long> storedParts = new ConcurrentHashMap<>();
 
-  /** Earlier puts, which racers send again as late retries. Most name a blob that is free by then. */
-  private final AtomicReferenceArray<@Nullable PutOp> sentPuts = new AtomicReferenceArray<>(KEPT_PUTS);
+  /**
+   * Earlier puts, which racers send again as late retries. Most name a blob that is free by then.
+   */
+  private final AtomicReferenceArray<@Nullable PutOp> sentPuts =
+      new AtomicReferenceArray<>(KEPT_PUTS);
 
   BlobRaces(String stem, QuarryClient client, Recorder recorder, SplittableRandom seeds) {
     this.recorder = recorder;
