@@ -1,7 +1,7 @@
 # An archiver goes on in a lost branch
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of the fix for kept logs of 0.4.0
 - **Cases:** testing/cases/stream/archiver-goes-on-in-a-lost-branch
 
@@ -25,7 +25,4 @@ A leader takes writes only once its barrier commits, and by then it has named th
 
 ## What remains
 
-No fix was built. The eras do not tell how much of the log before a restart had committed. Giving no era there would withhold true entries from an archiver after any later power cut, which is likelier and loses data.
-Undoing the fix would withhold them after every upgrade.
-
-`DetachedProofTest.notEvenIfAnOldDiskBroughtBackWritesThatHadNotCommitted` is expected to fail.
+Nothing. [A kept segment now proves itself](../kept-segments-prove-themselves.md), and `Lineage.onlyEraAt` is gone. `DetachedProofTest.aSpoolIsNotGivenOnceAnOldDiskHasBroughtBackWritesThatHadNotCommitted` and `andOtherwiseByNothing` guard that.

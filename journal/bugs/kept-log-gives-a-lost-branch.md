@@ -58,8 +58,9 @@ After a rollback, 0.4.0 neither serves nor deletes the files that this release h
 
 ## What remains
 
-- A stretch that names no membership and holds none is served only from [a cursor whose era is known](upgrade-hides-a-kept-log.md). If the membership has changed since, as at a voter's reboot, it is served only up to the next election. Such a stretch is one that 0.4.0 kept, or the spool of a copy that never finished. Readers get `CursorCompacted`, even with `include_detached`. Nothing in such files tells them from a lost branch of the same term. After an election, they may also be the writes of a leader that committed nothing. The cluster's term there is stored only in a hash with start ids that are gone, so the two cannot be compared. `DetachedProofTest.evenIfAVoterHasRebootedSince` is expected to fail.
-- For such a stretch the cursor's era is believed, [unless the fork shows](one-cursor-unlocks-a-lost-branch.md). A node of 0.4.0 that has already given a reader a lost branch has put the wrong era in its cursor.
-- Below format level 3, entries that are over 64 eras old cannot be proved.
+[A kept segment now proves itself](../kept-segments-prove-themselves.md): cursors have no part in the proof, and a spool records its parent's membership. `DetachedProofTest.theSpoolOfACopyThatNeverFinishedIsGivenThoughAVoterHasRebootedSince` shows that.
+
+- Files that name no membership are withheld unless the hash chain leads from them to one that does. They are those of 0.4.0, the spools of 0.5.0, and what a node spooled before it reached any state that it had heard of.
+- Entries whose eras were forgotten below format level 3 cannot be proved.
 - Voters that were cloned with their memory share an era on both branches.
 - `LastCopyGuard` still does not see a salvaged log, so such a listener rejoins. Its lost branch stays in `damaged/log`.

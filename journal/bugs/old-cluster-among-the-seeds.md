@@ -30,5 +30,5 @@ With TLS, a client whose first call is a write now waits for its seeds' greeting
 
 ## What remains
 
-With TLS or a cluster id, a client that reads first compares only the two seeds that it dials. Dialling all would multiply the handshakes of a crowd of new readers, which already use up the nodes' connections.
-`SeedComparisonTest.aReaderWithTlsComparesMoreThanTwoSeeds` is expected to fail. Nothing shows a cluster whose seeds or leader do not answer in time, and nodes of 0.4.0 name no history in their greetings.
+Nothing for [seeds that name their history](../named-histories.md), as `NamedHistoryTest` shows. A new mirror or archiver with bare seeds needs a majority of them.
+With bare seeds, an empty listener takes the first history that it meets. A client with TLS that reads first still compares only the two seeds that it dials, since dialling all would multiply a crowd's handshakes.

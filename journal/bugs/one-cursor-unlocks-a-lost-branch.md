@@ -1,7 +1,7 @@
 # One reader's cursor made a node stream a lost branch to all
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the fix for kept logs
 - **Cases:** testing/cases/stream/one-cursor-unlocks-a-lost-branch
 
@@ -33,7 +33,4 @@ Two more look-ups in memory for each era of a kept stretch.
 
 ## What remains
 
-Such a cursor is still believed if the kept files begin after the fork, and either both branches have the same term or the membership has changed again. No sound cursor fits such files.
-The files and the cursor then have the same indexes and era as sound ones would, no term that the node can refute, and hashes that it has nothing to compare with. So refusing them would refuse sound readers too, and lose their changes. `DetachedProofTest.norIfBothBranchesAlsoHaveTheSameTerm` is expected to fail.
-
-The cursor is also believed if the lost branch has an election at the very index where the cursor's era begins.
+Nothing. [A kept segment now proves itself](../kept-segments-prove-themselves.md), which replaced the fix and tests above. No cursor reaches the proof any more.

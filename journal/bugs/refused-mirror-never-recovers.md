@@ -46,3 +46,7 @@ The refusal has the cause `CONFLICTING_SEEDS`, which `QuarryException.hasConflic
 An operator must start a new mirror or archiver again, and a Hadoop job too.
 
 A mirror or archiver that has a history still [exits if its first reads reach the other one](resumed-reader-is-sent-to-another-history.md#what-remains).
+
+## Since then
+
+[Named histories](../named-histories.md) replaced the mirror's part of this fix. A new mirror or archiver needs a name, or a majority of its seeds.

@@ -1,7 +1,7 @@
 # A reader that resumes is sent to another history among its seeds
 
 - **Kind:** crash or hang
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the exit at conflicting seeds
 - **Cases:** testing/cases/operator/restarted-follower-takes-the-old-history
 
@@ -34,7 +34,4 @@ Like any other client, such a reader now hears that its cluster was created agai
 
 ## What remains
 
-The first reads go to whichever history answers first, and get `WRONG_CLUSTER` from the other. Holding them until their own has answered was not tried. `SeedComparisonTest.soDoesOneWhoseOwnSeedGreetsLast` is expected to fail.
-By reading, a mirror with TLS exits with 2 whenever it meets both leaders, since its check of the credential names no history.
-
-Stop the old voters or correct the seeds, and start the program again.
+Nothing. Routing now [seeks a call's history from its start](../named-histories.md#a-reader-that-resumes), as `SeedComparisonTest.soDoesOneWhoseOwnSeedGreetsLast` shows. A mirror names its database's history in every call.

@@ -30,3 +30,7 @@ Without TLS or `--dir`, a tool or consumer that is pointed at a restored cluster
 ## What remains
 
 `ledgerview adopt`, and the first start of a mirror, take the first cluster that answers. Other clients [compare their seeds](write-reaches-another-cluster.md).
+
+## Since then
+
+[Named histories](../named-histories.md) replaced the mirror's part of this fix. A new mirror or archiver needs a name, or a majority of its seeds.

@@ -30,3 +30,7 @@ Storing the conflict was rejected on paper. It needs a new format, and a command
 
 An operator must still restart them. A supervisor shows them as running meanwhile.
 [Like any new client](old-cluster-among-the-seeds.md#what-remains), one that starts while a leader is down sees only the other.
+
+## Since then
+
+[Named histories](../named-histories.md) replaced the mirror's part of this fix. A new mirror or archiver needs a name, or a majority of its seeds.

@@ -40,10 +40,5 @@ The node relies on every fork having such a restart at once. That is [untrue if 
 
 ## What remains
 
-The entries are still withheld if the cluster had a restart before the position, as after a power cut, or does not know all of its restarts because it was restored or founded before 0.3.0. Any change of the membership that comes right after an election counts as one.
-They are also withheld from a mirror's search with `include_detached`, until another reader's cursor has proved them.
-
-No rule on terms, eras and hashes can serve them after a restart. Take a cluster that restarts in term 2, and whose files and archive lie within that term. Take another with the same files and archive, whose voters then go back to disks from term 1 and elect a leader for term 2 again.
-Only the start ids differ, and neither the files nor the archive has them. Comparing the kept writes with the store's records could tell some of these apart, and was not tried.
-
-`DetachedProofTest.anArchivesPositionProvesThemAfterAnEarlierPowerCut` is expected to fail. Let archivers and mirrors catch up before the nodes are upgraded.
+[A kept segment now proves itself](../kept-segments-prove-themselves.md). The fix and tests above are gone, since they [served a lost branch](archiver-goes-on-in-a-lost-branch.md).
+A log that 0.4.0 kept is therefore withheld unless it holds a membership. Nothing in it tells it from a lost branch of the same term. Let archivers and mirrors catch up before the nodes are upgraded.

@@ -1,7 +1,7 @@
 # A write that was meant for one cluster took effect in another
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of earlier leads
 - **Cases:** leads/put-goes-to-another-cluster-at-a-reused-seed, leads/versions-repeat-in-a-cluster-made-again
 
@@ -33,10 +33,5 @@ A version takes five bytes from a cluster's first write on. It used to reach tha
 
 ## What remains
 
-Nothing shows another cluster if it is at every seed that answers in time. A mirror's first start, and `ledgerview adopt`, still take the first cluster that answers. TLS, `--dir` and `clusterId` rule both out.
-
-`SeedComparisonTest.nothingIsSentToAnotherClusterWhileTheOnlyTrueSeedIsPaused` shows it for a client, and is expected to fail.
-
-## Tests
-
-`SeedComparisonTest`, and `ClusterMadeAgainTest`.
+Nothing for [seeds that name their history](../named-histories.md): `NamedHistoryTest.nothingIsSentToAnotherClusterWhileTheOnlyTrueSeedIsPaused`. A mirror's first start, and `ledgerview adopt`, now need a name or a majority of the seeds.
+With bare seeds, nothing shows another cluster that is at every seed that answers.

@@ -1,0 +1,37 @@
+# A kept segment proves itself, and one class judges a log
+
+## The problem
+
+A kept segment that named no membership was proved by the era of a reader's cursor, or by one that `Lineage.onlyEraAt` guessed for it. A reader that was already in a lost branch [got more of it](bugs/archiver-goes-on-in-a-lost-branch.md), and [unlocked it for others](bugs/one-cursor-unlocks-a-lost-branch.md).
+A cursor without a hash got nothing, so an archive could not take the log's first entries from a kept log.
+
+## The decision
+
+The proof now takes only the files and the cluster's eras, so any cursor gets what is proved. A log that spools during a copy needs a membership for that.
+
+| Source of a spool's membership | Verdict |
+|---|---|
+| The node's own old store | It may be stale. Voters that return to an earlier branch could then match it falsely |
+| A new field in the parent's messages | It would work only from level 4 |
+| The state that refusals and manifests already carry | Chosen, in `SpoolMembership`. It counts only at a position that the spool holds with the same hash |
+
+A refusal usually gives the membership at the spool's first entry. A manifest gives it only at the checkpoint, and earlier files are then proved through the hash chain.
+A wrong guess was that this would do as well: 16 of the model's 30 spooling seeds left some sound entries unserved. By reading, a fork or a damaged sector had cut them off from the file that names the membership. `DetachedProofTest` therefore does not require those entries, and still requires that nothing false is served.
+
+**Cost.** Logs that 0.4.0 kept, and the spools of copies that 0.5.0 never finished, are served only if they hold a membership or lead to a file that names one. Readers get `CursorCompacted`, and an archive reports a gap.
+
+## One judge
+
+`SkippedVersions` went with the ordering of exports. `Branch` had three verdicts of its own, of which callers used one. `StoredCursors.isLost` now only puts that question to a node, whose `Lineage` answers it.
+
+## Not built: replaying an archive backwards
+
+It would recover [the moments before a first base that began again](bugs/archive-cannot-give-its-moments.md), and [the end of a gap](bugs/archiver-records-gap-that-a-node-could-fill.md). Nothing here was measured.
+
+| Option | Verdict |
+|---|---|
+| Log replaced inline bodies | Not enough. An entry also lacks the former values of other rows and of settings, and the digest covers those rows |
+| Log all former values at level 4 | Complete. But 1,000 deletes could add 4 MB to an entry, and removing parts would log each part again, so the limits on entries must be derived anew |
+| Replay backwards where the digest happens to agree | It fails for any stretch with an upload, a counted blob or a replaced body, and `--status` could not say which moments it has |
+
+Both gaps are reported, and never give a wrong answer.

@@ -1,0 +1,48 @@
+# Programs name the history that they expect
+
+## The problem
+
+Four bugs had one cause: a program trusted whichever history answered first. They were [another cluster at the seeds](bugs/write-reaches-another-cluster.md), [an earlier restore](bugs/old-cluster-among-the-seeds.md),
+[a mistaken founding](bugs/bootstrap-founds-a-lost-cluster.md) and [a reader that resumes](bugs/resumed-reader-is-sent-to-another-history.md). Each fix had added a guess with a time limit.
+
+## Where the name goes
+
+Only the last option was built, and nothing was timed.
+
+| Option | Verdict |
+|---|---|
+| In the credentials | Two restores can share them, and a cluster without TLS has none |
+| Chosen by `init` | A second founding from the same files would have the same name |
+| An option of its own | The connector, the examples, the units and the chart would each need a setting, and an old program would ignore a variable |
+| A word among the seeds | Chosen. Whatever passes seeds on takes it unchanged, and an old program refuses it as a bad address |
+
+A client judges each greeting by the name, and every request carries it, so the node refuses too. A listener's `HistoryFence` drops other histories' messages and checkpoints. The wire format is unchanged.
+
+## Bare seeds
+
+A mirror or archiver with a stored history now connects as if its seeds named that. `SeedConflict`, `SeedConflictWatch`, and Ledgerview's second run after a foreign seed are gone.
+
+| Rule for a new mirror or archiver | Verdict |
+|---|---|
+| Require a name | It would break every documented command, and the chart's first install |
+| Wait for every seed | One dead seed would stop billing |
+| Wait a second, as clients do | A restart while the right leader is down takes the other history |
+| A majority holds it, and no seed serves another | Chosen, in `SeedVote`. With two seeds and one down, the program waits and asks for a name |
+
+`SeedComparison` stays for clients with bare seeds. Without it, 23 of 24 puts went to another cluster at a reused seed. A majority rule there would stop a job that has two seeds and has lost one.
+An empty listener with bare seeds still takes the first history that it meets, since it must run before the cluster is founded, and dials one seed at a time.
+
+## A reader that resumes
+
+Routing now seeks the history of a call when the call starts, and not once it is served. The first design gave such a history up only when every seed had another. A consumer with one dead seed would then never have heard that its cluster was created again.
+So a history that was never met is given up once every seed was tried, and most have another that has a leader.
+
+## `up` and the chart
+
+`up` starts Ledgerview after the nodes, with named seeds, and writes the name into each listener's `node.json`. Holding the listeners back too was rejected on paper, since voters can need a listener's evidence to start.
+The chart cannot know the name at its install. Leaving out listeners and billing until then would delete them from existing releases, so `helm upgrade` fails without a name instead.
+
+## Tests
+
+`NamedHistoryTest` has 200 seeds of clients among an earlier restore, another cluster and an empty node. `NamedListenerTest` and `SeedVoteTest` are seeded too, and every second listener of the simulator names its history.
+The first form of `NamedHistoryTest` failed in 49 seeds because it expected `UNAVAILABLE` for a write on a connection that had just been reset. That write is rightly in doubt, so the test now lets the reset arrive.
