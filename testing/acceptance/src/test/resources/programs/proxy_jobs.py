@@ -34,6 +34,10 @@ def client(endpoint=PROXY, **config):
     return boto3.client("s3", endpoint_url=endpoint, region_name=REGION, config=Config(**config))
 
 
+def direct(**config):
+    return client(f"https://{DOMAIN}:{os.environ['STORE_PORT']}", **config)
+
+
 def arrow_files():
     # Arrow resolves names by itself, so it gets the address.
     return fs.S3FileSystem(endpoint_override=f"https://127.0.0.1:{PORT}", region=REGION)
@@ -44,7 +48,8 @@ def headers(response):
 
 
 def answerer(sent):
-    return sent["x-amz-id-2"] if sent.get("server") == "quarry-meta" else "store"
+    node = sent.get("x-amz-id-2", "")
+    return node if node.startswith("listener") else "store"
 
 
 def await_answerers(wanted, call):
@@ -66,6 +71,7 @@ def await_store_for_listings():
 
 def await_store():
     s3 = client(retries={"total_max_attempts": 1})
+    await_answerers({"store"}, s3.list_buckets)
     await_answerers({"store"}, lambda: s3.create_bucket(Bucket=BUCKET))
     await_answerers({"store"}, lambda: s3.put_object(Bucket=BUCKET, Key="top", Body=b"x" * 5000))
 
@@ -86,7 +92,7 @@ def await_listeners(bucket, style="path"):
 
 
 def commit_twice(bucket):
-    s3 = client()
+    s3 = direct(s3={"addressing_style": "path"})
     s3.create_bucket(Bucket=bucket)
     for key in ("0.json", "1.json"):
         s3.put_object(Bucket=bucket, Key=key, Body=b"x", CacheControl="max-age=60")
@@ -102,17 +108,11 @@ def read_commits(bucket, style, attempts=1):
 
 
 def write_table(rows):
-    """Prints the store's inventory. Every file is too large for quarry-meta to hold."""
     ids = range(int(rows))
     table = pa.table({"id": ids, "day": [i % 6 for i in ids]})
     ds.write_dataset(
         table, BUCKET + "/table", filesystem=arrow_files(), format="parquet", partitioning=["day"],
         partitioning_flavor="hive", max_rows_per_file=1000, max_rows_per_group=1000, create_dir=False)
-    print("key,size,etag")
-    store = client(f"https://{DOMAIN}:{os.environ['STORE_PORT']}")
-    for found in store.list_objects_v2(Bucket=BUCKET)["Contents"]:
-        assert found["Size"] > 4096
-        print(found["Key"], found["Size"], found["ETag"], sep=",")
 
 
 def read_table():
@@ -136,6 +136,8 @@ def routes(style):
         "s3", endpoint_url=PROXY, region_name=REGION, config=Config(s3=addressing),
         aws_access_key_id="AKIAUNKNOWN", aws_secret_access_key="unknown")
     key = "table/day=0/part-0.parquet"
+    hidden = f"{BUCKET}-hidden-{style}"
+    s3.create_bucket(Bucket=hidden)
 
     def report(name, note, status, sent):
         print(f"{name}{note and ', ' + note}: {answerer(sent).split('-')[0]} {status}")
@@ -157,7 +159,7 @@ def routes(style):
         fetch(name, note, urllib.request.Request(url, method=method))
 
     call("head_object", Key="whole")
-    call("head_object", "imported", Key=key)
+    call("head_object", "imported", Key="many/00000")
     call("head_object", "with a header of the caller's", Key="whole", ResponseContentDisposition="a")
     call("head_object", "missing", Key="a b+c?uploads/../é")
     presigned("head_object", "HEAD", of="whole")
@@ -175,8 +177,8 @@ def routes(style):
     call("list_buckets")
     call("head_object", "limited key", limited, Key=key)
     presigned("head_object", "HEAD", "limited key, presigned", limited)
-    call("head_object", "hidden from that key", limited, Key="top")
-    call("list_objects_v2", "hidden from that key", limited)
+    call("head_object", "hidden from that key", limited, Bucket=hidden, Key="top")
+    call("list_objects_v2", "hidden from that key", limited, Bucket=hidden)
     token = s3.list_objects_v2(Bucket=BUCKET, MaxKeys=1)["NextContinuationToken"]
     call("list_objects_v2", "that key with a listener's token", limited, ContinuationToken=token)
     call("list_objects_v2", "that token and a payer", ContinuationToken=token, RequestPayer="requester")
@@ -187,7 +189,7 @@ def routes(style):
     call("head_object", "with its checksum", Key=key, ChecksumMode="ENABLED")
     call("head_object", "unsigned", anonymous, Key=key)
     call("list_objects_v2", "temporary key", temporary)
-    call("list_objects_v2", "expected owner", ExpectedBucketOwner="admin")
+    call("list_objects_v2", "expected owner", ExpectedBucketOwner="quarry-meta")
     call("list_objects_v2", "with restore status", OptionalObjectAttributes=["RestoreStatus"])
     call("list_multipart_uploads", Prefix="a")
     call("get_bucket_acl")
@@ -243,7 +245,7 @@ def head_many_entries():
 
 def cache_control():
     s3 = client()
-    s3.put_object(Bucket=BUCKET, Key="cached", Body=b"x", CacheControl="max-age=60")
+    direct().put_object(Bucket=BUCKET, Key="cached", Body=b"x", CacheControl="max-age=60")
     for ask in (s3.get_object, s3.head_object):
         print(ask(Bucket=BUCKET, Key="cached").get("CacheControl"))
 
@@ -254,7 +256,7 @@ def list_one_by_one():
     print(sum(answerer(headers(page)) != "store" for page in pages), "pages from listeners")
 
 
-def list_across_an_outage(voter):
+def list_across_an_outage(*listeners):
     """Begins listings on each side, and goes on with them once new ones go to the other."""
     s3 = client(retries={"total_max_attempts": 1})
 
@@ -270,13 +272,15 @@ def list_across_an_outage(voter):
         print(f"{name}: {side}")
 
     ours = await_answerers({"listener-1", "listener-2"}, objects)["NextContinuationToken"]
-    os.kill(int(voter), signal.SIGSTOP)
+    for pid in listeners:
+        os.kill(int(pid), signal.SIGSTOP)
     try:
         stores = await_answerers({"store"}, objects)["NextContinuationToken"]
         show("a listener's objects, with none ready", objects, ours)
         show("a key that begins as a listener's token does", objects, "Accounts_2026_part_009")
     finally:
-        os.kill(int(voter), signal.SIGCONT)
+        for pid in listeners:
+            os.kill(int(pid), signal.SIGCONT)
     await_answerers({"listener-1", "listener-2"}, objects)
     show("a listener's objects", objects, ours)
     show("the store's objects", objects, stores)

@@ -133,7 +133,7 @@ def class_of_a_cold_object():
 
 
 def page_by_start_after():
-    """SeaweedFS lists a folder where its name belongs without the slash."""
+    """A store with real folders would list a/x first."""
     put("order/a/x", "order/a-b")
     first = keys(first_page_of_the_store(Prefix="order/"))
     rest = keys(TENANT.list_objects_v2(Bucket=BUCKET, Prefix="order/", StartAfter=first[-1]))

@@ -48,7 +48,7 @@ def call(plain, wants_more, seconds):
             yield
             reply = yield from retrying(lambda: connection.recv(4096))
             seconds.append(time.monotonic() - began)
-            side = "a listener" if b"server: quarry-meta" in reply else "elsewhere"
+            side = "a listener" if b"x-amz-id-2: listener" in reply else "elsewhere"
             outcomes[f"{reply[9:12].decode()} from {side}"] += 1
             if not reply or not wants_more():
                 return

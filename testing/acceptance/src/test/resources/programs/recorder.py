@@ -1,4 +1,4 @@
-"""Makes SeaweedFS act as Quarry does: it records each write in quarry-meta before it answers.
+"""Records each write to SeaweedFS in quarry-meta before it answers, as during a migration.
 
 The arguments are its own port and the HTTP ports of nodes. Run it in the site's folder.
 Tests with faults name several nodes. With one, every write must succeed at its first try.

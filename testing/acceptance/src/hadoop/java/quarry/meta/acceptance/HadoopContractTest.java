@@ -41,7 +41,7 @@ class HadoopContractTest {
   @BeforeAll
   static void start(@TempDir java.nio.file.Path dir) throws IOException, GeneralSecurityException {
     site = new ProxySite(dir);
-    site.startRecording();
+    site.start();
     System.setProperty("javax.net.ssl.trustStore", site.trustStore().toString());
   }
 

@@ -24,7 +24,7 @@ class SparkTest {
   void writesAndReadsTables(String version, String tables, @TempDir Path dir)
       throws IOException, GeneralSecurityException {
     try (ProxySite site = new ProxySite(dir)) {
-      site.startRecording();
+      site.start();
       List<String> command = new ArrayList<>();
       command.add(Path.of("../spark/run").toAbsolutePath().toString());
       command.addAll(List.of(version, "Tables", "-Xmx2g", "-Dtables=" + tables));

@@ -10,14 +10,18 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The proxy gives the store's own answer, or asks the store. */
+/**
+ * The proxy gives the store's own answer, or asks the store. This uses SeaweedFS, for its encryption
+ * and tags, and for objects whose headers only the store knows.
+ */
 @Tag("slow")
 class ProxiedAnswersTest {
   @Test
   void readsAndRenamesEndAsTheyDoInTheStore(@TempDir Path dir)
       throws IOException, GeneralSecurityException {
     try (ProxySite site = new ProxySite(dir)) {
-      site.startRecording();
+      site.startWithOwnIndex();
+      site.markWithoutProof();
       Path inventory = Files.writeString(dir.resolve("inventory.csv"), site.answers("fill"));
       site.admin("import", inventory, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
 

@@ -31,13 +31,7 @@ class ProxiedListingsTest {
   void start(@TempDir Path dir) throws IOException {
     site = new ProxySite(dir);
     site.start();
-    site.admin("mb", ProxySite.BUCKET, "--timeout", 120);
-    site.python("await_store");
-    String row = "long/%04d" + "x".repeat(1000) + ",1,e\n";
-    String rows = IntStream.range(0, 1001).mapToObj(row::formatted).collect(joining());
-    Path file = Files.writeString(dir.resolve("long.csv"), "key,size,etag\n" + rows);
-    site.admin("import", file, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
-    site.admin("update-bucket", ProxySite.BUCKET, "--complete");
+    site.addRecords(IntStream.range(0, 1001).mapToObj(("long/%04d" + "x".repeat(1000))::formatted));
   }
 
   @BeforeEach
@@ -96,16 +90,14 @@ class ProxiedListingsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/proxy-differs-from-the-store.md")
-  void aClassThatNobodyRecordedIsListedAsTheStoreHasIt() throws IOException {
+  void aClassIsListedAsTheStoreHasIt() throws IOException {
     site.admin("put", ProxySite.BUCKET + "/cold", "--size=1", "--etag=e");
 
     assertThat(site.listings("class_of_a_cold_object")).isEqualTo("STANDARD_IA\n");
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/proxy-differs-from-the-store.md")
-  void pagingByStartAfterGivesEachKeyOnceThoughTheStoreHasAnotherOrder() throws IOException {
+  void pagingByStartAfterGivesEachKeyOnceThoughItChangesSides() throws IOException {
     site.admin("put", ProxySite.BUCKET + "/order/a/x", "--size=1", "--etag=e");
     site.admin("put", ProxySite.BUCKET + "/order/a-b", "--size=1", "--etag=e");
 
@@ -120,8 +112,7 @@ class ProxiedListingsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/proxy-gives-token-to-other-side.md")
-  void theStoresTokenReachesItThoughItLooksLikeAListeners() throws IOException {
+  void theStoresTokenReachesItWhateverItsLastKey() throws IOException {
     assertThat(site.listings("page_after_a_lookalike")).isEqualTo("B\n");
   }
 }

@@ -17,16 +17,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.Commands;
 import quarry.meta.security.Authority;
 import quarry.meta.storage.StorageOptions;
 
 /**
  * The HAProxy configuration in deploy/, in front of a TLS cluster with two listeners and of
- * SeaweedFS, which stands in for Quarry. All are on loopback. Jobs have a key that only SeaweedFS
- * knows until it is adopted.
+ * the example store, which stands in for Quarry. SeaweedFS can take its place, as a store with an
+ * index of its own. All are on loopback. Jobs have a key that only the store knows until it is
+ * adopted.
  */
 final class ProxySite implements AutoCloseable {
   static final String DOMAIN = "s3.test";
@@ -57,24 +62,108 @@ final class ProxySite implements AutoCloseable {
     Cli.PLAIN.ok("credentials", "add", folder(""), "other", "--role=read", "--bucket=" + BUCKET);
   }
 
+  /** Starts with the example store, which makes one complete bucket. */
   void start() throws IOException {
-    spawn("voter", Commands.small("node", "--config=cluster/voter-1/node.json", "--create"));
-    startListener(1);
-    startListener(2);
-    startStore();
-    adoptKeys();
+    startNodes();
+    String keys =
+        """
+        %s %s write
+        %1$sB %2$s read
+        %1$sC %2$s read
+        %s %2$s read %s
+        """
+            .formatted(ACCESS_KEY, SECRET, LIMITED_KEY, BUCKET);
+    Files.writeString(dir.resolve("store-keys"), keys);
+    spawn(
+        "store",
+        Commands.build(
+            null,
+            "small",
+            List.of("-Xmx512m"),
+            "example-store",
+            "--seeds=" + address(0),
+            "--credentials=cluster/admin",
+            "--timeout=120",
+            "--folder=blobs",
+            "--mount=" + ExampleStore.mountOf(blobs()),
+            "--keys=store-keys",
+            "--listen=" + address(STORE),
+            "--host=" + DOMAIN,
+            "--tls-certificate=cluster/listener/certificate.pem",
+            "--tls-key=cluster/listener/key.pem"));
+    awaitLog("store", "Serving S3");
     startProxy(4, UnaryOperator.identity());
+    python("await_store");
+    python("await_listeners", BUCKET);
   }
 
-  /** Starts with a store that records each write before it answers, and one complete bucket. */
-  void startRecording() throws IOException {
-    start();
+  /** Starts with SeaweedFS behind a recorder, and one bucket that is not marked. */
+  void startWithOwnIndex() throws IOException {
+    startNodes();
+    startSeaweedFs();
     admin("mb", BUCKET, "--timeout", 120);
-    admin("update-bucket", BUCKET, "--complete");
     spawn("recorder", pythonCommand("recorder.py", port + RECORDER, port + 1));
     startProxy(4, site -> site.replace("10.0.2.1:443", address(RECORDER) + " no-ssl"));
     python("await_store");
+  }
+
+  void startNodes() throws IOException {
+    spawn("voter", Commands.small("node", "--config=cluster/voter-1/node.json", "--create"));
+    startListener(1);
+    startListener(2);
+    adoptKeys();
+  }
+
+  /** Makes an administrator's client. */
+  QuarryClient connect() throws IOException {
+    return QuarryClient.builder(List.of(address(0))).credentials(folder("admin")).timeout(MixedCluster.PATIENCE).build();
+  }
+
+  /** Marks {@link #BUCKET} complete on the test's word, as release 0.5.0 let an operator do. */
+  void markWithoutProof() throws IOException {
+    try (QuarryClient client = connect()) {
+      client.updateBucket(BUCKET, BucketUpdate.of().complete(true));
+    }
     python("await_listeners", BUCKET);
+  }
+
+  /** Has the command prove a bucket at the store, and returns its output and its exit code. */
+  String prove(String bucket) throws IOException {
+    String store = processes.containsKey("recorder") ? "http://" + address(RECORDER) : "https://" + address(STORE);
+    List<String> command =
+        Commands.small("update-bucket", bucket, "--complete", "--store=" + store, "--store-ca=cluster/tenant/ca.pem", "--seeds=" + address(0), "--credentials=cluster/admin");
+    return run(Stream.concat(Stream.of("sh", "-c", "\"$@\" 2>&1; echo exit $?", "sh"), command.stream()));
+  }
+
+  /** Adds records with no data and no headers to {@link #BUCKET}, as an inventory would. */
+  void addRecords(Stream<String> keys) throws IOException {
+    try (QuarryClient client = connect()) {
+      keys.map(key -> PutOp.of(key, 1, "e")).gather(Gatherers.windowFixed(1000)).forEach(puts -> client.batch(BUCKET, puts));
+    }
+  }
+
+  Path blobs() {
+    return dir.resolve("blobs");
+  }
+
+  int storePort() {
+    return port + STORE;
+  }
+
+  int proxyPort() {
+    return port + PROXY;
+  }
+
+  /** Returns the arguments with which a program reaches the cluster as its administrator. */
+  List<String> adminAccess() {
+    return List.of(address(0), folder("admin").toString());
+  }
+
+  void awaitLog(String name, String text) {
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .failFast(() -> assertThat(Objects.requireNonNull(processes.get(name)).isAlive()).as(log(name)).isTrue())
+        .until(() -> log(name).contains(text));
   }
 
   /** What a job needs for the proxy and the connector. Its JVM also needs {@link #trustStore}. */
@@ -111,7 +200,7 @@ final class ProxySite implements AutoCloseable {
             "--data-dir=listener-" + number));
   }
 
-  private void startStore() throws IOException {
+  private void startSeaweedFs() throws IOException {
     Files.writeString(
         dir.resolve("identities.json"),
         """
@@ -196,7 +285,7 @@ final class ProxySite implements AutoCloseable {
     return script("proxy_listings.py", arguments);
   }
 
-  private String script(String name, Object... arguments) throws IOException {
+  String script(String name, Object... arguments) throws IOException {
     return run(pythonCommand(name, arguments).stream());
   }
 
@@ -266,9 +355,10 @@ final class ProxySite implements AutoCloseable {
     return Files.readString(dir.resolve(name + ".log"));
   }
 
-  private void spawn(String name, List<String> command) throws IOException {
+  Process spawn(String name, List<String> command) throws IOException {
     var log = ProcessBuilder.Redirect.appendTo(dir.resolve(name + ".log").toFile());
     processes.put(name, builder(command).redirectErrorStream(true).redirectOutput(log).start());
+    return Objects.requireNonNull(processes.get(name));
   }
 
   private ProcessBuilder builder(List<String> command) {

@@ -34,26 +34,17 @@ class ProxyTest {
   private static final List<String> ROWS =
       IntStream.range(0, 12_000).mapToObj(id -> "day=" + id % 6 + " " + id).sorted().toList();
 
-  /** These are only in quarry-meta, so no listing of them can have come from the store. */
   private static final int MANY = 20_000;
 
   private ProxySite site;
 
-  /** The table goes in through the proxy. The stand-in tells nobody, so its keys are imported. */
   @BeforeAll
   void writeTable(@TempDir Path dir) throws IOException {
     site = new ProxySite(dir);
     site.start();
-    site.admin("mb", ProxySite.BUCKET, "--timeout", 120);
-    site.python("await_store");
-    String inventory =
-        site.python("write_table", ROWS.size())
-            + IntStream.range(0, MANY).mapToObj("many/%05d,1,e\n"::formatted).collect(joining());
-    Path file = Files.writeString(dir.resolve("inventory.csv"), inventory);
-    site.admin("import", file, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
+    site.python("write_table", ROWS.size());
+    site.addRecords(IntStream.range(0, MANY).mapToObj("many/%05d"::formatted));
     record(ProxySite.BUCKET + "/whole");
-    site.admin("update-bucket", ProxySite.BUCKET, "--complete");
-    site.python("await_listeners", ProxySite.BUCKET);
   }
 
   @AfterAll
@@ -82,7 +73,7 @@ class ProxyTest {
             """
             head_object: listener 200
             head_object, imported: store 200
-            head_object, with a header of the caller's: store 404
+            head_object, with a header of the caller's: store 200
             head_object, missing: listener 404
             head_object, presigned: listener 200
             list_objects_v2, presigned: listener 200
@@ -111,13 +102,12 @@ class ProxyTest {
             list_objects_v2, expected owner: store 200
             list_objects_v2, with restore status: store 200
             list_multipart_uploads: store 200
-            get_bucket_acl: store 200
+            get_bucket_acl: store 501
             delete_object: store 204
             delete_objects: store 200
             """);
   }
 
-  /** The store has two commits of a table. A job that misses the second would overwrite it. */
   @ParameterizedTest
   @ValueSource(strings = {"path", "virtual"})
   @Order(1)
@@ -125,14 +115,10 @@ class ProxyTest {
     String bucket = ProxySite.BUCKET + "-" + style;
     String fromStore = "HEAD from store, max-age=60; 0.json 1.json from store\n";
     site.python("commit_twice", bucket);
+    site.admin("update-bucket", bucket, "--complete=false");
     assertThat(site.python("read_commits", bucket, style)).isEqualTo(fromStore);
 
-    site.admin("mb", bucket);
-    record(bucket + "/0.json");
-    assertThat(site.python("read_commits", bucket, style)).isEqualTo(fromStore);
-
-    record(bucket + "/1.json");
-    site.admin("update-bucket", bucket, "--complete");
+    assertThat(site.prove(bucket)).contains("Proved").endsWith("exit 0\n");
     site.python("await_listeners", bucket, style);
     assertThat(site.python("read_commits", bucket, style))
         .isEqualTo(fromStore.replace("store", "listener"));
@@ -165,32 +151,17 @@ class ProxyTest {
 
   @Test
   @Order(1)
-  void aHeadGivesTheStoresHeadersThoughNobodyRecordedThem() throws IOException {
-    site.admin("put", ProxySite.BUCKET + "/cached", "--size=1", "--etag=e");
-    List<String> getAndHead = site.python("cache_control").lines().toList();
-
-    assumeThat(getAndHead.getFirst()).isEqualTo("max-age=60");
-    assertThat(getAndHead.getLast()).isEqualTo("max-age=60");
-  }
-
-  @Test
-  @Order(1)
-  void aListenersTokenIsKnownWhateverNameItHolds(@TempDir Path dir) throws IOException {
-    StringBuilder inventory = new StringBuilder("key,size,etag\n");
+  void aListenersTokenIsKnownWhateverNameItHolds() throws IOException {
     for (String character : List.of("a", "é", "€", "😀")) {
-      for (int count : List.of(1, 2, 3, 14, 15, 16, 255)) {
-        inventory.append('~').append(character.repeat(count)).append(",1,e\n");
-      }
+      site.addRecords(Stream.of(1, 2, 3, 14, 15, 16, 255).map(count -> '~' + character.repeat(count)));
     }
-    Path file = Files.writeString(dir.resolve("names.csv"), inventory);
-    site.admin("import", file, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
     assertThat(site.python("list_one_by_one")).isEqualTo("28 pages from listeners\n");
   }
 
   @Test
   @Order(2)
   void aListingStaysWithTheSideOnWhichItBegan() throws IOException {
-    assertThat(site.python("list_across_an_outage", site.pid("voter")))
+    assertThat(site.python("list_across_an_outage", site.pid("listener-1"), site.pid("listener-2")))
         .isEqualTo(
             """
             a listener's objects, with none ready: 503
@@ -212,11 +183,8 @@ class ProxyTest {
 
   @Test
   @Order(3)
-  void aJobThatStopsReadingALongPageDelaysNoOtherJob(@TempDir Path dir) throws IOException {
-    String row = "long/%03d" + "x".repeat(1000) + ",1,e\n";
-    String rows = IntStream.range(0, 1000).mapToObj(row::formatted).collect(joining());
-    Path file = Files.writeString(dir.resolve("long.csv"), "key,size,etag\n" + rows);
-    site.admin("import", file, "--bucket", ProxySite.BUCKET, "--state-dir", dir);
+  void aJobThatStopsReadingALongPageDelaysNoOtherJob() throws IOException {
+    site.addRecords(IntStream.range(0, 1000).mapToObj(("long/%03d" + "x".repeat(1000))::formatted));
     restartProxy(1);
 
     assertThat(site.load("stalled")).isEqualTo("200 from a listener\n");
@@ -272,15 +240,8 @@ class ProxyTest {
 
   @Test
   @Order(6)
-  void withNoListenerReadyTheStoreAnswers() throws IOException {
-    ProcessHandle.of(site.pid("voter")).orElseThrow().destroyForcibly();
-    assertThat(site.python("await_store_listing")).isEqualTo("6 partitions\n");
-    // That answer may have followed a listener's 503, before the health check had failed twice.
-    await()
-        .untilAsserted(
-            () ->
-                assertThat(site.log("proxy"))
-                    .contains("listener-2 is DOWN, reason: Layer7 wrong status"));
+  void withNoListenerTheStoreAnswers() throws IOException {
+    ProcessHandle.of(site.pid("listener-2")).orElseThrow().destroyForcibly();
     assertThat(site.python("await_store_listing")).isEqualTo("6 partitions\n");
   }
 }
