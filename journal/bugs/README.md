@@ -83,7 +83,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | assumed | [Clients took a revoked voter for the leader](clients-believe-revoked-node.md) |
 | assumed | [Damage at a log's end passed for a torn write](damaged-log-end-passes-for-a-tear.md) |
 | assumed | [SQLite's files were trusted after a sync had failed](sqlite-log-trusted-after-failed-sync.md) |
-| narrowed | [The example store took an empty mount point for its folder](example-store-uses-its-mount-point.md) |
+| fixed | [The example store took an empty mount point for its folder](example-store-uses-its-mount-point.md) |
 | narrowed | [Time stays unbilled though its entries can be had](billing-gap-is-never-filled.md) |
 | assumed | [`--trust-disk` on an old copy lost an acknowledged write](trusted-old-copy-loses-writes.md) |
 | fixed | [A bucket was made without its `countBlobs`](bucket-made-without-its-properties.md) |
@@ -189,7 +189,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A JSON session went backwards after an error](json-error-drops-the-session.md) |
 | fixed | [A jump of the log's time at an election left a wrong bill exact](jump-at-an-election-leaves-a-bill-exact.md) |
 | narrowed | [Ledgerview misjudges damage to its database](ledgerview-misjudges-damage.md) |
-| narrowed | [Some answers through the proxy are not the store's](proxy-differs-from-the-store.md) |
+| fixed | [Some answers through the proxy are not the store's](proxy-differs-from-the-store.md) |
+| open | [The proxy leaves Trino's listings to the store, and times out the store's slow ones](proxy-leaves-listings-to-the-store.md) |
 | fixed | [The proxy fails reads that Quarry would answer](proxy-passes-on-a-listeners-refusal.md) |
 | fixed | [A refused copy stopped readers of the change stream](refused-copy-marks-its-bucket.md) |
 | fixed | [A rescue names a time after the lost writes](rescue-names-a-time-after-the-lost-writes.md) |

@@ -18,4 +18,4 @@ After it missed a blob, `get` read the record again. That read could be as stale
 
 ## Test
 
-`ObjectStoreStaleReadTest`.
+None now: the store no longer takes a session with stale reads.

@@ -1,7 +1,7 @@
 # The example store took an empty mount point for its folder
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** clients12/collector-before-its-volume-leaks-blobs
 
@@ -55,9 +55,11 @@ The mark now names the bucket and the cluster. A collector that was given anothe
 `init` marked a mount point if it was called there. It now refuses a folder that holds none of the objects' blobs. A mount point on which 0.2.0 had written one live blob passed for the folder.
 An unmarked folder must now hold all of the first 1,000 blobs. The empty marks of 0.3.0 no longer endanger another bucket's blobs, since a sweep takes only its own prefixes. `ObjectStoreMishapsTest` has all three.
 
+## The fourth fix
+
+Where a bucket had no blob outside the mount point, nothing told that from a store's real folder, so `init` believed its caller. The caller now names the expected mount point, and `BlobFolder` makes a new store only if a volume is mounted there and holds the folder.
+A store on the root file system names `/`. Recognizing an unmarked folder by its blobs is gone, with its tests. `ObjectStoreMishapsTest.aNewStoreIsMadeOnlyOnTheVolumeThatItsCallerNames` has the case.
+
 ## What remains
 
-Where the bucket has no blob outside the mount point, nothing tells that from a store's real folder, so `init` believes its caller. A later mount then hides the blobs of confirmed objects.
-`ObjectStoreMishapsTest.anEmptyBucketsMountPointIsNotWrittenEvenAfterInit` is expected to fail. Demanding that the folder be on a mounted volume would refuse every store on the root file system.
-
-A volume that returns between a delete and its look for the mark leaks that blob; that was only read.
+A volume that goes and returns between the two looks for the marker around a delete leaks that blob until a sweep; that was only read.

@@ -1,7 +1,7 @@
 # Some answers through the proxy are not the store's
 
 - **Kind:** wrong answer
-- **State:** narrowed; unrecorded classes and `start-after` remain
+- **State:** fixed, for a store that keeps the contract
 - **Found by:** model-run testing and reading of the proxy
 - **Cases:** testing/cases/proxy/unrecorded-class-is-listed-as-standard
 
@@ -23,9 +23,10 @@ The proxy sends HeadBucket, and listings that ask for owners, to Quarry. It remo
 
 Quarry serves those requests.
 
-## What remains
+## Classes and `start-after`
 
-`ProxiedListingsTest.aClassThatNobodyRecordedIsListedAsTheStoreHasIt` and `pagingByStartAfterGivesEachKeyOnceThoughTheStoreHasAnotherOrder` are expected to fail.
+These two needed a second index. A store that [answers from the records](../the-record-is-the-commit.md) has their classes and their order, and any other store fails the proof of the mark.
+`ProxiedListingsTest.aClassIsListedAsTheStoreHasIt` and `pagingByStartAfterGivesEachKeyOnceThoughItChangesSides` pass on the example store. A mark that was never proved still has both faults. These attempts came before:
 
 **Classes.** A put or an import with no class stores the same bytes as one with `STANDARD`, in every release. Storing them differently needs a format level, and would not mend old records.
 

@@ -38,7 +38,7 @@ and must begin again. The new `haproxy.cfg` sends its token to the store, so it 
 A token of the store that happens to decode as one of ours gets 503 or 400, never a wrong page. It must be 14 or more letters, digits, `-` and `_`, and begin
 with `A`. An unmistakable mark would end that, but a listener of 0.2.0 would refuse it, so it needs a format level.
 Passing a token that fails its checksum on to Quarry was rejected: a listener's own token fails it after a restore, and would then get a wrong page. testing/cases/proxy/stores-token-is-taken-for-a-listeners shows the refusal.
-So does `ProxiedListingsTest.theStoresTokenReachesItThoughItLooksLikeAListeners`, which is expected to fail.
+So does `StoreWithOwnIndexTest.itsTokenReachesItThoughItLooksLikeAListeners`, which is expected to fail.
 
 Two more designs were rejected without being built:
 

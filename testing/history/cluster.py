@@ -6,6 +6,7 @@ import shutil
 import ssl
 import subprocess
 import time
+from contextlib import closing
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
@@ -152,6 +153,14 @@ class Cluster:
             return ""
         finally:
             connection.close()
+
+    def post(self, node, operation, body):
+        connection = HTTPSConnection(NODES[node], 7101, timeout=20, context=self.tls)
+        with closing(connection):
+            headers = self.bearer | {"Content-Type": "application/json"}
+            connection.request("POST", "/v1/" + operation, json.dumps(body), headers)
+            reply = connection.getresponse()
+            assert reply.status == 200, reply.read()
 
     def status(self, node):
         return json.loads(self.get(node, "/v1/status") or "{}")

@@ -94,7 +94,8 @@ class Run:
             self.start_proxy()
 
     def start_proxy(self):
-        self.cluster.cli("update-bucket", "lake", "--complete")
+        # There is no store here at which the command could prove the mark.
+        self.cluster.post("voter-1", "update-bucket", {"bucket": "lake", "complete": True})
         self.cluster.start_proxy()
         for _ in range(3):
             self.repeat(self.client(S3Client, "proxy", [PROXY]).read, 0.1)
