@@ -268,7 +268,9 @@ def list_across_an_outage(*listeners):
             response = call(ContinuationToken=token)
             side = "store" if answerer(headers(response)) == "store" else "listener"
         except ClientError as error:
-            side = error.response["ResponseMetadata"]["HTTPStatusCode"]
+            status = error.response["ResponseMetadata"]["HTTPStatusCode"]
+            is_stores = headers(error.response).get("x-amz-id-2") == "example-store"
+            side = f"{status} from example-store" if is_stores else status
         print(f"{name}: {side}")
 
     ours = await_answerers({"listener-1", "listener-2"}, objects)["NextContinuationToken"]

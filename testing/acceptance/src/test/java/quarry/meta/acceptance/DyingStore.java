@@ -12,7 +12,8 @@ import quarry.meta.client.QuarryClient;
 
 /**
  * The example store as a process that halts when enough writes have reached a step. Its arguments
- * are a seed, credentials, the folder, a port, the step, that count, and whether to sweep all along.
+ * are a seed, credentials, the folder, a port, the step, that count, and whether to sweep all
+ * along.
  */
 final class DyingStore {
   static final int HALTED = 9;
@@ -21,9 +22,13 @@ final class DyingStore {
 
   public static void main(String[] args) throws IOException, InterruptedException {
     QuarryClient client =
-        QuarryClient.builder(List.of(args[0])).credentials(Path.of(args[1])).timeout(MixedCluster.PATIENCE).build();
+        QuarryClient.builder(List.of(args[0]))
+            .credentials(Path.of(args[1]))
+            .timeout(MixedCluster.PATIENCE)
+            .build();
     AccessKeys keys = AccessKeys.of(ProxySite.ACCESS_KEY, ProxySite.SECRET);
-    ExampleStore store = new ExampleStore(client, Path.of(args[2]), keys, Integer.parseInt(args[3]));
+    ExampleStore store =
+        new ExampleStore(client, Path.of(args[2]), keys, Integer.parseInt(args[3]));
     AtomicInteger left = new AtomicInteger(Integer.parseInt(args[5]));
     store.onStep =
         step -> {

@@ -64,13 +64,16 @@ class ObjectStoreCrashTest {
   void noAnswerIsWrongAndNoBlobIsLostOrLeaked(@TempDir Path dir) throws IOException {
     try (ProxySite started = new ProxySite(dir);
         QuarryClient client = started.connect();
-        S3Client proxied = ExampleStore.s3(URI.create("http://127.0.0.1:" + started.proxyPort())).build()) {
+        S3Client proxied =
+            ExampleStore.s3(URI.create("http://127.0.0.1:" + started.proxyPort())).build()) {
       site = started;
       s3 = proxied;
       site.startNodes();
       site.startProxy(
           2,
-          text -> text.replaceFirst("ssl crt .*", "").replace("10.0.2.1:443", "10.0.2.1:443 no-ssl no-check"));
+          text ->
+              text.replaceFirst("ssl crt .*", "")
+                  .replace("10.0.2.1:443", "10.0.2.1:443 no-ssl no-check"));
       Process store = startStore(Step.BEGUN, 0, false);
       await().atMost(MixedCluster.PATIENCE).ignoreExceptions().untilAsserted(s3::listBuckets);
       s3.createBucket(r -> r.bucket(BUCKET));
@@ -89,7 +92,10 @@ class ObjectStoreCrashTest {
           Process dying = startStore(step, 4 * WRITERS, seed % 2 == 0);
           check(client);
           IntStream.range(0, WRITERS)
-              .mapToObj(writer -> CompletableFuture.runAsync(() -> write(kind, writer, seed, dying), Thread::startVirtualThread))
+              .mapToObj(
+                  writer ->
+                      CompletableFuture.runAsync(
+                          () -> write(kind, writer, seed, dying), Thread::startVirtualThread))
               .toList()
               .forEach(CompletableFuture::join);
           assertThat(dying.exitValue()).as("%s at %s", kind, step).isEqualTo(DyingStore.HALTED);
@@ -104,7 +110,13 @@ class ObjectStoreCrashTest {
   private Process startStore(Step step, int count, boolean sweeps) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-Xmx128m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", System.getProperty("java.class.path")));
+    command.addAll(
+        List.of(
+            "-Xmx128m",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UseSerialGC",
+            "-cp",
+            System.getProperty("java.class.path")));
     command.add(DyingStore.class.getName());
     command.addAll(site.adminAccess());
     command.addAll(List.of("blobs", "" + site.storePort(), step.name(), "" + count, "" + sweeps));
@@ -118,12 +130,17 @@ class ObjectStoreCrashTest {
     Random random = new Random(round * WRITERS + writer);
     for (int i = 0; store.isAlive(); i++) {
       String own = "writer-%d/%d".formatted(writer, random.nextInt(3));
-      String key = kind == Kind.COMMIT_IF_ABSENT ? "log/%d-%d".formatted(round, i) : random.nextInt(3) == 0 ? "shared" : own;
+      String key =
+          kind == Kind.COMMIT_IF_ABSENT
+              ? "log/%d-%d".formatted(round, i)
+              : random.nextInt(3) == 0 ? "shared" : own;
       boolean deletes = kind != Kind.COMMIT_IF_ABSENT && random.nextInt(5) == 0;
       String data =
           deletes
               ? ABSENT
-              : kind == Kind.COPY_BETWEEN_BUCKETS ? "source-" + random.nextInt(WRITERS) : "%d-%d-%d ".formatted(round, writer, i).repeat(1 + random.nextInt(9000));
+              : kind == Kind.COPY_BETWEEN_BUCKETS
+                  ? "source-" + random.nextInt(WRITERS)
+                  : "%d-%d-%d ".formatted(round, writer, i).repeat(1 + random.nextInt(9000));
       Set<String> values = possible.computeIfAbsent(key, _ -> only(ABSENT));
       values.add(data);
       try {
@@ -150,7 +167,13 @@ class ObjectStoreCrashTest {
     switch (kind) {
       case PUT -> s3.putObject(r -> r.bucket(BUCKET).key(key), body);
       case COMMIT_IF_ABSENT -> s3.putObject(r -> r.bucket(BUCKET).key(key).ifNoneMatch("*"), body);
-      case COPY_BETWEEN_BUCKETS -> s3.copyObject(r -> r.sourceBucket(SOURCES).sourceKey(data).destinationBucket(BUCKET).destinationKey(key));
+      case COPY_BETWEEN_BUCKETS ->
+          s3.copyObject(
+              r ->
+                  r.sourceBucket(SOURCES)
+                      .sourceKey(data)
+                      .destinationBucket(BUCKET)
+                      .destinationKey(key));
       case PART -> {
         String id = s3.createMultipartUpload(r -> r.bucket(BUCKET).key(key)).uploadId();
         for (int attempt = 0; attempt < 2; attempt++) {
@@ -170,17 +193,23 @@ class ObjectStoreCrashTest {
     if (parts.isEmpty()) {
       s3.abortMultipartUpload(r -> r.bucket(BUCKET).key(key).uploadId(id));
     } else {
-      s3.completeMultipartUpload(r -> r.bucket(BUCKET).key(key).uploadId(id).multipartUpload(u -> u.parts(parts)));
+      s3.completeMultipartUpload(
+          r -> r.bucket(BUCKET).key(key).uploadId(id).multipartUpload(u -> u.parts(parts)));
     }
   }
 
   private void check(QuarryClient client) {
-    s3.listMultipartUploads(r -> r.bucket(BUCKET)).uploads().forEach(open -> finish(open.key(), open.uploadId()));
+    s3.listMultipartUploads(r -> r.bucket(BUCKET))
+        .uploads()
+        .forEach(open -> finish(open.key(), open.uploadId()));
     ExampleStore.awaitOnlyLiveBlobs(client, site.blobs(), BUCKET);
     ListObjectsV2Response page =
         await()
             .atMost(MixedCluster.PATIENCE)
-            .until(() -> s3.listObjectsV2(r -> r.bucket(BUCKET)), listed -> listed.sdkHttpResponse().firstMatchingHeader("x-quarry-index").isPresent());
+            .until(
+                () -> s3.listObjectsV2(r -> r.bucket(BUCKET)),
+                listed ->
+                    listed.sdkHttpResponse().firstMatchingHeader("x-quarry-index").isPresent());
     Map<String, String> listed = new HashMap<>();
     page.contents().forEach(object -> listed.put(object.key(), object.eTag() + object.size()));
     assertThat(possible.keySet()).containsAll(listed.keySet());
@@ -202,7 +231,10 @@ class ObjectStoreCrashTest {
         // Likewise.
       }
       assertThat(got).as(key).isEqualTo(headed).isEqualTo(listed.get(key));
-      assertThat(data).as(key).isIn(Objects.requireNonNull(possible.get(key))).isEqualTo(winners.getOrDefault(key, data));
+      assertThat(data)
+          .as(key)
+          .isIn(Objects.requireNonNull(possible.get(key)))
+          .isEqualTo(winners.getOrDefault(key, data));
       possible.put(key, only(data));
     }
   }

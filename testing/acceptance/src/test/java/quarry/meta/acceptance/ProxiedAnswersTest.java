@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The proxy gives the store's own answer, or asks the store. This uses SeaweedFS, for its encryption
- * and tags, and for objects whose headers only the store knows.
+ * The proxy gives the store's own answer, or asks the store. This uses SeaweedFS, for its
+ * encryption and tags, and for objects whose headers only the store knows.
  */
 @Tag("slow")
 class ProxiedAnswersTest {

@@ -28,10 +28,9 @@ import quarry.meta.security.Authority;
 import quarry.meta.storage.StorageOptions;
 
 /**
- * The HAProxy configuration in deploy/, in front of a TLS cluster with two listeners and of
- * the example store, which stands in for Quarry. SeaweedFS can take its place, as a store with an
- * index of its own. All are on loopback. Jobs have a key that only the store knows until it is
- * adopted.
+ * The HAProxy configuration in deploy/, in front of a TLS cluster with two listeners and of the
+ * example store, which stands in for Quarry. SeaweedFS can take its place, as a store with an index
+ * of its own. All are on loopback. Jobs have a key that only the store knows until it is adopted.
  */
 final class ProxySite implements AutoCloseable {
   static final String DOMAIN = "s3.test";
@@ -116,7 +115,10 @@ final class ProxySite implements AutoCloseable {
 
   /** Makes an administrator's client. */
   QuarryClient connect() throws IOException {
-    return QuarryClient.builder(List.of(address(0))).credentials(folder("admin")).timeout(MixedCluster.PATIENCE).build();
+    return QuarryClient.builder(List.of(address(0)))
+        .credentials(folder("admin"))
+        .timeout(MixedCluster.PATIENCE)
+        .build();
   }
 
   /** Marks {@link #BUCKET} complete on the test's word, as release 0.5.0 let an operator do. */
@@ -129,16 +131,29 @@ final class ProxySite implements AutoCloseable {
 
   /** Has the command prove a bucket at the store, and returns its output and its exit code. */
   String prove(String bucket) throws IOException {
-    String store = processes.containsKey("recorder") ? "http://" + address(RECORDER) : "https://" + address(STORE);
+    String store =
+        processes.containsKey("recorder")
+            ? "http://" + address(RECORDER)
+            : "https://" + address(STORE);
     List<String> command =
-        Commands.small("update-bucket", bucket, "--complete", "--store=" + store, "--store-ca=cluster/tenant/ca.pem", "--seeds=" + address(0), "--credentials=cluster/admin");
-    return run(Stream.concat(Stream.of("sh", "-c", "\"$@\" 2>&1; echo exit $?", "sh"), command.stream()));
+        Commands.small(
+            "update-bucket",
+            bucket,
+            "--complete",
+            "--store=" + store,
+            "--store-ca=cluster/tenant/ca.pem",
+            "--seeds=" + address(0),
+            "--credentials=cluster/admin");
+    return run(
+        Stream.concat(Stream.of("sh", "-c", "\"$@\" 2>&1; echo exit $?", "sh"), command.stream()));
   }
 
   /** Adds records with no data and no headers to {@link #BUCKET}, as an inventory would. */
   void addRecords(Stream<String> keys) throws IOException {
     try (QuarryClient client = connect()) {
-      keys.map(key -> PutOp.of(key, 1, "e")).gather(Gatherers.windowFixed(1000)).forEach(puts -> client.batch(BUCKET, puts));
+      keys.map(key -> PutOp.of(key, 1, "e"))
+          .gather(Gatherers.windowFixed(1000))
+          .forEach(puts -> client.batch(BUCKET, puts));
     }
   }
 
@@ -162,7 +177,11 @@ final class ProxySite implements AutoCloseable {
   void awaitLog(String name, String text) {
     await()
         .atMost(MixedCluster.PATIENCE)
-        .failFast(() -> assertThat(Objects.requireNonNull(processes.get(name)).isAlive()).as(log(name)).isTrue())
+        .failFast(
+            () ->
+                assertThat(Objects.requireNonNull(processes.get(name)).isAlive())
+                    .as(log(name))
+                    .isTrue())
         .until(() -> log(name).contains(text));
   }
 

@@ -1,9 +1,6 @@
 package quarry.meta.acceptance;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
-import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,7 +92,7 @@ class ProxyTest {
             get_object: store 200
             get_object, at the top: store 200
             get_object, presigned: store 200
-            head_object, a part: store 200
+            head_object, a part: store 206
             head_object, with its checksum: store 200
             head_object, unsigned: store 403
             list_objects_v2, temporary key: store 403
@@ -153,7 +150,8 @@ class ProxyTest {
   @Order(1)
   void aListenersTokenIsKnownWhateverNameItHolds() throws IOException {
     for (String character : List.of("a", "é", "€", "😀")) {
-      site.addRecords(Stream.of(1, 2, 3, 14, 15, 16, 255).map(count -> '~' + character.repeat(count)));
+      site.addRecords(
+          Stream.of(1, 2, 3, 14, 15, 16, 255).map(count -> '~' + character.repeat(count)));
     }
     assertThat(site.python("list_one_by_one")).isEqualTo("28 pages from listeners\n");
   }
@@ -165,7 +163,7 @@ class ProxyTest {
         .isEqualTo(
             """
             a listener's objects, with none ready: 503
-            a key that begins as a listener's token does: store
+            a key that begins as a listener's token does: 400 from example-store
             a listener's objects: listener
             the store's objects: store
             """);

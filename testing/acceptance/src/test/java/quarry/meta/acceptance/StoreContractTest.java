@@ -45,7 +45,8 @@ class StoreContractTest {
 
   @Test
   void deletingAnOldVersionHidesNoObject() throws IOException {
-    assertThat(python("delete_old_versions")).isEqualTo("501\n400\n['versions/pruned'] [(200, 200)]\n");
+    assertThat(python("delete_old_versions"))
+        .isEqualTo("501\n400\n['versions/pruned'] [(200, 200)]\n");
   }
 
   @Test
@@ -71,18 +72,23 @@ class StoreContractTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/proxy-leaves-listings-to-the-store.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/proxy-leaves-listings-to-the-store.md",
+      withExceptions = AssertionError.class)
   void trinosListingsReachAListener() throws IOException {
     assertThat(python("list_as_trino")).isEqualTo("listener\n");
   }
 
   @Test
   @Order(Integer.MAX_VALUE)
-  @ExpectedToFail(value = "journal/bugs/proxy-leaves-listings-to-the-store.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/proxy-leaves-listings-to-the-store.md",
+      withExceptions = AssertionError.class)
   void aSlowListingOfABucketThatIsNotMarkedSucceeds() throws IOException {
     site.admin("mb", "lake-slow");
     int standIn = site.storePort() + 1;
-    site.startProxy(1, text -> text.replace("10.0.2.1:443", "127.0.0.1:" + standIn + " no-ssl no-check"));
+    site.startProxy(
+        1, text -> text.replace("10.0.2.1:443", "127.0.0.1:" + standIn + " no-ssl no-check"));
     site.python("await_listeners", ProxySite.BUCKET);
 
     String statuses = python("list_slowly", "lake-slow", standIn);

@@ -38,7 +38,9 @@ class StoreWithOwnIndexTest {
   @Test
   @Order(1)
   void itCannotBeMarkedThoughItRecordsEveryWrite() throws IOException {
-    assertThat(site.prove(ProxySite.BUCKET)).contains("keeps an index of its own").endsWith("exit 4\n");
+    assertThat(site.prove(ProxySite.BUCKET))
+        .contains("keeps an index of its own")
+        .endsWith("exit 4\n");
 
     assertThat(site.python("await_store_for_listings")).isEmpty();
   }

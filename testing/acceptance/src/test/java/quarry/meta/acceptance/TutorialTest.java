@@ -26,7 +26,10 @@ class TutorialTest {
     String page = Files.readString(Path.of("../../docs/tutorial/getting-started.md"));
     List<String> lines = page.substring(0, page.indexOf("## Store records")).lines().toList();
     List<String> commands =
-        lines.stream().filter(line -> line.matches("(\\./|export |\\$ ).*")).map(line -> line.replaceFirst("^\\$ ", "")).toList();
+        lines.stream()
+            .filter(line -> line.matches("(\\./|export |\\$ ).*"))
+            .map(line -> line.replaceFirst("^\\$ ", ""))
+            .toList();
     assertThat(commands).hasSizeLessThanOrEqualTo(6).contains("pip install pyarrow");
     String result = lines.get(lines.indexOf("$ " + commands.getLast()) + 1);
     int port = LoopbackPorts.findFree(30);
@@ -63,7 +66,9 @@ class TutorialTest {
             .redirectOutput(log.toFile())
             .start();
     started.add(process);
-    await().atMost(MixedCluster.PATIENCE).until(() -> !process.isAlive() || Files.readString(log).contains(printed));
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .until(() -> !process.isAlive() || Files.readString(log).contains(printed));
     assertThat(Files.readString(log)).contains(printed);
   }
 }
