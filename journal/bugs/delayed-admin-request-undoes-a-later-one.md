@@ -1,7 +1,7 @@
 # An operator's request that the network delayed undoes a later one
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the core
 - **Cases:** core7/delayed-rotation-retires-the-new-secret, core7/delayed-voter-remove-takes-effect-twice
 
@@ -66,3 +66,7 @@ A lost close is alike. The node sees exactly what it would if one operator still
 | Counting a request's age from its connection's start | A proxy connects late, and a pool connects early |
 | Refusing an opposite request for some seconds | A delay has no bound, and a script that adds and then removes would fail |
 | Ending a request once another has overtaken it | It covers only the lost close, and fails requests that are made together, such as adding several classes |
+
+## In 0.6.0
+
+The first of those rejected options was built: a JSON request without `x-quarry-deadline` gets 400. A caller that has no answer waits for its deadline, which covers a held request and a lost close alike. `aJsonRequestWithNoDeadlineThatWasHeldOnTheWayIsRefused` passes.

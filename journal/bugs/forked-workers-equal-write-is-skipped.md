@@ -1,7 +1,7 @@
 # A forked worker's equal S3 write is acknowledged and not made
 
 - **Kind:** lost data
-- **State:** narrowed; no fix exists for the version while the data stays the same
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
 - **Cases:** testing/cases/callers/forked-workers-put-keeps-an-old-version, testing/cases/callers/forked-workers-write-gets-an-old-index
 
@@ -64,3 +64,7 @@ Workers that are spawned, not forked, do not share ids.
 
 `SharedSdkIdsTest.anEffectThatWasUndoneAndMadeAgainIsNotInPlace`. `aTwinsAcknowledgedPutHasANewVersion` and `aNewLeaderKnowsThatAnEffectWasUndoneAndMadeAgain` are expected to fail. Two older tests there required A's answer in the fourth row: one now requires 504, and one has the fifth row's history.
 Both cases took a 504 for a failed set-up, and now accept it. The version's case shows what remains, and has its first history under `--interrupted`.
+
+## In 0.6.0
+
+The table's first row was chosen after all, for a write with no condition whose data is in place: [it is applied again](../ambiguous-attempts.md). A needless failure of `ifVersion` costs less than a lost object. `WatchedKeys` and its tests are gone, and `aTwinsAcknowledgedPutHasANewVersion` passes.

@@ -1,7 +1,7 @@
 # Forked workers that retry a 504 hold up their own write for good
 
 - **Kind:** unavailable
-- **State:** open
+- **State:** a documented limit
 - **Found by:** independent model-run testing of renewed answers
 - **Cases:** testing/cases/callers/retrying-workers-write-is-held-up-for-good
 
@@ -34,3 +34,7 @@ A third option is to renew the note only for a retry that gets a definite answer
 ## Tests
 
 `SharedSdkIdsTest.workersThatRetryDoNotProlongWhatARetryHoldsUp` is expected to fail.
+
+## In 0.6.0
+
+[No attempt under a known id counts as new](../ambiguous-attempts.md), so every attempt prolongs the 504, and no fault is needed. The manual states that limit, and the test that was expected to fail is gone. `SharedSdkIdsTest.anIdIsNewAgainAfterThirtySilentMinutes` shows when it ends.

@@ -1,7 +1,7 @@
 # Some S3 retries are made twice, or never settled
 
 - **Kind:** lost data
-- **State:** narrowed; open below format level 3, and for a changed source beside 0.4.0
+- **State:** fixed
 - **Found by:** independent model-run testing of retries
 - **Cases:** testing/cases/retries/copy-retried-in-an-upgrade-is-made-twice, testing/cases/retries/copies-fail-when-the-leader-restarts, testing/cases/retries/proxys-resend-is-made-twice
 
@@ -66,3 +66,7 @@ Level 2 cannot log answers. Refusing every retry there would fail calls at each 
 `SharedSdkIdsTest` has each rule and a seeded model, and `S3ConditionsTest` has the port's steps. `aRetryBelowTheThirdLevelSparesALaterPut` and `soIsACopyWhoseSourceChangesBetweenThoseAttempts` are expected to fail.
 An independent model-run check found the changed `S3ConditionsTest` as strict as before. The simulator's `ForkedWorkers` was weaker: five workers in six signed in the same second, so few later calls were applied.
 Most groups now have dates of their own, and first attempts are also resent.
+
+## In 0.6.0
+
+No node serves below format level 3 or beside 0.4.0, so the second key and the stand-in writes are gone. The rule about dates [was itself a bug](crt-clients-retry-is-made-twice.md).
