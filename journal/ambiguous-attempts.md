@@ -32,9 +32,9 @@ If the leader still holds that whole generation and finds no answer, the key is 
 | Option | Why not, or its cost |
 |---|---|
 | A separate header for the token | A caller that renews its token between attempts, as it would any credential, defeats the check |
-| An optional token | Callers that follow the usual advice for `Idempotency-Key` would stay exposed |
+| Refusing a key without a token | It was built, and taken back. A program that keeps to the promised 15 minutes gains nothing from a 400 on every write, and a write with no key at all is accepted |
 | Answers in backups and archives | It covers a restore, but not expiry |
-| **The key begins with the token** | Every caller must change before level 4. Nodes of 0.5.0 see an opaque key, so no field is new |
+| **The key may begin with the token** | A bare key keeps its limit. Nodes of 0.5.0 see an opaque key, so no field is new |
 
 ## Evidence
 

@@ -659,7 +659,7 @@ paths:
       tags: [administration]
       summary: Begin a handover to a voter, or to the best follower
       parameters:
-        - $ref: "#/components/parameters/RequiredDeadline"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -752,7 +752,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A birth token, a colon, and a value that is new for each write. Attempts with the same key take effect once
+      description: Attempts with the same key take effect once, for at least 15 minutes, or for good if it begins with a birth token and a colon
       schema: {type: string, minLength: 1, maxLength: 255}
     Deadline:
       name: x-quarry-deadline

@@ -69,4 +69,4 @@ A lost close is alike. The node sees exactly what it would if one operator still
 
 ## In 0.6.0
 
-The first of those rejected options was built: a JSON request without `x-quarry-deadline` gets 400. A caller that has no answer waits for its deadline, which covers a held request and a lost close alike. `aJsonRequestWithNoDeadlineThatWasHeldOnTheWayIsRefused` passes.
+The first of those rejected options was built: a JSON request without `x-quarry-deadline` gets 400. `transfer-leader` needs none, since its late arrival costs only time. A caller that has no answer waits for its deadline, which covers a held request and a lost close alike. `aJsonRequestWithNoDeadlineThatWasHeldOnTheWayIsRefused` passes.

@@ -1,7 +1,7 @@
 # An SDK's hidden retry was a new write
 
 - **Kind:** lost data
-- **State:** fixed for `Idempotency-Key`; no fix exists for the rest
+- **State:** fixed for an `Idempotency-Key` with a birth token; no fix exists for the rest
 - **Found by:** a model-run reading of the journal and the manual's caveats
 - **Cases:** testing/cases/retries/retry-after-a-restore-removes-a-later-put
 
@@ -53,4 +53,4 @@ For 15 minutes of its log's time, an attempt that an SDK numbers as a retry, and
 
 ## In 0.6.0
 
-From format level 4 [a chosen key begins with a birth token](../ambiguous-attempts.md#dating-a-chosen-key), and both of those tests pass. After a restore, an SDK's numbered retry is ambiguous whatever it would do, so it no longer brings back a key or fails its own condition.
+From format level 4 [a chosen key can begin with a birth token](../ambiguous-attempts.md#dating-a-chosen-key), and both of those tests pass with such a key. A bare key keeps its limit. After a restore, an SDK's numbered retry is ambiguous whatever it would do, so it no longer brings back a key or fails its own condition.

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.BirthTokens;
-import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Cause;
@@ -100,16 +99,12 @@ class LostAnswersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id", "b1:0000000000000001:0", "id:b1:0000000000000001:0:"})
-  void aKeyWithNoTokenIsReportedAtTheThirdLevelAndRefusedAtTheFourth(String key) {
-    assertThat(node.write(keyed(key, "new")).getError()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
-
-    node.formatLevel = FormatLevel.THIRD;
+  @ValueSource(strings = {"id", "b1:00000000000000ff:0", "id:b1:00000000000000ff:0:"})
+  void aKeyWithNoTokenTakesEffectOnceForFifteenMinutes(String key) {
     Reply first = node.write(keyed(key, "new"));
     assertThat(first.getError()).isEqualTo(ErrorCode.OK);
-    assertThat(node.outdated).singleElement().asString().contains("birth token");
+    pass(Duration.ofMinutes(15));
 
-    node.formatLevel = FormatLevel.FOURTH;
     assertThat(node.write(keyed(key, "new"))).isEqualTo(first);
   }
 

@@ -13,7 +13,7 @@ public enum Feature {
   /** The leader requires birth tokens, and the object model of a write that drops a blob. */
   BLOB_GUARD(FormatLevel.FOURTH),
 
-  /** The leader requires a birth token at the start of each idempotency key. */
+  /** The leader checks the birth token with which an idempotency key may begin. */
   DATED_KEYS(FormatLevel.FOURTH),
   ;
 

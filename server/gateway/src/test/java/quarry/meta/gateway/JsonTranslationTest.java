@@ -69,9 +69,12 @@ transfer-leader | {} | admin {transfer_leader:''}
   }
 
   @Test
-  void anAdministrativeRequestNeedsADeadline() {
+  void aRequestThatCouldUndoALaterOneNeedsADeadline() {
     assertError(post("remove-voter", "{'id':'v'}"), 400, "InvalidArgument");
     assertThat(node.requests).isEmpty();
+
+    node.refuse(ErrorCode.UNAVAILABLE);
+    assertError(post("transfer-leader", "{}"), 503, "Unavailable");
   }
 
   @ParameterizedTest

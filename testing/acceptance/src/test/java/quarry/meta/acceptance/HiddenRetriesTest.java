@@ -197,7 +197,6 @@ class HiddenRetriesTest {
     assertThat(
             List.of(
                 jsonPut(node, other, ""),
-                jsonPut(node, other, "undated"),
                 jsonPut(node, other, "k".repeat(256)),
                 jsonPut(node, other, "a", "b")))
         .allSatisfy(

@@ -35,9 +35,6 @@ final class LeaderAnswers {
 
   private static final Outcome NO_OUTCOME = Outcome.refused(ErrorCode.OUTCOME_UNKNOWN);
 
-  private static final String KEY_FORM =
-      "make each key of a recent result of POST /v1/birth-token, a colon, and a value of your own";
-
   private static final long FIRST_COUNT_MS = 1000;
 
   private record Pending(long draft, Earlier row) {}
@@ -120,19 +117,14 @@ final class LeaderAnswers {
 
   /**
    * For a chosen key that has no answer. That shows the key to be unused only if the voters still
-   * hold every answer since its first attempt, which its birth token preceded.
+   * hold every answer since its first attempt, which its birth token preceded. A key with no token
+   * is taken for unused, so it protects only while its answer is kept.
    */
   void requireUnused(Request request) throws WriteRefusal {
     BirthToken birth = BirthTokens.inKey(request.getIdempotency().getKey().toStringUtf8());
-    if (!Feature.DATED_KEYS.isOnAt(host.formatLevel())) {
-      if (birth == null) {
-        String caller = request.getCaller().isEmpty() ? "A JSON caller" : request.getCaller();
-        host.noteOutdated(caller, "sends an Idempotency-Key with no birth token; " + KEY_FORM);
-      }
-    } else if (birth == null) {
-      throw new WriteRefusal(
-          ErrorCode.INVALID_ARGUMENT, "the Idempotency-Key has no birth token; " + KEY_FORM);
-    } else if (!clock.honours(birth, host.historyId())) {
+    if (birth != null
+        && Feature.DATED_KEYS.isOnAt(host.formatLevel())
+        && !clock.honours(birth, host.historyId())) {
       throw new WriteRefusal(
           ErrorCode.INVALID_ARGUMENT,
           Cause.EXPIRED_BIRTH_TOKEN,

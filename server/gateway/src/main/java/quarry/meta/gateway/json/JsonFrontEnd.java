@@ -68,11 +68,16 @@ public final class JsonFrontEnd implements FrontEnd {
         () -> tooLarge(Limits.REQUEST_BYTES),
         body -> {
           Request request = Fields.read(Json.parse(body), reader);
-          if (request.hasAdmin() && rights.test(request)) {
+          if (mayUndoLaterRequest(request) && rights.test(request)) {
             requireDeadline(exchange.head());
           }
           call(exchange, request);
         });
+  }
+
+  /** A late change of leader costs only time. */
+  private static boolean mayUndoLaterRequest(Request request) {
+    return request.hasAdmin() && !request.getAdmin().hasTransferLeader();
   }
 
   /** Without one, a request that was held on its way looks new, and could undo a later request. */
