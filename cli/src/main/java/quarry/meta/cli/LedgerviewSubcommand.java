@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.host.ClientSource;
+import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.DatabaseSnapshot;
 import quarry.meta.ledgerview.sql.Dialects;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
@@ -49,10 +50,13 @@ abstract class LedgerviewSubcommand implements Callable<Integer> {
     TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
     try {
       return run();
-    } catch (DatabaseException | ExecutionException e) {
+    } catch (DatabaseException | QuarryException | ExecutionException e) {
       Throwable failure = e instanceof ExecutionException ? e.getCause() : e;
       if (failure instanceof DatabaseException lost && lost.connectionFailed()) {
         return run();
+      } else if (failure instanceof QuarryException refusal
+          && cluster.seedsWithHistory().historyId() == 0) {
+        WrongDatabaseException.checkHistory("The database", refusal);
       }
       throw e;
     }
