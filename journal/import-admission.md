@@ -48,4 +48,4 @@ The same for every CSV and JSON file was rejected: their format defines the defa
 
 ## Tests
 
-`ImportAdmissionModelTest` repeats an import among kills, quotas, a client's writes and ends of the migration, in four modes, and checks the log.
+`ImportAdmissionModelTest` repeats an import among kills, quotas, a client's writes and ends of the migration, in four modes, and checks the log. Without the check for clients' records and the markers' condition, 5 of its 24 seeds failed. Without the leader's check of the tracking, 2 did.
