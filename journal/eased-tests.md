@@ -104,4 +104,4 @@ Independent model-run testing of [kept logs](bugs/kept-log-lacks-its-last-write.
 - Still eased: the limit on commits' latency in `ReadAllowanceTest`, the conversion case on one core, and the fault rig's undo without moved locations.
 - May still fail by chance: `UpgradeTest`'s look for an old listener, `ProxyTest`'s health checks on shared cores, `SmallestListenerTest`'s class path and `SmallNodeTest`'s flood.
   `ProxyTest` failed once on a machine with a load of over 100. The others have not failed during the work on 0.5.0.
-- `MadeUpWritesTest` failed once on a machine with a load of over 100, with six successes where it wants seven. We guess that a made-up write saw the one before it. `UpgradeTest` failed once on crowded cores, when the client of 0.1.0 timed out. Neither is traced.
+- `MadeUpWritesTest` failed once on a machine with a load of over 100, with six successes where it wants seven. [It is now traced](ci-on-one-build.md#tests-that-failed-by-chance). `UpgradeTest` failed once on crowded cores, when the client of 0.1.0 timed out, which was not traced.

@@ -32,11 +32,11 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kJ88 | `bootstrap` founds an empty cluster after every disk is lost | narrowed | [Its entry](bugs/bootstrap-founds-a-lost-cluster.md), `BootstrapTest` |
 | consensus | `bootstrap` misses a running listener that has data | refuted | None of 23 tries founded a cluster. The voter checks again |
 | operator | A retired machine reboots, and takes a moved voter's place | fixed | [Its entry](bugs/voters-addresses-go-stale.md), `AddressesTest` |
-| kT17 | Voters that were restored from different backups serve the wrong one | refuted | [A case](../testing/cases/operator/voters-restored-from-different-backups) held with one newer or older backup, a late start, `--trust-disk`, restarts and a grown `votersAdded`. `MixedRestoreTest` |
+| kT17 | Voters that were restored from different backups serve the wrong one | refuted | [A case](../testing/cases/voters-restored-from-different-backups) held with one newer or older backup, a late start, `--trust-disk`, restarts and a grown `votersAdded`. `MixedRestoreTest` |
 | kT1, upgrade | A power cut late in a listener's conversion loses keys | refuted | It held on 0.4.0. Not run: a store of 0.1.0, and a voter's conversion for listeners |
 | kT5 | A bad sector under a checkpoint's source spoils the copy | refuted | It held on 0.4.0 |
-| kT5 | A bad sector under a compaction spoils the store | refuted | `sectors/bad-sector-under-a-compaction` holds. The voter stops twice, sets its store aside, and then lists every key |
-| kT7 | A flipped bit in never-written space sets a whole log aside | refuted | `FileLogTest.aStrayBitInSpaceThatWasNeverWrittenCostsNoEntry` and `LogEndTest.aStrayBitAfterTheLastRecordCostsNothing`. [It also held on a node](../testing/cases/operator/FINDS.md#what-held), in an unused segment |
+| kT5 | A bad sector under a compaction spoils the store | refuted | `testing/cases/bad-sector-under-a-compaction` holds. The voter stops twice, sets its store aside, and then lists every key |
+| kT7 | A flipped bit in never-written space sets a whole log aside | refuted | `FileLogTest.aStrayBitInSpaceThatWasNeverWrittenCostsNoEntry` and `LogEndTest.aStrayBitAfterTheLastRecordCostsNothing`. It also held on a node (`git show d8d6d1de:testing/cases/operator/FINDS.md`), in an unused segment |
 | disks | A flipped length in the `MANIFEST` opens an older state, and deletes newer tables | narrowed | [Its entry](bugs/torn-manifest-destroys-a-store.md), `ManifestRepairTest`. The tables are kept, but a sole voter with a trimmed log stays down |
 | disks | A flipped bit in `identity` or `state/live` defeats a rescue | fixed | [Its entry](bugs/flipped-bit-in-a-small-file-defeats-the-rescue.md) |
 | disks | A rescue stops at a damaged entry that the store already has | fixed | [Its entry](bugs/disk-results-taken-for-proof.md), `StoppedLogTest` |
@@ -50,7 +50,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kL21 | A Java write that ended as unknown overwrites a later one | fixed | [Its entry](bugs/abandoned-native-write-overwrites-a-later-one.md) |
 | kL20, kJ18 | Below format level 3, an HTTP retry is a new write | narrowed | An `Idempotency-Key` [is refused there](bugs/idempotency-key-is-ignored-before-the-upgrade.md). An SDK's retry [is still made twice](bugs/s3-retry-is-made-twice.md) |
 | kL20, kJ18 | An HTTP retry is a new write after 15 to 30 minutes, or after a restore | narrowed | After a restore an SDK's retry destroys no object. Expiry has no fix: [its entry](bugs/sdk-retry-is-a-new-write.md). [The manual](../docs/concepts/retries.md#retries-over-http) states it |
-| kL20, http | Some SDKs send no invocation id, so each retry is a new write | open | Seen with s5cmd 2.3, and with [AWS's JavaScript SDK 2](../testing/cases/clients/FINDS.md#seen-once-with-no-script). The manual names no such SDK |
+| kL20, http | Some SDKs send no invocation id, so each retry is a new write | open | Seen with s5cmd 2.3, and with AWS's JavaScript SDK 2 (`git show d8d6d1de:testing/cases/clients/FINDS.md`). The manual names no such SDK |
 | kL16 | Without TLS, a client or mirror takes another cluster at a reused seed for its own | narrowed | [Its entry](bugs/write-reaches-another-cluster.md), `SeedComparisonTest` |
 | kJ23, kT3 | An old cluster runs on among the seeds of its restored one, and a new client keeps to it | narrowed | [Its entry](bugs/old-cluster-among-the-seeds.md), `SeedComparisonTest` |
 | kL22 | Versions repeat in a cluster that is made again, so a stale `ifVersion` matches | fixed | [Its entry](bugs/write-reaches-another-cluster.md), `ClusterMadeAgainTest` |
@@ -60,9 +60,9 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kW11, kJ22 | A frozen machine gives a bounded-stale answer past its bound | assumption | [Its entry](bugs/frozen-machine-answers-past-its-bound.md) |
 | kJ24 | A JSON session goes back after an error | fixed | [Its entry](bugs/json-error-drops-the-session.md) |
 | history | `rm`, an S3 copy or a list of etags answers from a stat, and an earlier write then commits | fixed | [`rm`](bugs/rm-answers-from-a-stat.md), [S3](bugs/s3-port-judges-writes-by-a-stat.md), [`rm -r`](bugs/recursive-rm-answers-from-a-listing.md) |
-| history | A retry is made twice when remembered answers change generation amid elections | not tried | No recorded history [reached their expiry](../testing/cases/records/FINDS.md#leads) |
+| history | A retry is made twice when remembered answers change generation amid elections | not tried | No recorded history reached their expiry (`git show d8d6d1de:testing/cases/records/FINDS.md`) |
 | history | `Uploads.allParts` mixes two objects | refuted | By reading, an object's parts never change under one upload id |
-| client | A Java write is made twice when its session expires | refuted | [Each of 18,000 puts happened once](../testing/cases/clients/FINDS.md#what-held) |
+| client | A Java write is made twice when its session expires | refuted | Each of 18,000 puts happened once (`git show d8d6d1de:testing/cases/clients/FINDS.md`) |
 | http | A plus in `x-amz-copy-source` copies the wrong key | fixed | [Its entry](bugs/copy-source-reads-a-plus-as-a-plus.md) |
 | http | Three uncommon S3 requests get another status than the manual gives | narrowed | [Its entry](bugs/s3-port-differs-from-its-manual.md) |
 | http | An S3 copy keeps its source's attributes, which may hold an ACL, despite `x-amz-acl: private` | fixed | [Its entry](bugs/s3-copy-ignores-its-acl.md) |
@@ -124,12 +124,12 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kT25, leads | A filled gap counts as a jump, or a restored cluster is not billed from its start | fixed | [Its entry](bugs/sound-periods-cannot-be-billed.md) |
 | kL25 | Time stays unbilled, and is marked so, although its entries exist | narrowed | [A gap whose record is gone is filled](bugs/billing-gap-is-never-filled.md#a-gap-without-a-record). [Some still cannot be](bugs/billing-gap-is-never-filled.md#what-cannot-be-billed) |
 | kL27 | After `adopt` of old disks, each damage to the meter leaves a period incomplete | fixed | [Its entry](bugs/damage-after-adopt-drops-periods.md) |
-| kT3 | Two adoptions with no mirror between spoil bills | refuted | [It held](../testing/cases/operator/FINDS.md#what-held) |
+| kT3 | Two adoptions with no mirror between spoil bills | refuted | It held (`git show d8d6d1de:testing/cases/operator/FINDS.md`) |
 | kT8, kT9 | A detached log of another branch is summed into a bill | narrowed | [Its entry](bugs/lost-branch-fills-a-gap.md). Nodes and the mirror now refuse such a branch. No real cluster has billed from a detached log |
 | kW6 | A view that was edited, or restored to exactly its index, goes on as `following` | narrowed | [Its entry](bugs/ledgerview-misjudges-damage.md). Every view is audited about every 10 s, or in a hundredth of the time |
 | kW7 | SQL readers of a replaced file see wrong rows until a mirror starts, and totals from 0.1.0 pass their checksum | narrowed | [Its entry](bugs/wrong-rows-were-moved-on.md). All totals are rebuilt if the meter differs from the cluster. `EveryTableTest.sqlReadersSeeNoEditedRowBeforeAMirrorHasLooked` is expected to fail |
 | disks | A flipped bit in a field that the meter's checksum omits gives a wrong bill | refuted | [Each stalled or ended the mirror](leads.md#the-operators-tools), and no amount was wrong |
-| kT6, disks | Disk faults under the database give wrong bills | narrowed | Failed syncs under SQLite and [failed writes under PostgreSQL](../testing/cases/operator/FINDS.md#what-held) held. [A zeroed page](bugs/lost-page-makes-periods-exact.md) no longer gives a wrong `bill`, but [still misleads SQL readers](bugs/sql-readers-see-damaged-periods.md). Lost writes were not run |
+| kT6, disks | Disk faults under the database give wrong bills | narrowed | Failed syncs under SQLite and failed writes under PostgreSQL (`git show d8d6d1de:testing/cases/operator/FINDS.md`) held. [A zeroed page](bugs/lost-page-makes-periods-exact.md) no longer gives a wrong `bill`, but [still misleads SQL readers](bugs/sql-readers-see-damaged-periods.md). Lost writes were not run |
 | kW17 | PostgreSQL with `fsync = off` loses a billed period | fixed | `DatabaseFaultsTest.noPeriodIsClosedInADatabaseThatDoesNotSync` |
 | kL18 | Another writer corrupts the SQLite file on a failing disk | assumption | [Its entry](bugs/sqlite-log-trusted-after-failed-sync.md) |
 | kW16 | The database does not keep transactions atomic | assumption | [The guarantees](../docs/concepts/guarantees.md#other-software) |
@@ -143,7 +143,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | engines | A job that starts during an outage lists with S3A | fixed | [Its entry](bugs/outage-switches-a-new-job-to-s3a.md) |
 | engines | The connector gives stale or torn answers in a partition | refuted | None of 8,528 calls over 23 partitions did. No bug was planted to test that checker |
 | kJ13 | A Parquet commit misses a folder while the listeners are paused | refuted | By [a reading of the store's log](engines-under-faults.md), SeaweedFS itself listed the emptied folder |
-| kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | Hive and DistCp [remain](leads.md#clients-and-connectors). The other two held once, without faults, in testing/cases/proxy/executors-on-a-versioned-bucket |
+| kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | Hive and DistCp [remain](leads.md#clients-and-connectors). The other two held once, without faults, in testing/cases/executors-on-a-versioned-bucket |
 | | **Monitoring** | | |
 | kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | narrowed | [The lag](bugs/alerts-miss-failures.md) and [removals](bugs/removal-counts-a-disk-that-just-hung.md) are fixed. [`status` is still late](bugs/voter-with-hung-disk-counts.md#what-remains) |
 | operator | In a partial partition, `spare_voters` or `status` misjudges the quorum. A refused listener is shown nowhere | not tried | Only reasoned |

@@ -1,4 +1,5 @@
 """What CI runs."""
+import os
 import re
 import socket
 import subprocess
@@ -17,6 +18,7 @@ GO_ON = "--fail-at-end -Dmaven.test.failure.ignore"
 RELEASES = sorted(re.findall(r"\[(\d+\.\d+\.\d+)\]=", Path(".ci/build-release").read_text()))
 TOOLS = ("build", "s3-tools", *(f"release-{version}" for version in RELEASES))
 SEEDS = "quarry.meta.simulation.SeedsTest#everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath"
+CASE_OPTIONS = {"pages-agree-under-faults": "--cuts --voters", "refused-batches": "--faults"}
 
 
 def fixed() -> list[Job]:
@@ -53,7 +55,18 @@ def fixed() -> list[Job]:
                   "kill-listeners,pause-listeners,empty-disk,old-disk,left-behind,kill-leader,isolate-some"),
         fault_run("upgrade", "--voters 3 --listeners 3 --seconds 90 "
                   f"--upgrade-from target/release-{RELEASES[-1]}/cli/target/lib", f"release-{RELEASES[-1]}"),
+        *(case(script) for script in sorted(Path("testing/cases").iterdir()) if is_program(script)),
     ]
+
+
+def is_program(file: Path) -> bool:
+    return file.is_file() and os.access(file, os.X_OK)
+
+
+def case(script: Path) -> Job:
+    environment = f"JAVA_HOME={junit.jdk()} QUARRY_META_NO_BUILD=1 CASE_KEEP=1 PYTHONDONTWRITEBYTECODE=1"
+    command = f"{environment} .ci/offline {script} {CASE_OPTIONS.get(script.name, '')}"
+    return Job(f"cases/{script.name}", "cases", command, (*TOOLS, "spark-jars"))
 
 
 def fault_run(name: str, options: str, *needs: str) -> Job:

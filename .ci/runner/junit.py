@@ -40,12 +40,12 @@ class Result:
 
 
 @cache
-def java() -> str:
+def jdk() -> Path:
     for home in [Path(os.environ.get("JAVA_HOME", "")), *sorted(Path("/usr/lib/jvm").glob("*"))]:
         release = home / "release"
         version = re.search(r'JAVA_VERSION="(\d+)', release.read_text()) if release.is_file() else None
         if version and int(version[1]) >= 25:
-            return str(home / "bin/java")
+            return home
     raise SystemExit("The tests need JDK 25. Install one, then set JAVA_HOME to it.")
 
 
@@ -63,7 +63,7 @@ def console(module: Path, *jvm_options: str) -> list[str]:
     options = (arg_line(module).replace("${argLine}", arg_line(Path()))
                .replace("${project.basedir}", str(base)).replace("${native.arch}", platform.machine()))
     path = f"{base}/target/test-classes:{base}/target/classes:{(base / 'target/test-class-path').read_text()}"
-    return ["env", f"--chdir={base}", "AWS_EC2_METADATA_DISABLED=true", java(), "-ea", *options.split(),
+    return ["env", f"--chdir={base}", f"{jdk()}/bin/java", "-ea", *options.split(),
             *jvm_options, "-cp", path, "org.junit.platform.console.ConsoleLauncher"]
 
 

@@ -1,7 +1,7 @@
 """Builds once, and then runs every check side by side. Logs go to target/ci/logs.
 
 With names, runs only those, on the last build unless 'build' is among them. A name is a lane (build, lint,
-verify, slow, seeds, hadoop, product, faults), a job (faults/large) or tests, both quick and slow
+verify, slow, seeds, hadoop, product, faults, cases), a job (faults/large) or tests, both quick and slow
 (ProxyTest, 'Import*Test', 'SmallDiskTest#aLeader*').
 """
 import argparse
@@ -11,7 +11,7 @@ import signal
 import sys
 import tempfile
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import replace
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -46,7 +46,7 @@ class Run:
         self.scheduler = scheduler
         self.durations = read_durations()
         self.began = time.monotonic()
-        self.counts: Counter[str] = Counter()
+        self.passed = 0
         self.slow: set[TestClass] = set()
         self.lanes_by_class: defaultdict[str, list[str]] = defaultdict(list)
 
@@ -95,8 +95,7 @@ class Run:
         skipped = sum(result.is_skipped for result in results)
         job.failures = failed or job.failures
         # A job without tests counts as one.
-        self.counts.update(failed=len(job.failures), skipped=skipped,
-                           passed=len(results) - len(failed) - skipped if results else int(not job.failures))
+        self.passed += len(results) - len(failed) - skipped if results else int(not job.failures)
         verdict = "FAILED" if job.failures else "passed"
         print(f"{self.elapsed():>6}  {verdict}  {job.name} in {minutes(job.seconds)}", *job.failures[:3],
               sep="\n          ")
@@ -149,9 +148,9 @@ class Run:
             self.write_durations()
         for problem in problems[:20]:
             print(f"FAILED: {problem}")
-        self.counts["failed"] += len(problems)
-        print("{passed} passed, {failed} failed".format_map(self.counts))
-        return self.counts["failed"] == 0
+        failures = len(problems) + sum(len(job.failures) for job in failed)
+        print(f"{self.passed} passed, {failures} failed")
+        return failures == 0
 
 
 def main() -> int:
@@ -161,6 +160,7 @@ def main() -> int:
     arguments = parser.parse_intermixed_args()
     if arguments.repeat != 1 and not arguments.names:
         parser.error("--repeat needs a name")
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
 
     logs = OUTPUT / "logs"

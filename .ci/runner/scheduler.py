@@ -155,6 +155,9 @@ class Scheduler:
 
     def _end(self, job: Job, on_end: Callable[[Job], None]) -> None:
         self.ended.append(job)
-        on_end(job)
+        try:
+            on_end(job)
+        except Exception as error:  # Such as a torn report, which must not stop the other jobs.
+            job.failures.append(repr(error))
         # A failed job's temporary files stay, such as a fault run's history.
         shutil.rmtree(self.folder(job) / "tree" if job.failures else self.folder(job), ignore_errors=True)

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each cause. A *narrowed* bug takes more than it did, and its file says what remains. Of an *assumed* bug, only [an assumption](../assumptions.md) remains. The cases are model-written.
+One file for each cause. A *narrowed* bug takes more than it did, and its file says what remains. Of an *assumed* bug, only [an assumption](../assumptions.md) remains. The cases are model-written. Those that `testing/cases` no longer has are in commit `d8d6d1de`.
 [Leads](../leads.md) lists what was suspected and not tried.
 
 ## Lost data

@@ -7,4 +7,4 @@
 `faults run --large` passed every checker, and then failed because no listener seemed to have copied a write buffer for a pin.
 The rig counts those copies by a line in the listeners' logs. That line was lost when pins came to share one copy. `Maintenance` logs it again.
 
-The large run in `.ci/slow-tests` is the test.
+The job `faults/large` of `.ci/run` is the test.

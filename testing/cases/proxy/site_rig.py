@@ -274,7 +274,8 @@ class Site:
             process.wait()
         for each in self.sockets:
             each.unlink(missing_ok=True)
-        shutil.rmtree(self.dir, ignore_errors=True)
+        if not os.environ.get("CASE_KEEP"):
+            shutil.rmtree(self.dir, ignore_errors=True)
 
 
 class Job:
