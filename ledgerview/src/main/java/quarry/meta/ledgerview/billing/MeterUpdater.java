@@ -255,7 +255,7 @@ final class MeterUpdater {
   private boolean awaitsComparison(long nowMs) {
     OpenPeriod open = state().open();
     if (open == null
-        || closedComplete == 0
+        || closedComplete + closedIncomplete == 0
         || isBehindReset
         || feed.index() < feed.sourceIndex()
         || !audit.witnessed().isUndecidedBefore(open.startMs())) {

@@ -73,11 +73,28 @@ public final class WallClock implements OutsideClock {
   public WitnessedTime afterSteps(WitnessedTime known, List<ClockDoubt> doubts) {
     WitnessedTime next = known;
     for (ClockDoubt doubt : doubts) {
-      if (Math.abs(doubt.netMs()) > TOLERANCE_MS && known.isUnwatchedAt(doubt.firstStepMs())) {
+      if (Math.abs(doubt.netMs()) > TOLERANCE_MS && known.isUnwatchedAt(doubt.firstStepMs()) && !wasNearAt(doubt.firstStepMs())) {
         long untilMs = Math.max(doubt.firstStepMs(), doubt.clockMs());
         next = next.with(new WitnessedTime.Dispute(known.agreedMs(), untilMs));
       }
     }
-    return next;
+    return !doubts.isEmpty() && isJustUndone(doubts.getLast())
+        ? next.disputedUntil(doubts.getLast().toMs())
+        : next;
+  }
+
+  /** A reader that has only just started has made one reading, and so no agreement. */
+  private boolean wasNearAt(long logMs) {
+    return previous != null
+        && Math.abs(previous.entryMs - logMs) <= TOLERANCE_MS
+        && Math.abs(previous.wallMs - logMs) <= TOLERANCE_MS;
+  }
+
+  /** If the clocks still differ, the next comparison disputes all the time since the agreement. */
+  private boolean isJustUndone(ClockDoubt doubt) {
+    return previous != null
+        && !doubt.isOpen()
+        && doubt.netMs() <= TOLERANCE_MS
+        && Math.abs(previous.wallMs - doubt.toMs()) <= TOLERANCE_MS;
   }
 }

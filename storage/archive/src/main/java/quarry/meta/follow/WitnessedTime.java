@@ -58,12 +58,17 @@ public record WitnessedTime(long agreedMs, List<Dispute> disputes) {
   }
 
   public WitnessedTime agreedAt(long timeMs) {
-    List<Dispute> ended = new ArrayList<>(disputes);
-    if (isDisputed()) {
-      long fromMs = ended.removeLast().fromMs;
-      return new WitnessedTime(timeMs, ended).with(new Dispute(Math.min(fromMs, timeMs), timeMs));
+    return new WitnessedTime(timeMs, disputedUntil(timeMs).disputes);
+  }
+
+  /** Ends the open dispute, if there is one. */
+  WitnessedTime disputedUntil(long timeMs) {
+    if (!isDisputed()) {
+      return this;
     }
-    return new WitnessedTime(timeMs, ended);
+    List<Dispute> ended = new ArrayList<>(disputes);
+    long fromMs = ended.removeLast().fromMs;
+    return new WitnessedTime(agreedMs, ended).with(new Dispute(Math.min(fromMs, timeMs), timeMs));
   }
 
   /** Disputes everything from the last agreement until the next. */
