@@ -35,6 +35,7 @@ So that is [an assumption](assumptions.md). The archiver narrows it: a mirror th
 ## What went wrong
 
 - The first dispute for an unwatched step ended at the log's time before the step. If the clocks had been behind, misdated entries belonged to the periods that the step skipped, and those were exact. Two of the model's 24 seeds found it.
+- Three earlier cases came back. In two, a step came in the mirror's first second, before any agreement, so one near reading now shows that a step was watched. In the third, a long pause followed `reset-time` at once. A dispute now also ends where the reader sees the voters undo their steps.
 - The model first counted an exact repeat of a period as wrong, because it matched entries by time. It now matches them by index and by true time.
 - The agreement was first stored with every commit, which rewrote the evidence's copy each second. It is now stored only when a period or a doubt depends on it.
 - The hope was to delete the guesses about resets that no leader explained. Old logs and archives still hold such resets, so the guesses moved to `ledgerview.upgrade`. Only what served running nodes of 0.3.0 and 0.4.0 was deleted.
