@@ -27,6 +27,9 @@ public final class WallClock implements OutsideClock {
   /** The first of the latest run of evenly spaced entries that all seemed behind. */
   private @Nullable Reading behindSince;
 
+  /** The time of the last entry that was near this clock when it was read, or 0. */
+  private long nearEntryMs;
+
   public WallClock(InstantSource clock) {
     this.clock = clock;
   }
@@ -41,6 +44,9 @@ public final class WallClock implements OutsideClock {
     Reading before = previous;
     Reading now = new Reading(lastEntryMs, millis());
     previous = now;
+    if (Math.abs(lastEntryMs - now.wallMs) <= TOLERANCE_MS) {
+      nearEntryMs = lastEntryMs;
+    }
     if (lastEntryMs - now.wallMs > TOLERANCE_MS) {
       behindSince = null;
       return known.disputed();
@@ -73,7 +79,9 @@ public final class WallClock implements OutsideClock {
   public WitnessedTime afterSteps(WitnessedTime known, List<ClockDoubt> doubts) {
     WitnessedTime next = known;
     for (ClockDoubt doubt : doubts) {
-      if (Math.abs(doubt.netMs()) > TOLERANCE_MS && known.isUnwatchedAt(doubt.firstStepMs()) && !wasNearAt(doubt.firstStepMs())) {
+      if (Math.abs(doubt.netMs()) > TOLERANCE_MS
+          && known.isUnwatchedAt(doubt.firstStepMs())
+          && !wasNearAt(doubt.firstStepMs())) {
         long untilMs = Math.max(doubt.firstStepMs(), doubt.clockMs());
         next = next.with(new WitnessedTime.Dispute(known.agreedMs(), untilMs));
       }
@@ -85,9 +93,7 @@ public final class WallClock implements OutsideClock {
 
   /** A reader that has only just started has made one reading, and so no agreement. */
   private boolean wasNearAt(long logMs) {
-    return previous != null
-        && Math.abs(previous.entryMs - logMs) <= TOLERANCE_MS
-        && Math.abs(previous.wallMs - logMs) <= TOLERANCE_MS;
+    return Math.abs(nearEntryMs - logMs) <= TOLERANCE_MS;
   }
 
   /** If the clocks still differ, the next comparison disputes all the time since the agreement. */

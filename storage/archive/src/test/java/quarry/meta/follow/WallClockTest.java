@@ -33,6 +33,8 @@ class WallClockTest {
   void aStepIsDisputedOnlyIfNoReadingCameJustBeforeIt(boolean hasRead) {
     if (hasRead) {
       read(0, START_MS);
+      // The reader's machine was suspended too, and wakes before the next entry.
+      read(MINUTE_MS, START_MS);
     }
     ClockHistory stepped = NO_STEPS.stepped(START_MS, START_MS + MINUTE_MS, MINUTE_MS);
 
