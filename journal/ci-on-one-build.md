@@ -50,7 +50,7 @@ One run in a fresh clone, with libraries already downloaded. Other builds and te
 The machine's use of memory rose by up to 45 GiB, and of disk by 9, the other work included. The lane `cases` came later, and took 28 CPU-minutes with one more case than it has.
 500 CPU-minutes fill 32 cores for 16 minutes, so 20 is within reach, but this run does not show it.
 
-We guessed 50 CPU-minutes for the seeds, from a short sweep that was mostly compilation. We also guessed that crowding would make many tests fail. None did in that run: every failure came from a change of format that was under way.
+We guessed 50 CPU-minutes for the seeds, from a short sweep that was mostly compilation. We also guessed that crowding would make many tests fail. None did in that run, whose failures came with a change of format that was under way. At least three did in the next, at a load of 150.
 
 ## Tests that failed by chance
 
@@ -59,6 +59,9 @@ We guessed 50 CPU-minutes for the seeds, from a short sweep that was mostly comp
 | `MadeUpWritesTest` | The old epoch took the write that opens a session, and abandoned it. The test went on with session 0. We had guessed that one made-up write saw another | It waits for the new epoch, and checks the reply. Failures in 3,000 crowded runs: 29 before, none after |
 | `SmallDiskTest` | An election fell between the first refusal and its one look at `status`: 1 run of 8, at a load of 120. A handover to a voter with more room would do the same | It writes on until `status` reports the refusal, as its test at full speed does. The bound before the first refusal is unchanged |
 | `SmallDiskTest`, keys refused at 29 MB | [Already traced and fixed](disk-reserve.md#the-size-of-the-reserve) | Eight crowded runs were first refused at 38.3 to 38.7 MiB, and the bound is 32 |
+| `FreshnessTest` | Its Java snapshot had the default lease of a minute, and lay unused for longer at a load of 150 | It has the ten minutes of the test's native pin |
+| `VoterChangesTest` | Its set-up handed the lead to a voter that the leader did not yet, or no longer, count as up and verified | The set-up asks again after that refusal alone |
+| `AddressesTest` | At a load of 150, it did not make 1,000 puts and stats in turn within two minutes, after two such rounds. Slowness and a stall were not told apart | Unchanged |
 | `ProxyTest`'s health checks | By reading alone: a check may take 500 ms, and two misses take a listener out, so a second without a core is enough | Not reproduced in one run at a load of 120, and unchanged. A longer limit [would delay noticing a paused listener](proxy-overload.md#tried-and-left-out) |
 
 ## The cases
@@ -76,6 +79,6 @@ Of the rest, we kept those for which the names of our tests show no equal. These
 | `voters-restored-from-different-backups` | The model's rule, on real restores |
 
 `copies-equal-the-record` also had no equal: it checks exports, backups and undos against the writers' own record, through an upgrade with TLS. Moved from 0.4.0 to 0.5.0, it stopped at a load of over 140, where an emptied voter was not ready within 60 s.
-That is not traced. The same upgrade, replacement and emptying held without its writers, faults and change of authority. The case was deleted, since its imports also predate the rule of migrations.
+That is not traced. A second run passed that step and 62 checks, and failed only where its undos were refused for lack of a migration. The case was deleted, since there was no time to port it and show that it is steady.
 
 A case that never runs rots in silence. `pages-agree-under-faults` still held, with all its 870 puts refused for lack of a birth token. It now sends one, and fails unless every kind of write succeeded.

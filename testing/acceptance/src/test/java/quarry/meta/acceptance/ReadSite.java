@@ -72,7 +72,7 @@ final class ReadSite implements AutoCloseable {
     this.files = files;
     // The bucket has parts, so its changes and pinned records need the object model.
     Session at = client.newSession().withObjectModel().at(node.address());
-    snapshot = at.snapshot();
+    snapshot = at.snapshot(1, Duration.ofMillis(PIN_LEASE_MS));
     OpenPin.Builder open = OpenPin.newBuilder().setLeaseMs(PIN_LEASE_MS).setObjectModel(true);
     Reply pinned = at.async().send(Request.newBuilder().setOpenPin(open).build()).join();
     pinId = Pin.parseFrom(pinned.getBody()).getPinId();

@@ -43,7 +43,12 @@ class VoterChangesTest {
         LocalCluster.start(new ClusterSpec(dir).voters(3).listeners(0).withoutLedgerview().small());
     client = QuarryClient.builder(cluster.describe().addresses()).build();
     admin = client.withTimeout(PATIENCE).admin();
-    admin.transferLeader("voter-1");
+    // A voter can be ready before the leader has heard that it is verified.
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptionsMatching(
+            e -> String.valueOf(e.getMessage()).contains("not up and verified"))
+        .untilAsserted(() -> admin.transferLeader("voter-1"));
   }
 
   @AfterEach
