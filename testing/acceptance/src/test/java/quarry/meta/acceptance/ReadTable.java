@@ -85,14 +85,18 @@ final class ReadTable {
                   + " Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges Snapshot.close"
                   + " Snapshot.digest Snapshot.settings Snapshot.isLimited Snapshot.timeMs"
                   + " Snapshot.otherRowsLevel Snapshot.oldReset Snapshot.unwatchedTime"
-                  + " withObjectModel"),
+                  + " withObjectModel bucketsWithUnprovedMarks"),
           Way.S3,
-          words("PutObject CopyObject DeleteObject DeleteObjects CreateBucket DeleteBucket"),
+          words(
+              "PutObject CopyObject DeleteObject DeleteObjects CreateBucket DeleteBucket"
+                  + " CreateMultipartUpload UploadPart UploadPartCopy CompleteMultipartUpload"
+                  + " AbortMultipartUpload"),
           Way.COMMAND,
           words(
               "demo up init node listener bench faults mb rb put mv rm import status voter upgrade"
                   + " credentials restore ledgerview storage-class reset-time archive migration"
-                  + " train bootstrap update-bucket compare cp patch batch load"));
+                  + " train bootstrap update-bucket compare cp patch batch load seeds"
+                  + " example-store"));
 
   final List<Row> rows = new ArrayList<>();
 
