@@ -24,6 +24,9 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [restructuring](restructuring.md) | How consensus is split into packages, and what the restructuring for 0.4.0 cost and gained | Yes |
 | [bootstrap](bootstrap.md) | An operator's command founds a cluster, so that one command fits every start | Yes |
 | [deploying-by-the-manual](deploying-by-the-manual.md) | What a first deployment from the release archive found, under writes and kills | Yes |
+| [only-the-previous-release](only-the-previous-release.md) | Nodes run only beside 0.5.0, and older programs keep stats and lists | Yes |
+| [named-histories](named-histories.md) | Seeds name the history that a program expects | Yes |
+| [kept-segments-prove-themselves](kept-segments-prove-themselves.md) | A kept segment is served only on its own proof, by one judge | Yes |
 
 ## Reads and the relay tree
 
@@ -59,6 +62,9 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [late-writes](late-writes.md) | A forwarded write carries a deadline, so it cannot land after its 504 | Yes |
 | [log-time](log-time.md) | The log's time follows the median of the voters' clocks | Yes |
 | [second-level-writes](second-level-writes.md) | How settings, authors and displaced records join an entry | Yes |
+| [ambiguous-attempts](ambiguous-attempts.md) | What an attempt under an SDK's known id gets | Yes |
+| [birth-tokens](birth-tokens.md) | A new location needs a token, and dropping a blob needs the object model | Yes |
+| [kinds-of-change](kinds-of-change.md) | Readers name the kinds of change that they know | Yes |
 
 ## Storage
 
@@ -117,6 +123,10 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [on-call](on-call.md) | Sampling to find the busiest callers, and replacing the authority in three steps | Yes |
 | [tenants](tenants.md) | A credential carries its own limit to buckets | Yes |
 | [tenants-locations](tenants-locations.md) | A tenant's blob is announced only on proof that no uncounted bucket holds it | Yes |
+| [the-record-is-the-commit](the-record-is-the-commit.md) | A store keeps no second index, and the example speaks S3 | Yes |
+| [proving-the-mark](proving-the-mark.md) | A complete mark is proved through the store | Yes |
+| [import-admission](import-admission.md) | An import needs a migration, or a bucket without deletes | Yes |
+| [cut-over](cut-over.md) | Copying headers, and the checks before a store switches | Yes |
 
 ## Ledgerview
 
@@ -134,6 +144,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [ledgerview-postgres](ledgerview-postgres.md) | Working behind poolers, pauses and silent connections | Yes |
 | [one-copier](one-copier.md) | Views, backups, exports and bases scan without a pin, and patch from the log | Yes |
 | [ledgerview-lag](ledgerview-lag.md) | SQLite's log starts over after a number of pages, which bounds the wait for a checkpoint | Yes |
+| [outside-clock](outside-clock.md) | A mirror's or archiver's clock confirms the log's time | Yes |
 
 ## Tests and reviews
 
@@ -173,6 +184,7 @@ The reviews are model-labelled.
 | [last-histories-of-0.4.0](last-histories-of-0.4.0.md) | Every interface under faults on the final code, checked against each promise | Its fixes and recorder are |
 | [histories-of-0.5.0](histories-of-0.5.0.md) | Recorded histories with an upgrade, damaged disks and high write rates, and what checked each promise | Its case is |
 | [outside-cases-on-0.4.0](outside-cases-on-0.4.0.md) | The independent cases on this release, and which were adapted | No |
+| [ci-on-one-build](ci-on-one-build.md) | CI builds once, and runs its jobs side by side | Yes |
 
 ## Measurements
 

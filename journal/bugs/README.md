@@ -7,6 +7,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [The CRT client's retry undid a later write](crt-clients-retry-is-made-twice.md) |
 | fixed | [A resumed import writes held-back rows a second time](resumed-import-repeats-held-back-rows.md) |
 | fixed | [A resumed import undoes what clients changed between its runs](resumed-import-undoes-later-changes.md) |
 | fixed | [`import` replaced an object that a rename brought with an older time](import-replaces-a-renamed-object.md) |
@@ -26,7 +27,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One flipped bit in the only long log left a gap in the archive](flipped-bit-leaves-a-gap.md) |
 | fixed | [One operation's attributes turn off the guard for a whole batch](batch-erases-attributes-of-a-put-back-record.md) |
 | fixed | [The second call with an SDK's id is forgotten with the first](second-call-of-an-id-is-forgotten-early.md) |
-| narrowed | [A forked worker's equal S3 write is acknowledged and not made](forked-workers-equal-write-is-skipped.md) |
+| fixed | [A forked worker's equal S3 write is acknowledged and not made](forked-workers-equal-write-is-skipped.md) |
 | fixed | [A kept log lacked its last writes, or refused a cursor that had lost its hash](kept-log-lacks-its-last-write.md) |
 | narrowed | [A new client wrote to an earlier restore that still ran among its seeds](old-cluster-among-the-seeds.md) |
 | fixed | [An untrue `--writers-stopped` brings back a deleted key in silence](untrue-writers-stopped-revives-keys.md) |
@@ -34,7 +35,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [`import` trusts indexes from before the voters went back to old disks](import-trusts-indexes-of-a-lost-branch.md) |
 | fixed | [A repeated `import` turns `countBlobs` back on](import-turns-count-blobs-back-on.md) |
 | fixed | [An S3 put is made twice when the lead passes from 0.4.0](put-is-made-twice-across-an-upgrade.md) |
-| narrowed | [A put could name a blob that was already free](put-names-a-freed-blob.md) |
+| fixed | [A put could name a blob that was already free](put-names-a-freed-blob.md) |
 | fixed | [An export of a lost branch is trusted where no log can check it](unchecked-export-of-a-lost-branch.md) |
 | fixed | [Undoing a mass delete beside a node of 0.4.0 brings back deleted keys](undo-beside-an-old-node-revives-keys.md) |
 | fixed | [An early `--as-of` hides a manifest's renames and undeletes](earlier-as-of-hides-a-manifests-undelete.md) |
@@ -45,7 +46,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An advised Delta setting lets VACUUM delete the log](advised-delta-setting-deletes-the-log.md) |
 | fixed | [A backup reports success although one of its writes failed](backup-reports-success-after-a-failed-write.md) |
 | fixed | [A batch that swapped two keys by copies lost one of them](batch-copies-a-changed-source.md) |
-| narrowed | [A batch that moved a multipart object had its blobs freed](batch-moves-lose-parts.md) |
+| fixed | [A batch that moved a multipart object had its blobs freed](batch-moves-lose-parts.md) |
 | fixed | [Some tools take one disk result for proof](disk-results-taken-for-proof.md) |
 | fixed | [The example's sweep deleted blobs that it had not named](example-sweeps-other-blobs.md) |
 | fixed | [A flipped bit in `identity` or `state/live` defeats a rescue](flipped-bit-in-a-small-file-defeats-the-rescue.md) |
@@ -61,13 +62,13 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One failed read deletes a segment of the cold log](one-failed-read-deletes-a-cold-segment.md) |
 | fixed | [A rename through the proxy erases metadata and encryption](rename-erases-unknown-headers.md) |
 | fixed | [The S3 port judged copies and lists of etags by a stat](s3-port-judges-writes-by-a-stat.md) |
-| narrowed | [Some S3 retries are made twice, or never settled](s3-retry-is-made-twice.md) |
+| fixed | [Some S3 retries are made twice, or never settled](s3-retry-is-made-twice.md) |
 | narrowed | [A power cut or one failed sync destroys a voter's store](torn-manifest-destroys-a-store.md) |
 | narrowed | [Undoing a mass delete forgets buckets' properties, later deletes and other holders](undo-forgets-buckets-and-later-deletes.md) |
 | fixed | [An unfinished upload to S3 passes for a backup](unfinished-s3-upload-passes-for-a-backup.md) |
 | fixed | [Delta's `VACUUM` deletes the log of a table at a bucket's root](vacuum-at-a-buckets-root-deletes-the-log.md) |
 | narrowed | [Voters serve an old log despite evidence of later writes](voters-ignore-evidence-of-later-writes.md) |
-| narrowed | [A write that was meant for one cluster took effect in another](write-reaches-another-cluster.md) |
+| fixed | [A write that was meant for one cluster took effect in another](write-reaches-another-cluster.md) |
 | fixed | [Undoing a mass delete lost parts and the bucket's properties](undone-delete-loses-blobs.md) |
 | fixed | [Undoing a mass delete took a later bucket's rules for blobs](undone-delete-takes-later-blob-rules.md) |
 | fixed | [Undoing a mass delete brought back a key that a batch had moved](undone-delete-shares-a-moved-blob.md) |
@@ -78,7 +79,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | assumed | [A sole voter and a copy of its folder both served](copied-voter-runs-beside-original.md) |
 | assumed | [An abandoned HTTP put overwrites a later write](abandoned-put-overwrites-later-write.md) |
 | assumed | [An image of a sole voter served beside the cluster that grew from it](founders-image-serves-a-second-cluster.md) |
-| narrowed | [A node takes a folder that it cannot see for missing, and writes into one that it never opened](could-not-tell-taken-for-absent.md) |
+| fixed | [A node takes a folder that it cannot see for missing, and writes into one that it never opened](could-not-tell-taken-for-absent.md) |
 | fixed | [At format level 1, a removed voter and an emptied one served an old log](removed-voter-revives-old-log-at-level-1.md) |
 | assumed | [Clients took a revoked voter for the leader](clients-believe-revoked-node.md) |
 | assumed | [Damage at a log's end passed for a torn write](damaged-log-end-passes-for-a-tear.md) |
@@ -129,20 +130,22 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The example's collector freed a blob that a batch had moved](example-collector-frees-a-moved-blob.md) |
 | fixed | [One voter that was restored from another backup overwrote the others](one-backup-overrides-the-others.md) |
 | fixed | [A URL was taken for the name of a local folder](url-taken-for-a-folder.md) |
-| narrowed | [An SDK's hidden retry was a new write](sdk-retry-is-a-new-write.md) |
+| fixed | [An SDK's hidden retry was a new write](sdk-retry-is-a-new-write.md) |
 | fixed | [Versions repeat after all voters went back to old disks](versions-repeat-after-old-disks.md) |
 | fixed | [A copy takes the wrong source for a key with a space](copy-source-reads-a-plus-as-a-plus.md) |
 | fixed | [An S3 put that was refused takes effect during an upgrade](refused-put-takes-effect-in-an-upgrade.md) |
 | narrowed | [A bucket that is made again loses its mark of shared blobs](removed-bucket-loses-its-mark.md) |
-| narrowed | [A tenant can have another tenant's live location announced as free](tenant-announces-a-foreign-location.md) |
+| fixed | [A tenant can have another tenant's live location announced as free](tenant-announces-a-foreign-location.md) |
 
 ## Wrong answer
 
 | State | Bug |
 |---|---|
+| fixed | [A copy claimed its source's lock](copy-claims-its-sources-lock.md) |
+| fixed | [`spare_voters` ignores a cut between followers](spare-voters-ignores-a-cut.md) |
 | fixed | [A supervisor restarted a refused mirror until it billed the old history](supervised-mirror-bills-the-old-history.md) |
 | fixed | [A slow database clock backdates an adoption](slow-database-clock-backdates-adopt.md) |
-| open | [An archiver goes on in a lost branch](archiver-goes-on-in-a-lost-branch.md) |
+| fixed | [An archiver goes on in a lost branch](archiver-goes-on-in-a-lost-branch.md) |
 | fixed | [`compare` excuses earlier writes if a doubt ends while it runs](doubt-ends-during-a-compare.md) |
 | fixed | [A job that starts during an outage lists with S3A](outage-switches-a-new-job-to-s3a.md) |
 | fixed | [A mirror's check of the clocks makes an earlier wrong month exact](clock-check-lifts-an-earlier-error.md) |
@@ -150,7 +153,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [The proxy turns a later page's refusal into 503](proxy-turns-a-later-pages-refusal-into-503.md) |
 | narrowed | [A kept log streams a lost branch as the cluster's changes](kept-log-gives-a-lost-branch.md) |
 | fixed | [A second restore lets the old archive complete the first one's periods](second-restore-hides-the-first.md) |
-| narrowed | [One reader's cursor made a node stream a lost branch to all](one-cursor-unlocks-a-lost-branch.md) |
+| fixed | [One reader's cursor made a node stream a lost branch to all](one-cursor-unlocks-a-lost-branch.md) |
 | fixed | [`compare` takes the writes of a wrong clock for later ones](compare-excuses-writes-of-a-wrong-clock.md) |
 | fixed | [A restart of months ago hides a drift, and a wrong bill stays exact](old-restart-hides-a-drift.md) |
 | assumed | [Small steps and drift of most clocks leave wrong bills exact](small-steps-and-drift-leave-bills-exact.md) |
@@ -208,7 +211,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A write to the settings erased the record of a step of the clocks](settings-write-erases-clock-step.md) |
 | fixed | [A repeated answer took a JSON session's token back](json-session-token-goes-back.md) |
 | fixed | [A reader with a bare index goes on in another log](bare-index-goes-on-in-another-log.md) |
-| narrowed | [An operator's request that the network delayed undoes a later one](delayed-admin-request-undoes-a-later-one.md) |
+| fixed | [An operator's request that the network delayed undoes a later one](delayed-admin-request-undoes-a-later-one.md) |
 | assumed | [Bills were wrong after wrong clocks, and said that they were exact](exact-bills-after-wrong-clocks.md) |
 | assumed | [An archive misdates some moments at which the clocks were ahead](archive-misdates-moments-of-wrong-clocks.md) |
 | fixed | [Periods that a reset under 0.2.0 left unmarked stayed exact](periods-left-unmarked-by-0.2.0.md) |
@@ -300,7 +303,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 |---|---|
 | open | [A store with only the first entry passes for a restored backup](first-entry-passes-for-a-backup.md) |
 | open | [A leader whose links crawl is elected again, and stops writes for minutes](crawling-leader-is-elected-again.md) |
-| narrowed | [A reader that resumes is sent to another history among its seeds](resumed-reader-is-sent-to-another-history.md) |
+| fixed | [A reader that resumes is sent to another history among its seeds](resumed-reader-is-sent-to-another-history.md) |
 | open | [The connector cannot ask an endpoint that S3A reaches](connector-cannot-ask-its-endpoint.md) |
 | narrowed | [A voter's native memory crept to its limit](native-memory-creeps.md) |
 | open | [Wrong folders stop a new cluster before its first commit](wrong-folders-stop-a-new-cluster.md) |
@@ -318,7 +321,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [In an overload, small clients used up the nodes' connections](small-clients-use-up-connections.md) |
 | fixed | [One hung read stops a sole voter's batches, or a bucket's deletion](hung-read-stops-a-sole-voter.md) |
 | narrowed | [A corrupt SQLite file is not repaired](corrupt-sqlite-file-is-not-repaired.md) |
-| open | [Forked workers that retry a 504 hold up their own write for good](retries-hold-up-a-write-for-good.md) |
+| a | [Forked workers that retry a 504 hold up their own write for good](retries-hold-up-a-write-for-good.md) |
 | fixed | [A passing read fault sets a whole folder aside](passing-read-fault-empties-a-folder.md) |
 | fixed | [A remembered 504 stalls the writes of a node of 0.4.0](remembered-504-stalls-an-old-node.md) |
 | fixed | [A corrupt page of the records of clocks stops billing](corrupt-page-of-clock-records-stops-billing.md) |
