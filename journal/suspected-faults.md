@@ -1,8 +1,8 @@
 # What became of each suspected fault of 0.4.0
 
-A model-written reading of 0.4.0 listed its known faults, and independent model-run testing added leads. This gives the state of each in 0.5.0. Faults that came with a case, or were found later, are in [the index of bugs](bugs/README.md).
+A model-written reading of 0.4.0 listed its known faults, and independent model-run testing added leads. This gives the state of each in 0.5.0, or in 0.6.0 where a row has been tried or fixed since. Faults that came with a case, or were found later, are in [the index of bugs](bugs/README.md).
 
-The states are model-labelled, from the journal, the cases' notes and the code. Nothing was run for this table. The first column has the row's number in that list, or the area whose testing gave the lead.
+The states are model-labelled, from the journal, the cases' notes and the code. The first column has the row's number in that list, or the area whose testing gave the lead.
 
 | State | Means |
 |---|---|
@@ -27,7 +27,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kL11, kJ4 | A sole voter silently loses a last block that reads as zeros | narrowed | [Its entry](bugs/damaged-log-end-passes-for-a-tear.md). It now stops, unless its watermark was late: `OldFoldersTest.aSoleVoterNoticesTheLossOfItsLastAcknowledgedWrite`. The loss is an assumption |
 | kL19, kJ3 | A voter whose memory is restored from a snapshot still counts | assumption | [No fix was built](rows-without-a-case.md#limits-that-the-manual-states), and it has no test |
 | kL15 | A volume that is mounted on a running voter's subfolder loses writes | refuted | With empty or stale volumes on `log` or `state`, a sole voter gave no wrong answer, and refused after its restart. Every key was recovered |
-| kL15 | A mount during a store's opening lets the node change the mounted store | not tried | [Its entry](bugs/could-not-tell-taken-for-absent.md) |
+| kL15 | A mount during a store's opening lets the node change the mounted store | fixed | [Its entry](bugs/could-not-tell-taken-for-absent.md). Stores open through a held folder |
 | kL30 | A folder of 0.2.0 passes for current at the start that upgrades it, or leads restored voters astray | fixed | [Old logs](bugs/old-log-passes-for-current.md), [lost histories](bugs/voter-forgets-its-history.md) |
 | kJ88 | `bootstrap` founds an empty cluster after every disk is lost | narrowed | [Its entry](bugs/bootstrap-founds-a-lost-cluster.md), `BootstrapTest` |
 | consensus | `bootstrap` misses a running listener that has data | refuted | None of 23 tries founded a cluster. The voter checks again |
@@ -42,7 +42,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | disks | A rescue stops at a damaged entry that the store already has | fixed | [Its entry](bugs/disk-results-taken-for-proof.md), `StoppedLogTest` |
 | review | A failure of storage is dropped during a drain or the JIT's warm-up, or by a race on `RocksStore.flushing` | fixed | [Its entry](bugs/failures-of-the-store-are-dropped.md) |
 | review | An iterator that is reused across snapshots misreads range deletes | refuted | In RocksDB 11.8.1, `ArenaWrappedDBIter::Refresh` rereads the write buffer's range deletes, and passes the snapshot's number to those of every level. `RocksCursorTest` compares 10,000 scans with a model |
-| kJ69 | A wrong total of a bucket goes unnoticed, and misjudges a quota | not tried | [No audit covers such rows](row-kinds.md). No wrong total has been shown |
+| kJ69 | A wrong total of a bucket goes unnoticed, and misjudges a quota | refuted | It held once: 88 checks beside 13,079 writes, kills and a restore. [No audit covers such rows](row-kinds.md) |
 | kJ78 | A listener's reads without locks go wrong on ARM64 | not tried | [Only reasoned](page-pool-memory-order.md) |
 | | **Writes, retries and reads** | | |
 | kL7, kJ17 | An HTTP write with no deadline is held on the way, and overwrites a later one | assumption | [Its entry](bugs/abandoned-put-overwrites-later-write.md). `AbandonedWriteTest.aWriteWithNoDeadlineThatWasHeldOnTheWayIsRefused` is expected to fail |
@@ -50,17 +50,17 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kL21 | A Java write that ended as unknown overwrites a later one | fixed | [Its entry](bugs/abandoned-native-write-overwrites-a-later-one.md) |
 | kL20, kJ18 | Below format level 3, an HTTP retry is a new write | narrowed | An `Idempotency-Key` [is refused there](bugs/idempotency-key-is-ignored-before-the-upgrade.md). An SDK's retry [is still made twice](bugs/s3-retry-is-made-twice.md) |
 | kL20, kJ18 | An HTTP retry is a new write after 15 to 30 minutes, or after a restore | narrowed | After a restore an SDK's retry destroys no object. Expiry has no fix: [its entry](bugs/sdk-retry-is-a-new-write.md). [The manual](../docs/concepts/retries.md#retries-over-http) states it |
-| kL20, http | Some SDKs send no invocation id, so each retry is a new write | open | Seen with s5cmd 2.3, and with AWS's JavaScript SDK 2 (`git show d8d6d1de:testing/cases/clients/FINDS.md`). The manual names no such SDK |
+| kL20, http | Some SDKs send no invocation id, so each retry is a new write | assumption | Seen with s5cmd 2.3, and with AWS's JavaScript SDK 2 |
 | kL16 | Without TLS, a client or mirror takes another cluster at a reused seed for its own | narrowed | [Its entry](bugs/write-reaches-another-cluster.md), `SeedComparisonTest` |
 | kJ23, kT3 | An old cluster runs on among the seeds of its restored one, and a new client keeps to it | narrowed | [Its entry](bugs/old-cluster-among-the-seeds.md), `SeedComparisonTest` |
 | kL22 | Versions repeat in a cluster that is made again, so a stale `ifVersion` matches | fixed | [Its entry](bugs/write-reaches-another-cluster.md), `ClusterMadeAgainTest` |
 | kL22 | Versions repeat after disks and clocks both go back, or under a leader of 0.3.0 | narrowed | [Its entry](bugs/versions-repeat-after-old-disks.md). It remains under leaders of earlier releases |
-| kW9 | A delayed administrative request over JSON undoes a later one | open | [No node can tell it from a new one](bugs/delayed-admin-request-undoes-a-later-one.md#why-no-node-can-fix-the-rest) |
+| kW9 | A delayed administrative request over JSON undoes a later one | fixed | [Its entry](bugs/delayed-admin-request-undoes-a-later-one.md) |
 | kW10, kJ21 | After old disks, a reader with a bare index goes on in the other log | assumption | [Its entry](bugs/bare-index-goes-on-in-another-log.md) |
 | kW11, kJ22 | A frozen machine gives a bounded-stale answer past its bound | assumption | [Its entry](bugs/frozen-machine-answers-past-its-bound.md) |
 | kJ24 | A JSON session goes back after an error | fixed | [Its entry](bugs/json-error-drops-the-session.md) |
 | history | `rm`, an S3 copy or a list of etags answers from a stat, and an earlier write then commits | fixed | [`rm`](bugs/rm-answers-from-a-stat.md), [S3](bugs/s3-port-judges-writes-by-a-stat.md), [`rm -r`](bugs/recursive-rm-answers-from-a-listing.md) |
-| history | A retry is made twice when remembered answers change generation amid elections | not tried | No recorded history reached their expiry (`git show d8d6d1de:testing/cases/records/FINDS.md`) |
+| history | A retry is made twice when remembered answers change generation amid elections | refuted | It held once: 4,756 retries, 28 stopped leaders, and 83 minutes of advanced clocks |
 | history | `Uploads.allParts` mixes two objects | refuted | By reading, an object's parts never change under one upload id |
 | client | A Java write is made twice when its session expires | refuted | Each of 18,000 puts happened once (`git show d8d6d1de:testing/cases/clients/FINDS.md`) |
 | http | A plus in `x-amz-copy-source` copies the wrong key | fixed | [Its entry](bugs/copy-source-reads-a-plus-as-a-plus.md) |
@@ -69,10 +69,10 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | review | A client's serial numbers wrap, or versions pass 2⁵³ | refuted | By calculation, it takes a reply that is 32 days late, 139 years, or 512 restores |
 | review | Three copies of the rule for which changes touch an object disagree | refuted | By a reading of 0.4.0, they agree for every kind of change |
 | | **Blobs** | | |
-| kJ5 | `import --blobs-kept` announces a renamed object's blob as free | narrowed | [Its entry](bugs/import-frees-a-renamed-objects-blob.md). It remains under a leader of 0.4.0 |
+| kJ5 | `import --blobs-kept` announces a renamed object's blob as free | fixed | [An import needs a migration](import-admission.md) |
 | kJ6 | A bucket that is made again loses its mark, and an old sweep frees live copies | fixed | [Its entry](bugs/removed-bucket-loses-its-mark.md) |
-| kJ7 | A put names a blob that is already free | narrowed | [Its entry](bugs/put-names-a-freed-blob.md), `SplitMovesTest` |
-| security | A tenant has another tenant's live blob announced as free | narrowed | [Its entry](bugs/tenant-announces-a-foreign-location.md). It takes a node of 0.4.0 |
+| kJ7 | A put names a blob that is already free | fixed | [Birth tokens](birth-tokens.md) |
+| security | A tenant has another tenant's live blob announced as free | fixed | It took a node of 0.4.0, which is refused |
 | objects | A batch moves a part's blob out of its count | fixed | [Its entry](bugs/batch-moves-lose-parts.md), `BlobMovesTest` |
 | history, objects | Under steady deletes, a new leader never frees the parts that its predecessor left | fixed | [Its entry](bugs/steady-deletes-starve-old-parts.md), `DeferredFreesTest` |
 | kL28 | The example store writes blobs that a later mount hides | narrowed | [Its entry](bugs/example-store-uses-its-mount-point.md). It takes `init` on the mount point of a bucket with no blobs |
@@ -85,11 +85,11 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kL3, kJ19 | `import` replaces a newer object that was backdated, or dated by a wrong clock | narrowed | [Its entry](bugs/import-takes-times-for-order.md). A client's write stands during a migration. Outside one it is an assumption |
 | kL14 | Another cluster's later export silently loses to its earlier one | fixed | [Its entry](bugs/earlier-export-beats-later-one.md). The row is reported |
 | kW15 | A zeroed end of a gzip file passes for padding | fixed | [Its entry](bugs/import-guesses-facts-about-files.md) |
-| kJ14 | Below format level 3, an untrue `--writers-stopped` brings back a deleted key with no report | narrowed | [Its entry](bugs/untrue-writers-stopped-revives-keys.md), `ImportRaceTest` |
-| kJ15 | The `import` of 0.3.0 brings back deleted keys | narrowed | [Its entry](bugs/old-programs-drop-what-they-cannot-see.md). It remains for rows with no time, and under a leader of 0.4.0 |
+| kJ14 | Below format level 3, an untrue `--writers-stopped` brings back a deleted key with no report | fixed | The flag is gone |
+| kJ15 | The `import` of 0.3.0 brings back deleted keys | fixed | Nodes refuse that program's writes |
 | kJ16 | `compare` and `import` check only the number of an object's parts | fixed | `ImportOrderTest.aNewUploadOfTheSameBytesNeverGetsTheOldParts` |
 | transfer | `NULL` is stored as an etag, or a quote in a TSV file swallows rows | fixed | [Its entry](bugs/import-guesses-facts-about-files.md) |
-| transfer | A line of totals becomes an object | narrowed | [Its entry](bugs/import-guesses-facts-about-files.md). It remains for totals in other words, with no etag |
+| transfer | A line of totals becomes an object | fixed | [Its entry](bugs/import-guesses-facts-about-files.md) |
 | transfer | Two whole exports in one command bring back keys that were deleted between them | fixed | [Its entry](bugs/import-takes-times-for-order.md) |
 | transfer | A manifest that is dated in seconds makes `compare` excuse every unlisted record | fixed | [Its entry](bugs/compare-misjudges-times-and-buckets.md) |
 | transfer | After a restore, an older file fills a bucket that was made since the backup, deleted keys included | fixed | [Its entry](bugs/import-takes-a-lost-bucket-for-new.md) |
@@ -105,9 +105,9 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kL29 | After a power cut, a copy of an archive holds a block that is then written otherwise | fixed | [Its entry](bugs/first-block-is-not-repeated.md) |
 | kJ8 | Two archivers write one archive, if the server's conditional writes are not atomic | assumption | [The manual](../docs/operations/archive.md) requires atomic ones. Not run |
 | kJ9 | One flipped bit in the only long log leaves a lasting gap in a lagging archive | fixed | [Its entry](bugs/flipped-bit-leaves-a-gap.md) |
-| kJ11 | A bulk load outruns the archiver, and leaves a gap | not tried | [Only a lag was seen](rows-without-a-case.md#probably-fixed-and-not-shown-to-be). Nothing slows a load for the archiver |
+| kJ11 | A bulk load outruns the archiver, and leaves a gap | refuted | It held twice, with 4 million rows and logs of 64 and 16 MiB. The import was slow, so this is weak |
 | kJ12, kT10 | A log that is kept for the change stream lacks its last write | fixed | [Its entry](bugs/kept-log-lacks-its-last-write.md) |
-| kT11, kT12 | The archive gives up a base that a gap spans, or cannot take its first entries from a kept log | not tried | [Leads](leads.md#kept-logs-pins-and-the-archive) |
+| kT11, kT12 | The archive gives up a base that a gap spans, or cannot take its first entries from a kept log | narrowed | The second showed, and [is fixed](kept-segments-prove-themselves.md). The first is [a lead](leads.md#kept-logs-pins-and-the-archive) that nobody has tried |
 | kT2, kT4 | A power cut during an operator's command, or between linking a kept log and resetting it, loses data | not tried | Cuts under `backup`, `restore` and the archiver lost nothing on 0.4.0. The rest was not run |
 | fleet | An empty page drops a JSON cursor's hash, so a kept log refuses it | fixed | [Its entry](bugs/kept-log-lacks-its-last-write.md) |
 | kJ25 | A `watch` cursor of 0.3.0 repeats a line under `--object-model` | not tried | [Only reasoned](review-of-the-last-wrong-answers.md). Cursors of 0.4.0 and 0.5.0 were exact in 567 resumptions |
@@ -146,7 +146,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | Hive and DistCp [remain](leads.md#clients-and-connectors). The other two held once, without faults, in testing/cases/executors-on-a-versioned-bucket |
 | | **Monitoring** | | |
 | kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | narrowed | [The lag](bugs/alerts-miss-failures.md) and [removals](bugs/removal-counts-a-disk-that-just-hung.md) are fixed. [`status` is still late](bugs/voter-with-hung-disk-counts.md#what-remains) |
-| operator | In a partial partition, `spare_voters` or `status` misjudges the quorum. A refused listener is shown nowhere | not tried | Only reasoned |
+| operator | In a partial partition, `spare_voters` or `status` misjudges the quorum. A refused listener is shown nowhere | narrowed | The first showed, and [is fixed](bugs/spare-voters-ignores-a-cut.md) |
 
 ## Security
 
