@@ -24,6 +24,7 @@ import quarry.meta.client.Upload;
 import quarry.meta.gateway.DataLayer;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.CompleteUpload;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -106,8 +107,11 @@ public final class ObjectStore implements DataLayer {
         Reply reply = forward(commit.request(etag).setWrite(last).build());
         onStep.accept(Step.COMMITTED);
         hasEnded = write.hasPut() && reply.getError() == ErrorCode.OK;
-        boolean wasAbandoned = write.hasPut() && reply.getError() == ErrorCode.NO_SUCH_UPLOAD;
-        return wasAbandoned ? replyOf(QuarryException.of(reply)) : reply;
+        boolean wasAbandoned =
+            write.hasPut()
+                ? reply.getError() == ErrorCode.NO_SUCH_UPLOAD
+                : reply.getCause() == Cause.UNHELD_LOCATION;
+        return wasAbandoned ? Replies.unavailable("the write took too long") : reply;
       } finally {
         if (!hasEnded) {
           abort(staging);

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import quarry.meta.client.QuarryClient;
 
@@ -30,16 +31,24 @@ final class DyingStore {
     ExampleStore store =
         new ExampleStore(client, Path.of(args[2]), keys, Integer.parseInt(args[3]));
     AtomicInteger left = new AtomicInteger(Integer.parseInt(args[5]));
+    CompletableFuture<Boolean> firstWrite = new CompletableFuture<>();
+    CompletableFuture<Boolean> mayWrite = new CompletableFuture<>();
     store.onStep =
         step -> {
+          firstWrite.complete(true);
+          mayWrite.join();
           if (step == Step.valueOf(args[4]) && left.decrementAndGet() == 0) {
             Runtime.getRuntime().halt(HALTED);
           }
         };
-    // So short that a live writer's upload may be taken for abandoned.
-    Duration writeTime = Duration.ofSeconds(2);
-    store.startCollector(writeTime);
+    // Until the first write, every staged upload is a dead process's, and need not age.
+    store.startCollector(Duration.ZERO);
     System.out.println("Serving");
+    firstWrite.join();
+    store.stopCollector();
+    Duration writeTime = Duration.ofHours(1);
+    store.startCollector(writeTime);
+    mayWrite.complete(true);
     while (Boolean.parseBoolean(args[6])) {
       store.awaitCollector();
       store.stopCollector();

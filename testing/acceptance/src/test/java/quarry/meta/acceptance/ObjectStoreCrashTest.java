@@ -56,6 +56,9 @@ class ObjectStoreCrashTest {
   /** What was confirmed for each key that is put only if it is absent. */
   private final Map<String, String> winners = new ConcurrentHashMap<>();
 
+  /** The data of each upload's part, by the upload's id. */
+  private final Map<String, String> uploads = new ConcurrentHashMap<>();
+
   private ProxySite site;
   private S3Client s3;
   private int starts;
@@ -80,7 +83,11 @@ class ObjectStoreCrashTest {
       s3.createBucket(r -> r.bucket(SOURCES));
       for (int i = 0; i < WRITERS; i++) {
         String key = "source-" + i;
-        s3.putObject(r -> r.bucket(SOURCES).key(key), RequestBody.fromString(key));
+        await()
+            .atMost(MixedCluster.PATIENCE)
+            .ignoreExceptions()
+            .untilAsserted(
+                () -> s3.putObject(r -> r.bucket(SOURCES).key(key), RequestBody.fromString(key)));
       }
       store.destroyForcibly().onExit().join();
 
@@ -176,6 +183,7 @@ class ObjectStoreCrashTest {
                       .destinationKey(key));
       case PART -> {
         String id = s3.createMultipartUpload(r -> r.bucket(BUCKET).key(key)).uploadId();
+        uploads.put(id, data);
         for (int attempt = 0; attempt < 2; attempt++) {
           s3.uploadPart(r -> r.bucket(BUCKET).key(key).uploadId(id).partNumber(1), body);
         }
@@ -193,6 +201,7 @@ class ObjectStoreCrashTest {
     if (parts.isEmpty()) {
       s3.abortMultipartUpload(r -> r.bucket(BUCKET).key(key).uploadId(id));
     } else {
+      Objects.requireNonNull(possible.get(key)).add(Objects.requireNonNull(uploads.get(id)));
       s3.completeMultipartUpload(
           r -> r.bucket(BUCKET).key(key).uploadId(id).multipartUpload(u -> u.parts(parts)));
     }

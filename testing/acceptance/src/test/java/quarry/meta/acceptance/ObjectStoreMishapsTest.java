@@ -139,6 +139,29 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
   }
 
   @Test
+  void aPartThatIsAbandonedJustBeforeItsCommitIsNotRecorded() {
+    String id = s3.createMultipartUpload(r -> r.bucket(bucket).key("k")).uploadId();
+    store.onStep =
+        step -> {
+          if (step == Step.CHECKED) {
+            store.startCollector(Duration.ZERO);
+            await()
+                .atMost(MixedCluster.PATIENCE)
+                .until(() -> ExampleStore.blobs(store.folder, bucket).isEmpty());
+          }
+        };
+
+    assertRefused(
+        503,
+        () ->
+            s3.uploadPart(
+                r -> r.bucket(bucket).key("k").uploadId(id).partNumber(1),
+                RequestBody.fromBytes(DATA)));
+
+    assertThat(s3.listParts(r -> r.bucket(bucket).key("k").uploadId(id)).parts()).isEmpty();
+  }
+
+  @Test
   void aCallersOwnUploadIsNeitherAbandonedNorSwept() {
     String id = s3.createMultipartUpload(r -> r.bucket(bucket).key("k")).uploadId();
     String etag =
