@@ -35,6 +35,7 @@ So that is [an assumption](assumptions.md). The archiver narrows it: a mirror th
 ## What went wrong
 
 - The first dispute for an unwatched step ended at the log's time before the step. If the clocks had been behind, misdated entries belonged to the periods that the step skipped, and those were exact. Two of the model's 24 seeds found it.
+- The next version ended it at the later of the times before and after the step. After a step back of 30 days, that disputed the 30 days to come, and again at each start of a mirror, so `confirm-clocks` did not last. The model's errors were under a minute, which its slack hid. The dispute now ends at the time that the clocks stepped to.
 - Three earlier cases came back. In two, a step came in the mirror's first second, before any agreement, so one near reading now shows that a step was watched. In the third, a long pause followed `reset-time` at once. A dispute now also ends where the reader sees the voters undo their steps.
 - The model first counted an exact repeat of a period as wrong, because it matched entries by time. It now matches them by index and by true time.
 - The agreement was first stored with every commit, which rewrote the evidence's copy each second. It is now stored only when a period or a doubt depends on it.

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.follow.WallClock;
 import quarry.meta.follow.WitnessedTime.Dispute;
 import quarry.meta.ledgerview.FakeCluster.Op;
@@ -96,6 +98,7 @@ class WitnessedBillsTest {
       run(45, 0);
 
       assertThat(misdated).isNotEmpty();
+      assertThat(requireNonNull(mirror).warnings).anyMatch(line -> line.contains("archiver's"));
       assertThat(checkExact()).contains(startOf(trueMs) - PERIOD_MS);
     }
   }
@@ -109,6 +112,30 @@ class WitnessedBillsTest {
       assertThat(database.vouchForClocksSince(0).isDisputed()).isTrue();
       run(5, 0);
       assertThat(checkExact()).isNotEmpty();
+    }
+  }
+
+  /** The clocks came up an hour ahead, so that hour passes again, with right clocks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStepBackDisputesNoTimeThatComesAfterIt(boolean isWatched) throws Exception {
+    try (Rig _ = open(Engine.SQLITE)) {
+      if (!isWatched) {
+        stopMirror();
+      }
+      errorMs = 3_600_000;
+      run(30, 0);
+      stepAndResetTime();
+      long rightSinceMs = trueMs;
+      startMirror();
+      run(45, 0);
+      // Each start hears of the step again.
+      stopMirror();
+      startMirror();
+      run(45, 0);
+
+      assertThat(checkExact())
+          .contains(startOf(rightSinceMs) + PERIOD_MS, startOf(trueMs) - PERIOD_MS);
     }
   }
 

@@ -47,20 +47,21 @@ final class ClockAudit {
   }
 
   void onDoubts(List<ClockDoubt> doubts) {
-    witnessed = clock.afterSteps(witnessed, doubts);
+    WitnessedTime before = witnessed;
+    witnessed = clock.afterSteps(before, doubts);
+    if (witnessed.disputes().size() > before.disputes().size()) {
+      warn("the voters' clocks stepped while no mirror was comparing them", before.agreedMs());
+    }
   }
 
   void onCaughtUp(long lastEntryMs) {
     WitnessedTime before = witnessed;
     witnessed = clock.compare(before, lastEntryMs);
     if (witnessed.isDisputed() && !before.isDisputed()) {
-      events.warned(
-          ("the log's time is %s, but this machine's clock shows %s, so the periods from %s on are"
-                  + " provisional. See \"A clock is wrong\" in the runbook")
-              .formatted(
-                  Instant.ofEpochMilli(lastEntryMs),
-                  Instant.ofEpochMilli(wallMs()),
-                  Instant.ofEpochMilli(before.agreedMs())));
+      warn(
+          "the log's time is %s, but this machine's clock shows %s"
+              .formatted(Instant.ofEpochMilli(lastEntryMs), Instant.ofEpochMilli(wallMs())),
+          before.agreedMs());
     } else if (archive != null && before.isUnwatchedAt(witnessed.agreedMs())) {
       addArchiversDisputes(archive, before.agreedMs(), witnessed.agreedMs());
     }
@@ -71,13 +72,19 @@ final class ClockAudit {
     try {
       for (Dispute seen : from.disputes()) {
         if (seen.fromMs() < untilMs && seen.toMs() > sinceMs) {
-          witnessed =
-              witnessed.with(
-                  new Dispute(Math.max(sinceMs, seen.fromMs()), Math.min(untilMs, seen.toMs())));
+          long fromMs = Math.max(sinceMs, seen.fromMs());
+          witnessed = witnessed.with(new Dispute(fromMs, Math.min(untilMs, seen.toMs())));
+          warn("the archiver's clock disputed the log's time", fromMs);
         }
       }
     } catch (RuntimeException e) {
       events.warned("the archive cannot tell what its clock saw meanwhile: " + e.getMessage());
     }
+  }
+
+  private void warn(String cause, long sinceMs) {
+    events.warned(
+        "%s, so periods from %s on are provisional. See \"A clock is wrong\" in the runbook"
+            .formatted(cause, Instant.ofEpochMilli(sinceMs)));
   }
 }

@@ -74,16 +74,19 @@ public final class WallClock implements OutsideClock {
         && now.wallMs - behindSince.wallMs >= BEHIND_FOR_MS;
   }
 
-  /** A step may have corrected an error of any age, unless this clock agreed just before it. */
+  /**
+   * A step may have corrected an error of any age, unless this clock agreed just before it. The
+   * dispute ends at the time that the clocks stepped to. If they stepped back, the later times pass
+   * again, and the voters' own doubt covers the first pass.
+   */
   @Override
   public WitnessedTime afterSteps(WitnessedTime known, List<ClockDoubt> doubts) {
     WitnessedTime next = known;
     for (ClockDoubt doubt : doubts) {
       if (Math.abs(doubt.netMs()) > TOLERANCE_MS
-          && known.isUnwatchedAt(doubt.firstStepMs())
+          && known.isUnwatchedAt(Math.min(doubt.firstStepMs(), doubt.clockMs()))
           && !wasNearAt(doubt.firstStepMs())) {
-        long untilMs = Math.max(doubt.firstStepMs(), doubt.clockMs());
-        next = next.with(new WitnessedTime.Dispute(known.agreedMs(), untilMs));
+        next = next.with(new WitnessedTime.Dispute(known.agreedMs(), doubt.clockMs()));
       }
     }
     return !doubts.isEmpty() && isJustUndone(doubts.getLast())

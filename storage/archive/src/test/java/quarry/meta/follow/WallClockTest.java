@@ -64,6 +64,18 @@ class WallClockTest {
     assertThat(known.confirms(START_MS + MINUTE_MS, wallMs)).isEqualTo(!stillDiffer);
   }
 
+  @Test
+  void anUnwatchedStepBackDisputesOnlyTheTimeBeforeItHoweverOftenItIsHeard() {
+    long aheadMs = START_MS + 1000 * MINUTE_MS;
+    ClockHistory stepped = NO_STEPS.stepped(aheadMs, START_MS, START_MS - aheadMs);
+    known = clock.afterSteps(known, stepped.doubts());
+    read(MINUTE_MS, START_MS + MINUTE_MS);
+    read(1000, wallMs + 1000);
+    known = clock.afterSteps(known, stepped.confirmed(START_MS + 1000).doubts());
+
+    assertThat(known.disputes()).containsExactly(new WitnessedTime.Dispute(0, START_MS));
+  }
+
   private void read(long afterMs, long entryMs) {
     wallMs += afterMs;
     known = clock.compare(known, entryMs);
