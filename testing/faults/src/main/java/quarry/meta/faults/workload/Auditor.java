@@ -96,11 +96,15 @@ final class Auditor implements Actor {
         });
   }
 
-  /** Whether the namespace at this index, or a later one, can be had from the archive. */
+  /**
+   * Whether the namespace at this index, or a later one, can be had from the archive, and the
+   * archiver has confirmed its times. One that never did would otherwise be asked for no time.
+   */
   boolean hasReached(long index) {
     Archive archive = open();
     return archive.end().index() >= index
         && archive.baseFor(archive.end().index()).isPresent()
+        && !archive.witnessed().isUnwatchedAt(archive.end().timeMs())
         && !pins.isWaiting();
   }
 
