@@ -28,3 +28,16 @@ It finishes all the buckets of its files or none, since finishing one can free a
 
 `MigrationPageTest` runs the guide's commands with SeaweedFS as the old store and the example as the new one. All 154 objects then give their bytes and headers, and a listener answers each HEAD as it would for the proxy.
 It has no HAProxy. `HeaderCopierTest` has the races and the resumption. The rate was not measured at scale.
+
+## What a run of the guide found
+
+These are model-labelled. With the shipped HAProxy files, all 617 objects gave their bytes and headers, and the listener answered all 617 HEADs.
+On four crowded cores that also ran SeaweedFS, `migration headers` held `--rate 1000`, and was killed after 10,500 of 100,000 objects. With no limit it copied the rest in 33 s. A pass with nothing to copy took 5 s.
+
+| Fault | Fix | Passed over |
+|---|---|---|
+| `inventory.py` named a blob by its object alone. After a trial migration was emptied and repeated, a collector that had been stopped freed every live blob. | The name includes the migration's start. | Random names, with which a killed pass would copy everything again. |
+| A listed object that could not be copied got a delete marker or no row, so the cut-over passed without it. | Its row has no location, which a cut-over refuses. | An exit code, which pasted commands ignore. Trying again, which never ends if the data is lost. |
+| A delete marker freed a counted blob with no flag, even if the file listed the renamed object without a location. | Beside such a row, the marker needs `--blobs-kept`. | Asking that of every marker, as 0.5.0 did. A live migration would need the flag. |
+
+A tag that is added after an object's HEAD is lost, since no inventory shows it. A second HEAD of every object would make the pause as long as the copy, so the guide says to stop tagging first.

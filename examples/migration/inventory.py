@@ -5,7 +5,8 @@
 
 A store that keeps its blobs in place copies nothing, and lists their locations instead.
 With an earlier inventory, the rows also date each change, and mark each key that has gone.
-It needs boto3, and the store's keys in the AWS variables. Running it again copies only what is new.
+It needs boto3, the store's keys in the AWS variables, and quarry-meta, to ask for the bucket's migration.
+Running it again in the same migration copies only what is new.
 """
 
 import base64
@@ -13,6 +14,7 @@ import hashlib
 import json
 import os
 import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -20,9 +22,22 @@ from pathlib import Path
 import boto3
 
 
-def copy(store, bucket, listed, folder):
-    """Returns the location of the listed object's bytes, which is never that of other bytes."""
-    identity = json.dumps([bucket, listed["Key"], listed["ETag"], listed["LastModified"].isoformat()])
+def migration_of(bucket):
+    """Returns when the bucket's migration began."""
+    asked = subprocess.run(["quarry-meta", "migration", "status", bucket, "--json"], stdout=subprocess.PIPE)
+    status = json.loads(asked.stdout) if asked.returncode == 0 else {}
+    if status.get("state") != "migrating":
+        sys.exit(f"found no migration of {bucket}; run 'quarry-meta migration begin {bucket}' first")
+    return status.get("sinceMs", 0)
+
+
+def copy(store, bucket, since_ms, listed, folder):
+    """Returns the location of the listed object's bytes, which is never that of other bytes.
+
+    Nor is it that of an earlier migration, whose blobs the collector may be about to free.
+    """
+    modified = listed["LastModified"].isoformat()
+    identity = json.dumps([bucket, since_ms, listed["Key"], listed["ETag"], modified])
     name = "migrated-" + hashlib.sha256(identity.encode()).hexdigest()
     if not (folder / name).exists():
         body = store.get_object(Bucket=bucket, Key=listed["Key"], IfMatch=listed["ETag"])["Body"]
@@ -36,6 +51,7 @@ def copy(store, bucket, listed, folder):
 
 
 def main(url, bucket, root, earlier_file=None):
+    since_ms = migration_of(bucket)
     begun_ms = time.time_ns() // 1_000_000
     store = boto3.client("s3", endpoint_url=url)
     folder = Path(root, bucket)
@@ -48,13 +64,13 @@ def main(url, bucket, root, earlier_file=None):
     for page in store.get_paginator("list_objects_v2").paginate(Bucket=bucket):
         for listed in page.get("Contents", []):
             try:
-                location = copy(store, bucket, listed, folder)
+                location = copy(store, bucket, since_ms, listed, folder)
             except store.exceptions.ClientError as error:
                 if error.response["Error"]["Code"] not in ("NoSuchKey", "PreconditionFailed"):
                     raise
-                # A writer is at work, so this is not the last inventory.
-                print(f"{listed['Key']!r} has just changed, and needs a later inventory", file=sys.stderr)
-                continue
+                # The object has just changed, or its data is lost. A cut-over refuses a row with no location.
+                print(f"{listed['Key']!r} could not be copied, and needs a later inventory", file=sys.stderr)
+                location = None
             row = {"bucket": bucket, "key": listed["Key"], "size": listed["Size"], "etag": listed["ETag"],
                    "modified": listed["LastModified"].isoformat(), "location": location,
                    "storageClass": listed.get("StorageClass", "STANDARD")}

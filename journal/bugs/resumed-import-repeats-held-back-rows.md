@@ -33,4 +33,4 @@ Saving the position before each held-back batch was not tried. `ChunkedImportTes
 
 ## The fix in 0.6.0
 
-The saved position is gone. `--overwrite` needs [a migration](../import-admission.md), in which no row changes a key that a client has written or deleted. `ImportAdmissionModelTest` replaces `ChunkedImportTest`, which the sections above name.
+The saved position is gone. `--overwrite` needs [a migration](../import-admission.md), in which no row changes a key that a client has written or deleted. `ImportAdmissionModelTest` replaces the tests that the sections above name. Its file is one chunk, so `ChunkedImportTest` keeps those of rows that wait for a later one.

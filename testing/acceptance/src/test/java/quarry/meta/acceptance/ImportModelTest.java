@@ -476,6 +476,7 @@ class ImportModelTest {
         .atMost(Duration.ofMinutes(1))
         .until(() -> freed.addAll(freed(stream)) && freed.remove("~"));
     freed.addAll(freed(stream));
+    assertThat(freed).as("some blobs were dropped").isNotEmpty();
     return freed;
   }
 

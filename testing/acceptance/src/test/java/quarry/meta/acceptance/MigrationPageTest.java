@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -198,6 +199,46 @@ class MigrationPageTest {
         dir.resolve("first.jsonl"), "{\"bucket\":\"locked\",\"key\":\"a\",\"size\":1}");
     assertThat(run(cutover.formatted(earlier, earlier)).output)
         .contains("object lock", "lack an etag", "not as the inventory");
+  }
+
+  /** The first try's blobs are announced as free, and a collector may hear of that at any time. */
+  @Test
+  void aMigrationThatIsBegunAgainReusesNoLocation() throws Exception {
+    List<String> steps = steps();
+    ok(steps.get(0) + steps.get(1));
+    ByteString freed = locationOf("first");
+    ok("quarry-meta rm -r lake --object-model; quarry-meta migration begin lake");
+
+    ok(steps.get(1));
+
+    assertThat(locationOf("first")).isNotEqualTo(freed);
+  }
+
+  @Test
+  void anObjectThatTheLastInventoryCouldNotCopyStopsTheCutover() throws Exception {
+    List<String> steps = steps();
+    ok(steps.get(0) + steps.get(1));
+    store("first", new Original("changed", "text/csv", "team"));
+    Files.writeString(
+        dir.resolve("racing.py"),
+        """
+        import boto3, runpy, sys
+        sys.argv.pop(0)
+        writer = boto3.client("s3", endpoint_url=sys.argv[1])
+        def write(**_):
+            writer.put_object(Bucket="lake", Key="first", Body=b"changed again")
+        boto3.DEFAULT_SESSION.events.register("before-call.s3.GetObject", write)
+        runpy.run_path(sys.argv[0], run_name="__main__")
+        """);
+
+    Result result = run("set +e\n" + steps.get(2).replace(" -B ", " -B racing.py "));
+
+    assertThat(result.output).contains("could not be copied", "lake is refused");
+    assertThat(client.stat(BUCKET, "first").object()).isPresent();
+  }
+
+  private ByteString locationOf(String key) {
+    return client.stat(BUCKET, key).object().orElseThrow().record().getLocation();
   }
 
   private void setVersioning(BucketVersioningStatus status) {

@@ -187,6 +187,8 @@ class MigrationTest {
           load(csv("a,5,," + later + ",,"), "--blobs-kept", "--without-etags", asOf), "no etag");
       assertRefused(load(csv("a,6,f," + later + ",,"), asOf), "--blobs-kept");
       assertRefused(load(csv("a,6,f," + later + ",,"), "--overwrite", asOf), "--blobs-kept");
+      Path renamed = csv("a,,," + later + ",,true", "b,5,e," + JANUARY + ",,");
+      assertRefused(load(renamed, asOf), "--blobs-kept");
 
       assertThat(own.stat(bucket, "a").object().orElseThrow().location()).isNotEmpty();
     }

@@ -13,6 +13,7 @@ import quarry.meta.protocol.wire.Tombstone;
  * journal/import-admission.md.
  *
  * @param seenVersion the files reflect the deletes up to this version
+ * @param omitsData see {@link InputBucket#omitsData}
  * @param refusal why the import may not write, or null if it may
  * @param takesRows false if the bucket is missing or is not the rows' own, so that they are not
  *     even compared with it
@@ -21,6 +22,7 @@ record Admission(
     DeleteTracking tracking,
     long seenVersion,
     boolean countsBlobs,
+    boolean omitsData,
     @Nullable String refusal,
     boolean takesRows) {
   private static final String MIGRATE =
@@ -81,6 +83,7 @@ record Admission(
         tracking,
         seenVersion,
         counts,
+        files.omitsData,
         refusal == null ? null : refusal.replace("%s", name),
         found.exists && !isAnother);
   }
@@ -140,6 +143,7 @@ record Admission(
         now,
         Long.MAX_VALUE,
         countsBlobs,
+        omitsData,
         cause + "; run 'quarry-meta migration begin', and import a file that is made after that",
         takesRows);
   }

@@ -24,6 +24,9 @@ final class InputBucket {
   /** Whether a row names a blob, as its location or in a part. */
   boolean namesBlobs;
 
+  /** Whether a row has an object with bytes, and does not say where they are. */
+  boolean omitsData;
+
   /** The latest {@link Row#listedMs} of its rows. */
   long listedMs;
 
@@ -59,6 +62,7 @@ final class InputBucket {
     listedMs = Math.max(listedMs, object.listedMs());
     ObjectRecord record = object.state().record();
     namesBlobs |= !record.getLocation().isEmpty() || record.getPartListCount() > 0;
+    omitsData |= !object.state().deleted() && record.getSize() > 0 && !object.state().hasData();
   }
 
   void addObjectsOf(InputBucket other) {
@@ -68,6 +72,7 @@ final class InputBucket {
     begunMs.combine(other.begunMs);
     listedMs = Math.max(listedMs, other.listedMs);
     namesBlobs |= other.namesBlobs;
+    omitsData |= other.omitsData;
   }
 
   void nameIn(ExportFormat.@Nullable Origin export, Begun begun) {

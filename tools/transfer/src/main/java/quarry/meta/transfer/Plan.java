@@ -28,6 +28,10 @@ final class Plan {
       "the row has no data, and would take a counted blob from its record; if that is right, add"
           + " --blobs-kept";
 
+  private static final String MAY_BE_RENAMED =
+      "the delete marker would free a counted blob, which a rename may have given to a row that has"
+          + " no location; give each row its location, or add --blobs-kept";
+
   final List<Op> ops = new ArrayList<>();
 
   /** The keys behind {@link #ops}. */
@@ -78,15 +82,18 @@ final class Plan {
     KeyState stored = object.state();
     KeyState state = winner.state();
     Place place = winner.row().place();
+    boolean holdsBlobs = admission.countsBlobs() && stored.hasBlobs() && !blobsKept;
     if (options.overwrite() ? state.isStoredAs(stored) : state.equals(stored)) {
       leave(settlement).unchanged();
     } else if (admission.refusal() != null) {
       leave(settlement).unsettledAlike(place, admission.refusal());
     } else if (key.isClients()) {
       leave(settlement).unsettled(place, WRITTEN_BY_CLIENT);
+    } else if (state.deleted() && holdsBlobs && admission.omitsData()) {
+      leave(settlement).unsettledAlike(place, MAY_BE_RENAMED);
     } else if (state.deleted()) {
       add(key, settlement, delete(state, key).ifVersion(key.version())).stored(state);
-    } else if (admission.countsBlobs() && stored.hasBlobs() && !state.hasData() && !blobsKept) {
+    } else if (holdsBlobs && !state.hasData()) {
       leave(settlement).unsettledAlike(place, FREES_BLOB);
     } else if (wouldInheritParts(state, stored.record())) {
       ops.add(delete(stored, key).ifVersion(key.version()));
