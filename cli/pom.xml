@@ -196,8 +196,7 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
-          <!-- Left in their jars, these would be copied to /tmp at each start, which may be noexec or read-only.
-               zstd-jni asks the library path for "libzstd-jni", to which the JVM adds another "lib". -->
+          <!-- Left in their jars, these would be copied to /tmp at each start, which may be noexec or read-only. -->
           <execution>
             <id>native-x86_64</id>
             <phase>process-resources</phase>
@@ -211,10 +210,6 @@
               <markersDirectory>${native.directory}/x86_64</markersDirectory>
               <fileMappers>
                 <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
-                <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
-                  <pattern>^libzstd</pattern>
-                  <replacement>liblibzstd</replacement>
-                </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
               </fileMappers>
             </configuration>
           </execution>
@@ -231,10 +226,6 @@
               <markersDirectory>${native.directory}/aarch64</markersDirectory>
               <fileMappers>
                 <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
-                <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
-                  <pattern>^libzstd</pattern>
-                  <replacement>liblibzstd</replacement>
-                </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
               </fileMappers>
             </configuration>
           </execution>

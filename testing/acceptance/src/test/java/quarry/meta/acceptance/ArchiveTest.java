@@ -76,7 +76,7 @@ class ArchiveTest {
 
     assertThat(Files.readString(Path.of("/proc/" + archivers.getFirst().pid() + "/maps")))
         .as("the build unpacks it, since /tmp may be noexec")
-        .containsPattern("/native/\\w+/liblibzstd");
+        .containsPattern("/native/\\w+/libzstd");
 
     Map<String, String> names =
         Map.of(
