@@ -23,6 +23,7 @@ public final class ClusterSpec {
   @Nullable Long logRetentionBytes;
   @Nullable Integer defaultBasePort;
   boolean ledgerview = true;
+  boolean namesHistory = true;
   @Nullable PeriodLength billingPeriod;
   boolean small;
   List<String> hosts = List.of();
@@ -93,6 +94,12 @@ public final class ClusterSpec {
 
   public ClusterSpec withoutLedgerview() {
     ledgerview = false;
+    return this;
+  }
+
+  /** Leaves the history out of listeners' files, where release 0.5.0 would refuse it. */
+  public ClusterSpec withoutNamedHistory() {
+    namesHistory = false;
     return this;
   }
 

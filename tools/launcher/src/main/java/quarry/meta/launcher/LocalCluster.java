@@ -216,7 +216,9 @@ public final class LocalCluster implements AutoCloseable {
     List<String> voters = addresses(shape.voters());
     Seeds seeds =
         new Seeds(voters, Seeds.parseHistory(readiness.awaitLeader(voters).getHistoryId()));
-    folder.nameHistory(seeds.historyId());
+    if (spec.namesHistory) {
+      folder.nameHistory(seeds.historyId());
+    }
     if (spec.ledgerview) {
       String profile = spec.small ? "small" : "ledgerview";
       spawn(
