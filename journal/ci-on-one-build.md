@@ -49,8 +49,16 @@ One run in a fresh clone, with libraries already downloaded. Other builds and te
 
 The machine's use of memory rose by up to 45 GiB, and of disk by 9, the other work included. The lane `cases` came later, and took 28 CPU-minutes with one more case than it has.
 500 CPU-minutes fill 32 cores for 16 minutes, so 20 is within reach, but this run does not show it.
+A second run, also without durations and at a load of 150, took 31:07 and 453 CPU-minutes.
 
 We guessed 50 CPU-minutes for the seeds, from a short sweep that was mostly compilation. We also guessed that crowding would make many tests fail. None did in that run, whose failures came with a change of format that was under way. At least three did in the next, at a load of 150.
+
+## `mvn verify` on two cores
+
+One run of `efdc23e6` in a fresh clone, without PostgreSQL, took **15:20** and 28:48 of CPU time. The machine's load was 10 to 160. [The last measurement](quick-tests.md), also on a busy machine, gave 10:10 and 18:52. So the goal of ten minutes is missed.
+We did not separate new tests from crowding. The simulator's module took 514 s, where it had taken 253, and the acceptance tests 373 s, where they had taken 234.
+
+Nothing was moved to `slow`. The ten longest methods take 300 s of 1,490, and taking a test out saves half its time, so they would gain only two and a half minutes. Time it on a quiet machine first.
 
 ## Tests that failed by chance
 
@@ -61,7 +69,7 @@ We guessed 50 CPU-minutes for the seeds, from a short sweep that was mostly comp
 | `SmallDiskTest`, keys refused at 29 MB | [Already traced and fixed](disk-reserve.md#the-size-of-the-reserve) | Eight crowded runs were first refused at 38.3 to 38.7 MiB, and the bound is 32 |
 | `FreshnessTest` | Its Java snapshot had the default lease of a minute, and lay unused for longer at a load of 150 | It has the ten minutes of the test's native pin |
 | `VoterChangesTest` | Its set-up handed the lead to a voter that the leader did not yet, or no longer, count as up and verified | The set-up asks again after that refusal alone |
-| `AddressesTest` | At a load of 150, it did not make 1,000 puts and stats in turn within two minutes, after two such rounds. Slowness and a stall were not told apart | Unchanged |
+| `AddressesTest` | At a load of 150, it did not make 1,000 puts and stats in turn within two minutes, after two such rounds. The log shows no stall: it grew by 970 entries in that time, and the leader took 76 ms to reach a majority | Unchanged |
 | `ProxyTest`'s health checks | By reading alone: a check may take 500 ms, and two misses take a listener out, so a second without a core is enough | Not reproduced in one run at a load of 120, and unchanged. A longer limit [would delay noticing a paused listener](proxy-overload.md#tried-and-left-out) |
 
 ## The cases

@@ -113,7 +113,8 @@ public final class Rig implements AutoCloseable {
       }
       if (old != null) {
         LocalCluster.create(
-            spec.withoutNamedHistory(), voter -> old.format(dir.resolve(voter.id()).resolve("node.json")));
+            spec.withoutNamedHistory(),
+            voter -> old.format(dir.resolve(voter.id()).resolve("node.json")));
       }
       cluster = LocalCluster.start(spec);
     } catch (IOException | RuntimeException e) {
