@@ -40,3 +40,7 @@ If the leader still holds that whole generation and finds no answer, the key is 
 
 `ForkedWorkersModelTest` runs 100 seeds of workers, resends, other writers and changes of leader, and judges each id by the log. `LostAnswersTest` has a seeded run of dated keys across expiry and restores.
 The fault rig used to require one answer for all of an S3 call's attempts. It now records a further attempt as a `Resend`, which may only give the call's own data a new version.
+Its first form let four planted lies pass: a lost attempt that deleted after its call's success, a resend with an earlier index, one beyond the log's end, and a read that missed one. `SameAnswersTest` now holds all four.
+
+Calls of eight kinds went through real nodes of 0.5.0 and 0.6.0, in each order and under each leader. No retry undid a later write, leaving out those whose nodes and leaders all ran 0.5.0.
+A leader of 0.5.0 still repeats a first answer while its data is in place, even to a put with `If-Match: *`.

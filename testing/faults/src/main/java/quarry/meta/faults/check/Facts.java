@@ -35,6 +35,14 @@ final class Facts {
     return kinds.contains(kind);
   }
 
+  private void addResend(Event.Resend resend) {
+    resends.add(resend);
+    if (resend.call().answered()) {
+      frontier.add(resend.call().endUs(), resend.call().index());
+      highestAnswer = Math.max(highestAnswer, resend.call().index());
+    }
+  }
+
   private void add(Event event) {
     kinds.add(event.getClass());
     if (event instanceof Event.Operation operation && operation.call().answered()) {
@@ -49,7 +57,7 @@ final class Facts {
         lagLimitUs = start.lagLimitMs() * 1000;
       }
       case Event.Write write -> writes.add(write);
-      case Event.Resend resend -> resends.add(resend);
+      case Event.Resend resend -> addResend(resend);
       case Event.Changes page when page.call().answered() -> log.extend(page);
       case Event.Fault fault -> faults.add(fault);
       default -> {}

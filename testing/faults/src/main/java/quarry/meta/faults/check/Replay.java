@@ -44,8 +44,8 @@ final class Replay {
   private final Facts facts;
   private final Map<Folder, List<Event.Write>> unknown = new HashMap<>();
 
-  /** Of the writes that were answered in the entries replayed so far. */
-  private long latestStartUs = Long.MIN_VALUE;
+  /** From a time to the first entry with an answered write that began then or later. */
+  private final TreeMap<Long, Long> firstIndexByStart = new TreeMap<>();
 
   Replay(Facts facts) {
     this.facts = facts;
@@ -58,8 +58,28 @@ final class Replay {
         unknown.computeIfAbsent(Folder.of(write), _ -> new ArrayList<>()).add(write);
       }
     }
+    answered.values().stream().flatMap(List::stream).map(Event.Write::call).forEach(this::noteStart);
     facts.resends.forEach(this::allowNewVersion);
     answered.headMap(facts.log.end(), true).forEach(this::replayEntry);
+  }
+
+  private void noteStart(Call call) {
+    if (firstIndexByStart.ceilingKey(call.startUs()) == null) {
+      firstIndexByStart.put(call.startUs(), call.index());
+    }
+  }
+
+  /**
+   * The last entry in which a write with an unknown outcome may take effect. An S3 write has an
+   * index if a resend of it succeeded there.
+   */
+  private long lastIndexOf(Event.Write write) {
+    Call call = write.call();
+    if (call.way().equals(Call.S3) && call.index() != 0) {
+      return call.index();
+    }
+    Map.Entry<Long, Long> later = write.got504() ? firstIndexByStart.higherEntry(call.endUs()) : null;
+    return later == null ? Long.MAX_VALUE : later.getValue();
   }
 
   /** A resent put may give its own data a new version. A resent delete must change nothing. */
@@ -69,7 +89,7 @@ final class Replay {
     if (item != null) {
       Call sent = resend.call();
       Call call =
-          new Call(sent.client(), "", sent.startUs(), sent.endUs(), ErrorCode.OUTCOME_UNKNOWN, 0);
+          new Call(sent.client(), "", sent.startUs(), sent.endUs(), ErrorCode.OUTCOME_UNKNOWN, sent.index());
       List<Step> overItself = List.of(step.onlyIfMatch(item.etag()));
       Event.Write write =
           new Event.Write(call, resend.bucket(), overItself, 0, null, false, resend.by());
@@ -91,7 +111,6 @@ final class Replay {
           changes.getOrDefault(folder, List.of()),
           writes.getOrDefault(folder, List.of()));
     }
-    answered.forEach(write -> latestStartUs = Math.max(latestStartUs, write.call().startUs()));
   }
 
   private void replayFolder(
@@ -104,9 +123,9 @@ final class Replay {
     List<Event.Write> begun =
         unspent.stream()
             .filter(w -> facts.frontier.before(w.call().startUs()) < index)
-            .filter(w -> !w.got504() || latestStartUs <= w.call().endUs())
+            .filter(w -> index <= lastIndexOf(w))
             // Where two explain a change alike, spend the one that could not explain a later one.
-            .sorted(Comparator.comparingLong(w -> w.got504() ? w.call().endUs() : Long.MAX_VALUE))
+            .sorted(Comparator.comparingLong(this::lastIndexOf))
             .toList();
     EntrySearch search = new EntrySearch(before, changes, answered, begun);
     if (search.run()) {

@@ -113,6 +113,9 @@ final class Caller {
     } catch (QuarryException e) {
       answer = new Indexed<>(e.index(), otherwise);
       outcome = e.code();
+    } catch (RetryingApi.WrittenBy e) {
+      answer = new Indexed<>(e.index, otherwise);
+      outcome = ErrorCode.OUTCOME_UNKNOWN;
     }
     Call call = new Call(name, nodeId, startUs, recorder.nowUs(), outcome, answer.index());
     recorder.record(event.apply(call, answer.value()));

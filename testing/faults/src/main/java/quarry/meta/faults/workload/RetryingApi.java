@@ -54,6 +54,17 @@ final class RetryingApi implements Api {
       long startUs,
       boolean mayRepeat) {}
 
+  /** The call has taken effect, at this index or before. */
+  static final class WrittenBy extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final long index;
+
+    WrittenBy(long index) {
+      this.index = index;
+    }
+  }
+
   private record Answered(Sent call, Answer answer) {}
 
   /**
@@ -139,12 +150,15 @@ final class RetryingApi implements Api {
         attempts.stream()
             .filter(each -> each.reply.outcome() == ErrorCode.OUTCOME_UNKNOWN)
             .max(comparing(Attempt::mayHaveWritten));
-    // A success may have repeated an attempt whose answer was lost, at an index that nobody knows.
-    boolean mayBeRepeat =
-        call.mayRepeat
-            && answered.filter(Attempt::mayHaveWritten).isPresent()
-            && unknown.filter(Attempt::mayHaveWritten).isPresent();
-    return (mayBeRepeat ? unknown : answered.or(() -> unknown)).orElse(attempts.getFirst());
+    Attempt first = answered.or(() -> unknown).orElse(attempts.getFirst());
+    if (call.mayRepeat
+        && first.reply.outcome() == ErrorCode.OK
+        && unknown.filter(Attempt::mayHaveWritten).isPresent()) {
+      // It may have repeated an attempt whose answer was lost, so its index is only an upper bound.
+      Answer byThen = new Answer(ErrorCode.OUTCOME_UNKNOWN, first.reply.index(), 0, null);
+      return new Attempt(first.startUs, first.endUs, byThen, true);
+    }
+    return first;
   }
 
   private void repeatOldWrite() {
@@ -213,7 +227,9 @@ final class RetryingApi implements Api {
   }
 
   private static Indexed<Written> result(Answer answer) {
-    if (answer.outcome() != ErrorCode.OK) {
+    if (answer.outcome() == ErrorCode.OUTCOME_UNKNOWN && answer.index() != 0) {
+      throw new WrittenBy(answer.index());
+    } else if (answer.outcome() != ErrorCode.OK) {
       throw JsonTransport.failure(answer.outcome(), answer.index());
     }
     return new Indexed<>(answer.index(), new Written(answer.version(), answer.displaced()));

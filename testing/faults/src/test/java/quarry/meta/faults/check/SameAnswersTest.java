@@ -2,6 +2,7 @@ package quarry.meta.faults.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.protocol.wire.ErrorCode.OK;
+import static quarry.meta.protocol.wire.ErrorCode.OUTCOME_UNKNOWN;
 import static quarry.meta.protocol.wire.ErrorCode.PRECONDITION_FAILED;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Event.Retry.Answer;
+import quarry.meta.faults.history.Freshness;
 import quarry.meta.faults.history.Step;
 
 class SameAnswersTest {
@@ -57,6 +59,52 @@ class SameAnswersTest {
     story.put(5, Story.item("f/a", "later", 1));
     resend(isPut ? Step.put(Story.item("f/a", "mine", 0)) : Step.delete("f/a"), 6);
     assertThat(story.broken()).containsExactly("retries");
+  }
+
+  @Test
+  void aLostAttemptMayTakeEffectBeforeTheResendThatSucceeds() throws IOException {
+    story.client = "s3-1";
+    story.put(4, Story.item("f/b", "other", 1));
+    story.concurrent = true;
+    story.write(OUTCOME_UNKNOWN, 6, 0, Step.put(Story.item("f/a", "mine", 0)));
+    story.concurrent = false;
+    resend(Step.put(Story.item("f/a", "mine", 0)), 6);
+    story.logged(5, "f/a", Story.item("f/a", "mine", 2));
+    story.logged(6, "f/a", Story.item("f/a", "mine", 3));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void aLostAttemptMayNotTakeEffectAfterIt() throws IOException {
+    story.client = "s3-1";
+    story.write(OUTCOME_UNKNOWN, 5, 0, Step.delete("f/a"));
+    resend(Step.delete("f/a"), 5);
+    story.put(6, Story.item("f/a", "later", 1));
+    story.logged(7, "f/a", null);
+    assertThat(story.broken()).containsExactly("P7");
+  }
+
+  @Test
+  void aResendMayNotGetTheFirstAttemptsIndex() throws IOException {
+    story.put(5, Story.item("f/a", "mine", 1));
+    story.put(6, Story.item("f/a", "later", 2));
+    resend(Step.put(Story.item("f/a", "mine", 0)), 5);
+    assertThat(story.broken()).containsExactly("retries");
+  }
+
+  @Test
+  void aResendMayNotBeLostWithTheEndOfTheLog() throws IOException {
+    resend(Step.put(Story.item("f/a", "mine", 0)), 101);
+    assertThat(story.broken()).containsExactly("P1");
+  }
+
+  @Test
+  void aLaterReadMayNotMissAResend() throws IOException {
+    story.write(OUTCOME_UNKNOWN, 5, 0, Step.put(Story.item("f/a", "mine", 0)));
+    resend(Step.put(Story.item("f/a", "mine", 0)), 5);
+    story.logged(5, "f/a", Story.item("f/a", "mine", 1));
+    story.stat(Freshness.DEFAULT, 4, "f/a");
+    assertThat(story.broken()).containsExactly("P2");
   }
 
   private void resend(Step step, long index) {
