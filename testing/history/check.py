@@ -10,8 +10,10 @@ import json
 import sys
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from functools import reduce
 from itertools import accumulate, pairwise
-from operator import itemgetter
+from math import inf
+from operator import itemgetter, or_
 from pathlib import Path
 
 IN_DOUBT = "OutcomeUnknownException"
@@ -29,7 +31,9 @@ class History:
         self.timelines = defaultdict(list)
         for call in self.answered:
             self.apply(call.get("effects", {}), call.get("index"))
+        self.settle_resends("ok")
         self.settle_doubts()
+        self.settle_resends(IN_DOUBT)
         self.keys = sorted(self.timelines)
 
     def apply(self, effects, index):
@@ -50,6 +54,31 @@ class History:
                     self.apply(effects, entry["index"])
                     for each in effects:
                         del doubts[each]
+
+    def settle_resends(self, outcome):
+        """Each lost attempt of an S3 put may have been applied, but never over a later put."""
+        spare = {
+            effect: call["spare"]
+            for call in self.calls
+            if call["outcome"] == outcome and call.get("spare")
+            for effect in call["effects"].items()
+        }
+        logged = defaultdict(lambda: defaultdict(Counter))
+        for entry in self.events["entry"] if spare else []:
+            for key, _, after in entry["changes"]:
+                if (key, after) in spare:
+                    logged[key, after][entry["via"]][entry["index"]] += 1
+        for (key, value), followers in logged.items():
+            timeline = self.timelines[key]
+            own = [position for position, (_, held) in enumerate(timeline) if held == value]
+            if own:
+                at = own[0]
+                start = timeline[at - 1][0] if at else 0
+                end = timeline[at + 1][0] if at + 1 < len(timeline) else inf
+                further = reduce(or_, followers.values()) - Counter([timeline[at][0]])
+                allowed = sorted(index for index in further.elements() if start < index <= end)
+                indexes = sorted([timeline[at][0], *allowed[: spare[key, value]]])
+                timeline[at:at + 1] = [(index, value) for index in indexes]
 
     def value(self, key, index):
         timeline = self.timelines.get(key, ())
@@ -123,14 +152,13 @@ def streams(history):
     for start in history.events["follow"]:
         entries = [entry for entry in history.events["entry"] if entry["via"] == start["via"]]
         yield from (("out of order", b) for a, b in pairwise(entries) if a["index"] >= b["index"])
-        due = {change for change in history.changes() if start["index"] < change[0] <= ends[start["via"]]}
+        due = Counter(each for each in history.changes() if start["index"] < each[0] <= ends[start["via"]])
         for entry in entries:
             for change in entry["changes"]:
-                try:
-                    due.remove((entry["index"], *change))
-                except KeyError:
+                due[(entry["index"], *change)] -= 1
+                if due[(entry["index"], *change)] < 0:
                     yield "unexplained", entry["index"], change
-        yield from (("missing", change) for change in due)
+        yield from (("missing", change) for change in due.elements())
 
 
 def views(history):
@@ -211,6 +239,9 @@ def lies(events):
     if write := last(op="put", via="java"):
         yield "refused write happened", streams, write, [write | {"outcome": "UnavailableException"}]
         yield "lost write", streams, write, [write, write | {"effects": {"lake/lost": "e:1"}}]
+    if (write := last(op="put", via="s3", spare=0)) and (entry := last(op="entry", index=write["index"])):
+        again = [[key, value, value] for key, value in write["effects"].items()]
+        yield "one attempt is applied twice", streams, entry, [entry | {"changes": entry["changes"] + again}]
     if write := last(op="batch"):
         yield (
             "part of a batch",

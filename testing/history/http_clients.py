@@ -22,13 +22,14 @@ class Client:
     def __init__(self, cluster, record, via, hosts, level):
         self.cluster, self.record, self.via, self.hosts, self.level = cluster, record, via, list(hosts), level
         self.connections = {}
+        self.in_doubt = 0  # Attempts of the last call.
         self.name = uuid.uuid4().hex[:8]
 
     def send(self, port, method, path, body, headers_for, repeatable):
         """Returns the status, the headers and the body. A write in doubt has the status 504."""
         deadline = time.monotonic() + PATIENCE_SECONDS
-        in_doubt = False
-        while time.monotonic() < deadline and (repeatable or not in_doubt):
+        self.in_doubt = 0
+        while time.monotonic() < deadline and (repeatable or not self.in_doubt):
             host = random.choice([host for host in self.hosts if host not in self.cluster.withdrawn])
             # A kept connection may have been closed, which would leave the write in doubt.
             connection = (
@@ -48,14 +49,14 @@ class Client:
                 self.connections[host] = connection
                 if reply.status not in (502, 503, 504):
                     return reply.status, reply.headers, content
-                in_doubt |= reply.status != 503
+                self.in_doubt += reply.status != 503
                 self.last_error = f"{host}: {reply.status} {content}"
             except (OSError, HTTPException) as error:
                 self.last_error = f"{host}: {error!r}"
                 connection.close()
-                in_doubt |= sent
+                self.in_doubt += sent
             time.sleep(0.02)
-        return 504 if in_doubt else 503, {}, b""
+        return 504 if self.in_doubt else 503, {}, b""
 
     def finish(self, op, start, status, error, **fields):
         outcome = {503: "UnavailableException", 504: "OutcomeUnknownException"}.get(status, error or "ok")
@@ -90,6 +91,7 @@ class S3Client(Client):
             status != 200 and str(status),
             index=index_of(headers),
             effects={key: f"{hashlib.md5(body).hexdigest()}:16"},
+            spare=self.in_doubt - (status == 504),  # Attempts that may have been applied, beyond one.
         )
         if status == 504:
             self.name = uuid.uuid4().hex[:8]
