@@ -32,6 +32,8 @@ The answer is logged as a plain row, so it keeps its first index. Voters of 0.4.
 
 Up to two more rows for an id that comes again in a later generation. An id is forgotten 15 to 30 minutes after its last attempt, not its first.
 
+Since [0.6.0](../ambiguous-attempts.md) an id has one row, which `LeaderAnswers.keepKnown` renews. The case still holds if it expects 504 for the second worker's lock.
+
 ## Tests
 
-The case, and in `SharedSdkIdsTest`: `aTwinsAnswerOutlastsTheFirstCalls`, `firstAttemptsDoNotProlongWhatARetryHoldsUp` and the seeded `everyReplyBindsItsCallHoweverOldItsTwinsAre`.
+In `SharedSdkIdsTest`: `aTwinsAnswerOutlastsTheFirstCalls` and the seeded `everyReplyBindsItsCallHoweverOldItsTwinsAre`.

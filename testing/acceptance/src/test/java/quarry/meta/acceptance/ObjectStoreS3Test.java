@@ -404,6 +404,20 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     awaitOnlyLiveBlobs();
   }
 
+  @Test
+  void aRetryDoesNotWinAConditionThatItsFirstAttemptLeftTrue() {
+    put("k", "old");
+    once(Step.COMMITTED, () -> fail());
+    try (S3Client retrying = retrying()) {
+      assertRefused(
+          504,
+          () ->
+              retrying.putObject(
+                  r -> r.bucket(bucket).key("k").ifMatch("*"), RequestBody.fromString("first")));
+    }
+    assertThat(get("k")).isEqualTo("first");
+  }
+
   /** As behind a proxy, the store cannot see that the first attempt's caller has given up. */
   @Test
   void aFirstAttemptThatIsOvertakenByItsRetryUndoesNoLaterWrite() {

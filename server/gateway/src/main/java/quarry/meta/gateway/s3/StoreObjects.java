@@ -218,7 +218,7 @@ final class StoreObjects {
    * condition must not be won twice, so a conditional put's outcome stays unknown.
    */
   private @Nullable ObjectRecord findSame(Put put, String etag) throws IOException {
-    if (put.getIfAbsent() || put.hasIfMatch()) {
+    if (put.getIfAbsent() || put.getIfExists() || put.hasIfMatch()) {
       return null;
     }
     Stat.Builder stat = Stat.newBuilder().setBucket(request.bucket()).setKey(request.key());

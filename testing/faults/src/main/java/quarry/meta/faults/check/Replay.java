@@ -58,7 +58,10 @@ final class Replay {
         unknown.computeIfAbsent(Folder.of(write), _ -> new ArrayList<>()).add(write);
       }
     }
-    answered.values().stream().flatMap(List::stream).map(Event.Write::call).forEach(this::noteStart);
+    answered.values().stream()
+        .flatMap(List::stream)
+        .map(Event.Write::call)
+        .forEach(this::noteStart);
     facts.resends.forEach(this::allowNewVersion);
     answered.headMap(facts.log.end(), true).forEach(this::replayEntry);
   }
@@ -78,7 +81,8 @@ final class Replay {
     if (call.way().equals(Call.S3) && call.index() != 0) {
       return call.index();
     }
-    Map.Entry<Long, Long> later = write.got504() ? firstIndexByStart.higherEntry(call.endUs()) : null;
+    Map.Entry<Long, Long> later =
+        write.got504() ? firstIndexByStart.higherEntry(call.endUs()) : null;
     return later == null ? Long.MAX_VALUE : later.getValue();
   }
 
@@ -89,7 +93,13 @@ final class Replay {
     if (item != null) {
       Call sent = resend.call();
       Call call =
-          new Call(sent.client(), "", sent.startUs(), sent.endUs(), ErrorCode.OUTCOME_UNKNOWN, sent.index());
+          new Call(
+              sent.client(),
+              "",
+              sent.startUs(),
+              sent.endUs(),
+              ErrorCode.OUTCOME_UNKNOWN,
+              sent.index());
       List<Step> overItself = List.of(step.onlyIfMatch(item.etag()));
       Event.Write write =
           new Event.Write(call, resend.bucket(), overItself, 0, null, false, resend.by());

@@ -42,7 +42,10 @@ final class SameAnswers extends Checker {
         && resend.call().index() <= facts.log.end()) {
       long known = facts.frontier.before(resend.call().startUs());
       require(
-          resend.call().index() > known, "index %d was in use before this began: %s", known, resend);
+          resend.call().index() > known,
+          "index %d was in use before this began: %s",
+          known,
+          resend);
       require(
           resend.steps().stream().allMatch(step -> isInLog(resend, step)),
           "the log does not bear out: %s",
