@@ -110,8 +110,8 @@ final class WriteRules {
     require(
         !(delete.getIfAbsent() && delete.getIfExists()),
         "ifAbsent and ifExists exclude each other");
-    require(!delete.hasIfDeletes() || delete.hasMarkerMs(), "Only a delete marker takes ifDeletes");
     known(delete.getIfDeletes());
+    require(!delete.hasIfDeletes() || delete.hasMarkerMs(), "Only a delete marker takes ifDeletes");
     FieldRules.time("The delete marker's time", delete.getMarkerMs());
   }
 
