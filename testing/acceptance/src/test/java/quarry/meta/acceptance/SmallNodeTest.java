@@ -199,8 +199,12 @@ class SmallNodeTest {
               post(node, "stat-many", "{\"bucket\":\"full\",\"keys\":" + keys + "}"),
               post(
                   node, "changes", "{\"trustIndex\":true,\"afterIndex\":" + beforeLastBatch + "}"));
-      largest.forEach(
-          request -> assertThat(status(request).join()).as("%s", request).isEqualTo(200));
+      for (HttpRequest request : largest) {
+        var reply = http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+        assertThat(reply.statusCode())
+            .as("%s at %s: %.300s", request, node.id(), reply.body())
+            .isEqualTo(200);
+      }
       List<CompletableFuture<Integer>> crowd =
           IntStream.range(0, 45).mapToObj(i -> status(largest.get(i % 3))).toList();
       assertThat(crowd.stream().map(CompletableFuture::join)).contains(200).isSubsetOf(200, 503);
