@@ -70,6 +70,8 @@ Nothing was moved to `slow`. The ten longest methods take 300 s of 1,490, and ta
 | `FreshnessTest` | Its Java snapshot had the default lease of a minute, and lay unused for longer at a load of 150 | It has the ten minutes of the test's native pin |
 | `VoterChangesTest` | Its set-up handed the lead to a voter that the leader did not yet, or no longer, count as up and verified | The set-up asks again after that refusal alone |
 | `AddressesTest` | At a load of 150, it did not make 1,000 puts and stats in turn within two minutes, after two such rounds. The log shows no stall: it grew by 970 entries in that time, and the leader took 76 ms to reach a majority | Unchanged |
+| `AbandonedWriteTest` | A paused listener gave one answer too many, at a load of 180. The likely cause: `kill -STOP` returns before a process stops, as it did in 60 of 300 tries at that load. The failure did not record the answers | `ChildProcess.pause` waits for the stop. The test is unchanged |
+| `SmallNodeTest` | A lone batch got 503 at a load of 180. Either its time ran out, or the voter still held budget for the crowd before it. The reply was not kept, and ten more crowded runs passed | Not traced. A failure now shows the node and the reply |
 | `ProxyTest`'s health checks | By reading alone: a check may take 500 ms, and two misses take a listener out, so a second without a core is enough | Not reproduced in one run at a load of 120, and unchanged. A longer limit [would delay noticing a paused listener](proxy-overload.md#tried-and-left-out) |
 
 ## The cases

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** One of a cluster's processes, across restarts. Thread-safe. */
 public final class ChildProcess {
@@ -94,9 +95,25 @@ public final class ChildProcess {
     return ending.exit.copy();
   }
 
-  /** Sends SIGSTOP. */
+  /**
+   * Sends SIGSTOP, and on Linux waits up to a few seconds for it to act. One thread takes the
+   * signal, and until that thread gets a core the others go on serving.
+   */
   public void pause() throws IOException {
     signal("STOP");
+    Path stat = Path.of("/proc/" + life.process.pid() + "/stat");
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+    while (isRunning(stat) && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+  }
+
+  private static boolean isRunning(Path stat) {
+    try {
+      return !Files.readString(stat).contains(") T ");
+    } catch (IOException endedOrNotLinux) {
+      return false;
+    }
   }
 
   /** Sends SIGCONT. */
