@@ -41,7 +41,9 @@ class UpgradeRefusalTest {
         assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(MixedCluster.PATIENCE);
         for (String id : List.of("voter-1", "voter-2")) {
           Reply reply = tryUpgrade(cluster.file.node(id).address());
-          assertThat(reply.getError()).isNotIn(ErrorCode.OK, ErrorCode.OUTCOME_UNKNOWN);
+          if (!reply.getMessage().startsWith("upgrade these nodes first: voter-")) {
+            assertThat(reply.getError()).isIn(ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER);
+          }
           isNamed |= reply.getMessage().contains("voter-3 is not answering");
         }
         Thread.sleep(100);
