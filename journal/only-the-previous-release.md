@@ -38,6 +38,14 @@ The cost is that a node forgets its list when it restarts, so the manual tells o
 `FourthLevelFields` freezes the request fields of 0.5.0, so a new field needs level 4 without being listed. Raising `NEWEST` alone would have broken three things: clients of 0.5.0 counted as old, every field of level 3 was refused, and a listener's folder got a version that 0.5.0 refuses.
 The last was not in the plan. With it mended, a listener now goes back to 0.5.0 on its own folder, where earlier releases needed an empty one.
 
+## Which new fields a request may lose
+
+A client leaves the optional fields out for a node of 0.5.0. At first every new field was optional, and two of them changed a write when they were lost.
+A delete marker without `if_deletes` deleted its key although the migration had ended. `BeginMigration` without `of_new_bucket` began a migration in a bucket that existed.
+Both now need level 4. Serving them at level 3 under a new leader was rejected: it takes a third class of field, and an import would then work or fail as the leader moved.
+
+We also expected a write of 0.4.0 that is retried across the raise to be refused after it took effect. That client turns any such refusal into an unknown outcome once an attempt is in doubt, so nothing needed mending.
+
 ## Tests
 
 - The writer of old runs moved from the product to the tests, which still need stores to convert.

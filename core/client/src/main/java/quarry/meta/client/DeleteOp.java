@@ -50,7 +50,10 @@ public final class DeleteOp implements Op {
     return new DeleteOp(wire.toBuilder().setIfAbsent(true));
   }
 
-  /** With {@link #asMarker}, the same condition as {@link PutOp#ifNotDeletedSince}. */
+  /**
+   * With {@link #asMarker}, the same condition as {@link PutOp#ifNotDeletedSince}. Needs format
+   * level 4.
+   */
   public DeleteOp ifNotDeletedSince(DeleteTracking tracking, Tombstone tombstone) {
     return new DeleteOp(wire.toBuilder().setIfDeletes(Migrations.seen(tracking, tombstone)));
   }

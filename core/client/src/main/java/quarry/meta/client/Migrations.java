@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.DeleteTracking;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.FinishMigration;
 import quarry.meta.protocol.wire.ReadTombstones;
 import quarry.meta.protocol.wire.SeenDeletes;
@@ -37,18 +36,11 @@ public final class Migrations {
 
   /**
    * For imports: begins the migration of a bucket that is about to be created, unless its name has
-   * been used before. A file of any age may then fill it. A leader of 0.5.0 begins none.
+   * been used before. A file of any age may then fill it. Needs format level 4.
    */
   public void beginForNewBucket(String bucket) {
-    try {
-      write(
-          WriteCalls.to(bucket)
-              .setBeginMigration(BeginMigration.newBuilder().setOfNewBucket(true)));
-    } catch (QuarryException e) {
-      if (e.code() != ErrorCode.NO_SUCH_BUCKET) { // The answer of a leader of 0.5.0.
-        throw e;
-      }
-    }
+    write(
+        WriteCalls.to(bucket).setBeginMigration(BeginMigration.newBuilder().setOfNewBucket(true)));
   }
 
   /**

@@ -30,8 +30,6 @@ public final class FourthLevelFields {
       Set.of(
           "UpdateBucket.proved",
           "ReadIndex.birth_token",
-          "Delete.if_deletes",
-          "BeginMigration.of_new_bucket",
           "Put.birth",
           "PutPart.birth",
           "ReadChanges.known_kinds");

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import org.junit.jupiter.api.Test;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.SeenDeletes;
 
 class FourthLevelFieldsTest {
   private static final FieldDescriptor SIZE = ObjectRecord.getDescriptor().findFieldByName("size");
@@ -18,6 +20,37 @@ class FourthLevelFieldsTest {
     request.getScanBuilder().setPinId(1).setOtherRows(true);
     assertThat(FourthLevelFields.refusalOf(request.build())).isNull();
     assertThat(FourthLevelFields.withoutOptional(request.build())).isEqualTo(request.build());
+  }
+
+  @Test
+  void aMarkerIsRefusedRatherThanLoseItsCondition() {
+    Request.Builder request = batch(1).toBuilder();
+    request
+        .getWriteBuilder()
+        .getBatchBuilder()
+        .addOpsBuilder()
+        .getDeleteBuilder()
+        .setMarkerMs(1)
+        .setIfDeletes(SeenDeletes.getDefaultInstance());
+    assertNeedsFourthLevel(request.build(), "ifDeletes");
+  }
+
+  @Test
+  void theMigrationOfANewBucketIsRefusedRatherThanBegunInAnOldOne() {
+    Request.Builder request = Request.newBuilder();
+    request.getWriteBuilder().getBeginMigrationBuilder();
+    assertThat(FourthLevelFields.refusalOf(request.build())).isNull();
+    request.getWriteBuilder().getBeginMigrationBuilder().setOfNewBucket(true);
+    assertNeedsFourthLevel(request.build(), "ofNewBucket");
+  }
+
+  private static void assertNeedsFourthLevel(Request request, String field) {
+    assertThat(FourthLevelFields.refusalOf(request))
+        .isEqualTo(
+            Replies.error(
+                ErrorCode.UPGRADE_REQUIRED,
+                field + " needs format level 4; run 'quarry-meta upgrade'"));
+    assertThat(FourthLevelFields.withoutOptional(request)).isEqualTo(request);
   }
 
   @Test

@@ -1,22 +1,29 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
+import quarry.meta.client.DeleteOp;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.DeleteTracking;
+import quarry.meta.protocol.wire.Tombstone;
 
 /** This build's commands and mirror, against nodes that all run release 0.5.0. */
 @Tag("slow")
 class OldNodesTest {
   @Test
-  void theyWorkBeforeAnyNodeIsUpgraded(@TempDir Path dir) throws Exception {
+  void whatNeedsNothingNewWorksAndTheRestAsksForTheUpgrade(@TempDir Path dir) throws Exception {
     try (MixedCluster cluster = new MixedCluster(dir, 1, 1)) {
       Cli cli = new Cli(dir.resolve("c"));
       cluster.stop(LocalCluster.LEDGERVIEW);
@@ -64,6 +71,29 @@ class OldNodesTest {
       cli.ok("ledgerview", "verify");
 
       cli.ok("cp", "logs/b", "logs/c");
+
+      assertThatNewConditionsAreRefused(cluster.client);
+      cluster.restart("voter-1", Build.NEW);
+      assertThatNewConditionsAreRefused(cluster.client);
     }
+  }
+
+  /** Without its new field, the first call would delete a key and the second begin a migration. */
+  private static void assertThatNewConditionsAreRefused(QuarryClient client) {
+    DeleteOp marker =
+        DeleteOp.of("c")
+            .asMarker(Instant.EPOCH)
+            .ifNotDeletedSince(DeleteTracking.getDefaultInstance(), Tombstone.getDefaultInstance());
+    List<ThrowingCallable> calls =
+        List.of(
+            () -> client.delete("logs", marker),
+            () -> client.migrations().beginForNewBucket("logs"));
+    for (ThrowingCallable call : calls) {
+      assertThatThrownBy(call)
+          .hasMessageContaining("needs format level 4; run 'quarry-meta upgrade'");
+    }
+    assertThat(client.stat("logs", "c").exists()).isTrue();
+    assertThat(client.migrations().tracking("logs").getState())
+        .isNotEqualTo(DeleteTracking.State.MIGRATING);
   }
 }
