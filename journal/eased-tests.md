@@ -105,3 +105,11 @@ Independent model-run testing of [kept logs](bugs/kept-log-lacks-its-last-write.
 - May still fail by chance: `UpgradeTest`'s look for an old listener, `ProxyTest`'s health checks on shared cores, `SmallestListenerTest`'s class path and `SmallNodeTest`'s flood.
   `ProxyTest` failed once on a machine with a load of over 100. The others have not failed during the work on 0.5.0.
 - `MadeUpWritesTest` failed once on a machine with a load of over 100, with six successes where it wants seven. [It is now traced](ci-on-one-build.md#tests-that-failed-by-chance). `UpgradeTest` failed once on crowded cores, when the client of 0.1.0 timed out, which was not traced.
+
+## `SmallDiskTest`'s listener with no room for a second copy
+
+This test failed by chance from 0.4.0 on, and kept no logs. With them, two of six loaded runs showed a listener that rightly waited: "The disk lacks 12944113 bytes for a checkpoint".
+The voters' tables are 10.4 MB, and converting them takes 21.1. The test left 9 MB free beside a store of 10.6 and a log of 0.8, so the copy did not fit even in the old store's place.
+We infer that it passed when the listener happened to be stopped in a merge, whose files were freed later: three of eight runs were.
+
+The room is now set from what the stopped listener holds, to 30 MB in all. A second copy still cannot fit, and the test still requires that the store is dropped.

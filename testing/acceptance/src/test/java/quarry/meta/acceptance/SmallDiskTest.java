@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionTimeoutException;
@@ -33,6 +34,7 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
+import quarry.meta.storage.Disk;
 
 /**
  * Nodes in hardened containers: a user id with no name, and nothing writable but a small disk for
@@ -172,17 +174,23 @@ class SmallDiskTest {
 
   @Test
   void aListenerWithNoRoomForASecondCopyDropsItsStoreAndComesBack() throws Exception {
-    assertThat(comeBackWithRoomFor(45)).contains("the old store was dropped");
+    // Converting the voters' tables takes twice their size. That fits only in the old store's
+    // place.
+    assertThat(comeBackWithRoomFor(held -> 150 - held)).contains("the old store was dropped");
   }
 
   /** Whether it must drop its store depends on how much log it has spooled when it looks. */
   @Test
   void aListenerWithBarelyRoomForASecondCopyComesBack() throws Exception {
-    assertThat(comeBackWithRoomFor(75)).contains("installed the checkpoint");
+    assertThat(comeBackWithRoomFor(_ -> 75)).contains("installed the checkpoint");
   }
 
-  /** Leaves a listener with a store of 50 batches behind the voters' logs. Returns the logs. */
-  private String comeBackWithRoomFor(int batches) throws Exception {
+  /**
+   * Leaves a listener with a store of 50 batches behind the voters' logs. Returns the logs.
+   *
+   * @param room gives the free space from what its store and log hold, both in batches
+   */
+  private String comeBackWithRoomFor(IntUnaryOperator room) throws Exception {
     try (SecureCluster cluster = start("");
         QuarryClient client = cluster.client("admin")) {
       client.createBucket("data");
@@ -193,7 +201,9 @@ class SmallDiskTest {
         LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
       }
       signalListener(cluster, "-STOP");
-      leaveListenerRoomFor(cluster, batches);
+      Path disk = diskOf(cluster, "listener");
+      long held = Disk.bytesIn(disk.resolve("state")) + Disk.bytesIn(disk.resolve("log"));
+      leaveListenerRoomFor(cluster, room.applyAsInt((int) (held / bytesOf(1))));
       for (int batch = 0; bytesOf(batch) < SMALL_BYTES * 2 / 3; batch++) {
         client.batch("data", puts(0));
         LockSupport.parkNanos(PAUSE.toNanos());
@@ -202,7 +212,7 @@ class SmallDiskTest {
 
       await()
           .atMost(MixedCluster.PATIENCE)
-          .until(() -> cluster.logs().contains("installed the checkpoint"));
+          .untilAsserted(() -> assertThat(cluster.logs()).contains("installed the checkpoint"));
       cluster.awaitReady("listener");
       assertThat(client.at(cluster.listener()).stat("data", "49/0").exists()).isTrue();
       return cluster.logs();
