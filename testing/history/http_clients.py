@@ -247,6 +247,8 @@ class JsonClient(Client):
         after = {key: value for key, value in (self.values | effects).items() if value}
         if self.level == 3 and any(sum(key.startswith(b) for key in after) > QUOTA for b in self.buckets):
             refusals = refusals + ["QuotaExceeded"]
+        if op != "complete-upload":
+            body = body | {"objectModel": True}  # It moves objects only by a rename or a copy.
         reply = self.call(op, body, effects=effects, expected=refusals or ["ok"])
         if "error" not in reply:
             self.values = after

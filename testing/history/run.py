@@ -85,6 +85,8 @@ class Run:
         return kind(self.cluster, self.record, via, hosts, self.level)
 
     def start_http(self):
+        # Only the change stream shows where an attempt whose answer was lost took effect.
+        wait_for("the change stream", lambda: '"follow"' in Path("java.jsonl").read_text())
         for _ in range(3):
             self.repeat(self.client(JsonClient, "json").step, 0.03)
             self.repeat(self.client(S3Client, "s3").write, 0.2)
