@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.protocol.wire.ErrorCode.INVALID_ARGUMENT;
 import static quarry.meta.protocol.wire.ErrorCode.OK;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.Directory;
@@ -37,6 +39,20 @@ class SeedComparisonTest {
 
     assertThat(cluster.nodes.values())
         .allMatch(node -> node.writes.isEmpty() && node.reads.isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/write-reaches-another-cluster.md",
+      withExceptions = AssertionError.class)
+  void nothingIsSentToAnotherClusterWhileTheOnlyTrueSeedIsPaused() {
+    cluster.node("v1").clusterId = "two";
+    cluster.node("v2").clusterId = "two";
+    cluster.node("v3").paused = true;
+
+    cluster.call(WRITE);
+
+    assertThat(cluster.node("v1").writes).isEmpty();
   }
 
   @ParameterizedTest
@@ -85,6 +101,18 @@ class SeedComparisonTest {
 
     assertThat(restored.call(WRITE).code()).isEqualTo(OK);
     assertThat(restored.node("v1").writes).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/old-cluster-among-the-seeds.md")
+  void aReaderWithTlsComparesMoreThanTwoSeeds() {
+    for (int place = 0; place < 4; place++) {
+      List<String> seeds = new ArrayList<>(List.of("v1", "v2", "v3"));
+      seeds.add(place, "old");
+
+      assertThat(besideOldCluster(true, seeds.toArray(String[]::new)).call(READ).code())
+          .isEqualTo(INVALID_ARGUMENT);
+    }
   }
 
   @Test
