@@ -1,5 +1,6 @@
 package quarry.meta.storage.log;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +47,9 @@ class DetachedProofTest {
 
   /** Whether the log spools entries after it starts afresh, and the copy then never finishes. */
   private boolean spools;
+
+  /** Whether entries must be given though they were spooled before their membership was known. */
+  private boolean requiresWholeSpools;
 
   @BeforeEach
   void create() throws IOException {
@@ -100,6 +104,14 @@ class DetachedProofTest {
             .allMatch(Set.copyOf(served)::contains);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6, 12, 18, 24, 30, 33, 36, 42, 45, 57, 66, 72, 75, 84, 87})
+  @ExpectedToFail(value = "journal/bugs/kept-log-gives-a-lost-branch.md", withExceptions = AssertionError.class)
+  void evenThoseSpooledBeforeTheirMembershipWasKnown(int seed) throws IOException {
+    requiresWholeSpools = true;
+    throughForksElectionsResetsAndDamage(seed);
   }
 
   @Test
@@ -283,7 +295,8 @@ class DetachedProofTest {
     boolean isRefusal = random.nextBoolean();
     spool.onMessage(isRefusal ? refusal(base, theirs) : manifest(theirs));
     follow();
-    if (theirs > base
+    if (!requiresWholeSpools
+        && theirs > base
         && !(isRefusal && cluster.stateAt(theirs).getMembership().getIndex() <= base)) {
       // Only later files name a membership, and a fork or damage may cut these off from them.
       cluster.between(base, cluster.size()).forEach(sound::remove);
