@@ -44,7 +44,7 @@ A client leaves the optional fields out for a node of 0.5.0. At first every new 
 A delete marker without `if_deletes` deleted its key although the migration had ended. `BeginMigration` without `of_new_bucket` began a migration in a bucket that existed.
 Both now need level 4. Serving them at level 3 under a new leader was rejected: it takes a third class of field, and an import would then work or fail as the leader moved.
 
-We also expected a write of 0.4.0 that is retried across the raise to be refused after it took effect. That client turns any such refusal into an unknown outcome once an attempt is in doubt, so nothing needed mending.
+We also expected a write of 0.4.0 that is retried across the raise to be refused after it took effect. That client's `ReplyOutcome` turns any such refusal into an unknown outcome once an attempt is in doubt, so nothing needed mending. This comes from reading its source, and was not run.
 
 ## Tests
 

@@ -1,6 +1,5 @@
 package quarry.meta.storage.log;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.history.SpoolMembership;
 import quarry.meta.consensus.wire.Entry;
@@ -108,7 +108,9 @@ class DetachedProofTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 6, 12, 18, 24, 30, 33, 36, 42, 45, 57, 66, 72, 75, 84, 87})
-  @ExpectedToFail(value = "journal/bugs/kept-log-gives-a-lost-branch.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/kept-log-gives-a-lost-branch.md",
+      withExceptions = AssertionError.class)
   void evenThoseSpooledBeforeTheirMembershipWasKnown(int seed) throws IOException {
     requiresWholeSpools = true;
     throughForksElectionsResetsAndDamage(seed);
