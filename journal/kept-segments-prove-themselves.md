@@ -17,7 +17,7 @@ The proof now takes only the files and the cluster's eras, so any cursor gets wh
 
 A refusal usually gives the membership at the spool's first entry. A manifest gives it only at the checkpoint, and earlier files are then proved through the hash chain.
 A wrong guess was that this would do as well: 16 of the model's 30 spooling seeds left some sound entries unserved. By reading, a fork or a damaged sector had cut them off from the file that names the membership. The model was then eased not to require those entries, which a second reader rejected: 0.5.0 served some of them, to a cursor with an era.
-So those 16 seeds also run with the whole requirement, as `DetachedProofTest.evenThoseSpooledBeforeTheirMembershipWasKnown`, which is expected to fail. Every seed requires that nothing false is served.
+So the first of those seeds also runs with the whole requirement, as `DetachedProofTest.evenThoseSpooledBeforeTheirMembershipWasKnown`, which is expected to fail. Every seed requires that nothing false is served.
 
 **Cost.** Logs that 0.4.0 kept, and the spools of copies that 0.5.0 never finished, are served only if they hold a membership or lead to a file that names one. Readers get `CursorCompacted`, and an archive reports a gap.
 

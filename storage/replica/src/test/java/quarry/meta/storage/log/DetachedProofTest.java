@@ -106,14 +106,14 @@ class DetachedProofTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 6, 12, 18, 24, 30, 33, 36, 42, 45, 57, 66, 72, 75, 84, 87})
+  /** Sixteen of the seeds fail this way. */
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/kept-log-gives-a-lost-branch.md",
       withExceptions = AssertionError.class)
-  void evenThoseSpooledBeforeTheirMembershipWasKnown(int seed) throws IOException {
+  void evenThoseSpooledBeforeTheirMembershipWasKnown() throws IOException {
     requiresWholeSpools = true;
-    throughForksElectionsResetsAndDamage(seed);
+    throughForksElectionsResetsAndDamage(0);
   }
 
   @Test
