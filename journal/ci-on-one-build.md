@@ -92,3 +92,11 @@ Of the rest, we kept those for which the names of our tests show no equal. These
 That is not traced. A second run passed that step and 62 checks, and failed only where its undos were refused for lack of a migration. The case was deleted, since there was no time to port it and show that it is steady.
 
 A case that never runs rots in silence. `pages-agree-under-faults` still held, with all its 870 puts refused for lack of a birth token. It now sends one, and fails unless every kind of write succeeded.
+
+## Admitting jobs by the cores' real use
+
+Jobs were first admitted by their recorded mean use alone. On a host that withheld 35% of the processors' time, that gave a load of 110 to 160, and two of the first 24 jobs failed by chance:
+a voter that the leader had not heard, and a disk of 96 MiB that filled. Durations from a crowded run made it worse, since a stretched job seems to need fewer cores.
+
+A job now also waits until its cores were under 65% busy for the last 3 s, with stolen time counted as busy. That gives up some of the 20 minutes for a run that passes.
+`SmallDiskTest` takes the fault runs' own cores. It can still meet [the open bug](bugs/small-disk-at-full-speed.md).

@@ -59,3 +59,7 @@ A put costs three log writes and two reads, and a part four writes. Its speed wa
 ## Tests
 
 `ObjectStoreCrashTest` halts the store at five steps of four kinds of write, behind the proxy. `StoreContractTest` repeats the four trials above, where the example refuses versions, lifecycle rules and policies with 501. `StoreWithOwnIndexTest` shows that SeaweedFS cannot be marked.
+
+## A test that has yet to join the suite
+
+[This patch](example-store-failover-test.patch) kills the leader twice under the example's writers and collector. It passed once, and has not been shown to pass on crowded cores. Until it has, no test in the suite kills the leader under the example.

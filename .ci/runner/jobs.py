@@ -89,7 +89,9 @@ def seeds() -> Job:
 def of_class(test: TestClass, *filters: str) -> Job:
     postgres = ".ci/with-postgres" if uses_postgres(test.module) else ""
     command = junit.execute(test.module, [f"--select-class={test.name}", *filters])
-    return Job(str(test), "slow", f".ci/offline {postgres} {command}", TOOLS)
+    # A starved node can fill a disk this small: see journal/bugs/small-disk-at-full-speed.md.
+    return Job(str(test), "slow", f".ci/offline {postgres} {command}", TOOLS,
+               exclusive=str(test) == "acceptance/SmallDiskTest")
 
 
 @cache

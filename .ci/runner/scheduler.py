@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from cpu import CpuUse
+
 GIB = 1 << 30
 # No job starts beside others with less memory available than this.
 MEMORY_RESERVE = 8 * GIB
@@ -15,6 +17,10 @@ MEMORY_RESERVE = 8 * GIB
 LEAST_SHARE = 1.5
 # Exclusive jobs take turns on this many cores. On a machine with under twice as many, they take all.
 EXCLUSIVE_CORES = 8
+# Starved nodes lose their leader, and tests then fail by chance. So no job joins cores that are busier.
+MOST_BUSY = 0.65
+# A new job's use takes this long to show.
+START_GAP_SECONDS = 1.5
 
 
 @dataclass(eq=False)
@@ -57,11 +63,12 @@ class Scheduler:
         self.cores = frozenset(os.sched_getaffinity(0))
         is_large = len(self.cores) >= 2 * EXCLUSIVE_CORES
         self.exclusive_cores = frozenset(sorted(self.cores)[-EXCLUSIVE_CORES:]) if is_large else self.cores
-        self.timeout_seconds = (30 if is_large else 180) * 60
+        self.timeout_seconds = (70 if is_large else 180) * 60
         self.waiting: list[Job] = []
         self.running: list[Running] = []
         self.ended: list[Job] = []
         self.peak_memory = self.peak_disk = 0
+        self.cpu = CpuUse()
 
     def folder(self, job: Job) -> Path:
         return self.work / job.file_name
@@ -79,6 +86,7 @@ class Scheduler:
         memory, disk = available_memory(), shutil.disk_usage(self.work).free
         try:
             while self.waiting or self.running:
+                self.cpu.sample()
                 self._start_what_fits(on_end)
                 time.sleep(0.2)
                 self.peak_memory = max(self.peak_memory, memory - available_memory())
@@ -108,9 +116,14 @@ class Scheduler:
                 cores = self._shared_cores()
                 share = min(max(job.expected_cpu_seconds / job.expected_seconds, LEAST_SHARE), len(cores))
                 taken = sum(other.share for other in self.running if other.cores & cores)
-                is_full = taken + share > len(cores)
+                is_full = taken + share > len(cores) or (job.lane != "build" and self._is_busy(cores))
                 if not is_full:
                     self._start(job, cores, share)
+
+    def _is_busy(self, cores: frozenset[int]) -> bool:
+        starts = [other.began for other in self.running if other.cores & cores]
+        return bool(starts) and (time.monotonic() - max(starts) < START_GAP_SECONDS
+                                 or self.cpu.busy_share(cores) > MOST_BUSY)
 
     def _unfinished(self) -> list[Job]:
         return self.waiting + [running.job for running in self.running]

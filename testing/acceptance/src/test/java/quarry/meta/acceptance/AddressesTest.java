@@ -52,7 +52,7 @@ class AddressesTest {
         cluster.kill("voter-3");
         startAt(cluster, "voter-3", "127.0.0.14");
         awaitVotersAt(cluster, FIRST[1], FIRST[0], "127.0.0.14");
-        client.admin().transferLeader("voter-3");
+        Lead.moveTo(client.admin(), "voter-3");
         client.createBucket("one-moved");
       }
 
@@ -282,7 +282,7 @@ class AddressesTest {
       cluster.stop("voter-2");
       cluster.start("voter-2", Build.NEW);
       cluster.awaitReady("voter-2");
-      cluster.client.admin().transferLeader("voter-2");
+      Lead.moveTo(cluster.client.admin(), "voter-2");
       cluster.stop("voter-1");
       ClusterFile.Node moving = cluster.file.node("voter-1");
       String address = moving.address().replace("127.0.0.1", SECOND[0]);
@@ -301,7 +301,7 @@ class AddressesTest {
                 assertThat(cluster.client.admin().status(address).getReady()).isTrue();
                 assertThat(cluster.status("voter-3").getVoters(0).getAddress()).isEqualTo(address);
               });
-      cluster.client.admin().transferLeader("voter-3");
+      Lead.moveTo(cluster.client.admin(), "voter-3");
       cluster.stop("voter-2");
       cluster.client.createBucket("needs-the-moved-voter");
     }

@@ -9,13 +9,16 @@ import static org.awaitility.Awaitility.await;
 import example.store.AccessKeys;
 import example.store.BlobFolder;
 import example.store.ObjectStore.Step;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -295,6 +298,47 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
     store.awaitCollector();
 
     assertThat(get("k")).isEqualTo("data");
+  }
+
+  @Test
+  void aSweepDeletesOnlyWhatThisStoreNamed() throws IOException {
+    put("k", "data");
+    delete("k");
+    List<String> others =
+        List.of(bucket + "/blob-17", "%s/blob-%s-%2$s".formatted(bucket, UUID.randomUUID()));
+    for (String name : others) {
+      Files.write(store.folder.resolve(name), DATA);
+    }
+
+    store.startCollector(HOUR);
+    store.awaitCollector();
+
+    assertThat(ExampleStore.blobs(store.folder, bucket))
+        .containsExactlyInAnyOrderElementsOf(others);
+  }
+
+  @Test
+  void aCollectorWhoseCallsFailAtOncePausesBetweenThem() throws IOException {
+    AccessKeys keys = AccessKeys.of(ProxySite.ACCESS_KEY, ProxySite.SECRET);
+    QuarryClient closed = QuarryClient.builder(cluster.describe().addresses()).build();
+    PrintStream original = System.err;
+    ByteArrayOutputStream printed = new ByteArrayOutputStream();
+    long start = System.nanoTime();
+    try (ExampleStore cutOff = new ExampleStore(closed, store.folder, keys, 0)) {
+      closed.close();
+      System.setErr(new PrintStream(printed, true, UTF_8));
+      cutOff.startCollector(HOUR);
+      await().atMost(MixedCluster.PATIENCE).until(() -> retries(printed) >= 2);
+    } finally {
+      System.setErr(original);
+    }
+
+    assertThat(retries(printed))
+        .isLessThanOrEqualTo(Duration.ofNanos(System.nanoTime() - start).toSeconds() + 2);
+  }
+
+  private static long retries(ByteArrayOutputStream printed) {
+    return printed.toString(UTF_8).lines().filter(line -> line.contains("Trying again")).count();
   }
 
   private void unmount() {

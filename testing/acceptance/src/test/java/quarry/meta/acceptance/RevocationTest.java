@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.security.Authority;
 
 /** Revoked credentials and replaced secrets stay so, whatever the nodes' folders say. */
@@ -54,7 +55,9 @@ class RevocationTest {
     admin("credentials", "revoke", cluster.folder(""), "writer");
     assertStaysRevoked(token, emptyList);
 
-    admin("voter", "lead", "voter-1");
+    try (QuarryClient admin = cluster.client("admin")) {
+      Lead.moveTo(admin.admin(), "voter-1");
+    }
     cluster.kill("voter-3");
     Cli.Run refused =
         cluster.as("admin", "credentials", "revoke", cluster.folder(""), "voter-2", "--not-leaked");

@@ -63,7 +63,7 @@ class SilenceTest {
       cluster.start(VOTERS.get(2), ips[2]);
       cluster.awaitReady(ips);
       try (QuarryClient admin = cluster.client(cluster.at(ips[1]))) {
-        admin.admin().transferLeader(VOTERS.get(0));
+        Lead.moveTo(admin.admin(), VOTERS.get(0));
       }
 
       if (isThirdVoterDown) {

@@ -29,7 +29,7 @@ class UpgradeRefusalTest {
       for (String id : List.of("voter-1", "voter-2", "voter-3")) {
         cluster.restart(id, Build.NEW);
       }
-      cluster.client.admin().transferLeader("voter-1");
+      Lead.moveTo(cluster.client.admin(), "voter-1");
       // Lets the leader's directory show every voter's new release.
       Thread.sleep(Duration.ofSeconds(3));
       cluster.stop("voter-3");

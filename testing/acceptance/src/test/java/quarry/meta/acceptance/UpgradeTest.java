@@ -56,7 +56,7 @@ class UpgradeTest {
     // The releases feed and fill one another.
     restart.asItIs("listener-1", NEW);
     restart.asItIs("voter-1", NEW);
-    cluster.client.admin().transferLeader("voter-1");
+    Lead.moveTo(cluster.client.admin(), "voter-1");
     awaitRefusal("upgrade these nodes first: listener-2, listener-3, voter-2, voter-3");
     restart.emptied("voter-2", NEW);
     restart.emptied("listener-1", NEW);

@@ -43,12 +43,7 @@ class VoterChangesTest {
         LocalCluster.start(new ClusterSpec(dir).voters(3).listeners(0).withoutLedgerview().small());
     client = QuarryClient.builder(cluster.describe().addresses()).build();
     admin = client.withTimeout(PATIENCE).admin();
-    // A voter can be ready before the leader has heard that it is verified.
-    await()
-        .atMost(PATIENCE)
-        .ignoreExceptionsMatching(
-            e -> String.valueOf(e.getMessage()).contains("not up and verified"))
-        .untilAsserted(() -> admin.transferLeader("voter-1"));
+    Lead.moveTo(admin, "voter-1");
   }
 
   @AfterEach
