@@ -19,7 +19,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * bucket that fails keeps whatever mark it has.
  */
 final class MarkProofs {
-  /** A proof makes about twenty calls in turn, so this takes 40,000 buckets in a few minutes. */
+  /** A proof makes about twenty calls in turn, so many buckets must be proved at once. */
   private static final int AT_ONCE = 64;
 
   /** The index of the update, or else why the bucket failed. */

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.acceptance.MixedCluster.Build;
-import quarry.meta.client.QuarryClient;
 import quarry.meta.security.Authority;
 
 /** Revoked credentials and replaced secrets stay so, whatever the nodes' folders say. */
@@ -55,9 +54,7 @@ class RevocationTest {
     admin("credentials", "revoke", cluster.folder(""), "writer");
     assertStaysRevoked(token, emptyList);
 
-    try (QuarryClient admin = cluster.client("admin")) {
-      Lead.moveTo(admin.admin(), "voter-1");
-    }
+    cluster.moveLeadTo("voter-1");
     cluster.kill("voter-3");
     Cli.Run refused =
         cluster.as("admin", "credentials", "revoke", cluster.folder(""), "voter-2", "--not-leaked");
@@ -71,7 +68,7 @@ class RevocationTest {
   void aRevokedVoterMakesNoQuorumAfterACrashWithOldFolders() throws Exception {
     start(Build.NEW);
     String emptyList = Files.readString(cluster.listenerCopy().resolve(REVOKED));
-    admin("voter", "lead", "voter-3");
+    cluster.moveLeadTo("voter-3");
     admin("credentials", "revoke", cluster.folder(""), "voter-3", "--not-leaked");
     SecureCluster.NODES.forEach(cluster::kill);
     for (String node : SecureCluster.NODES) {
@@ -94,7 +91,7 @@ class RevocationTest {
   @Test
   void aVotersRevocationThatNeverArrivedCannotCostTheQuorumLater() throws Exception {
     start(Build.NEW);
-    admin("voter", "lead", "voter-1");
+    cluster.moveLeadTo("voter-1");
     new Authority(cluster.folder("")).revoke("voter-2");
 
     assertThat(
@@ -173,7 +170,7 @@ class RevocationTest {
     String token = cluster.token("writer");
     String emptyList = Files.readString(cluster.listenerCopy().resolve(REVOKED));
     restart("voter-1");
-    admin("voter", "lead", "voter-1");
+    cluster.moveLeadTo("voter-1");
     assertThat(put("listener", token)).isEqualTo(200);
     admin("credentials", "revoke", cluster.folder(""), "writer");
     for (String node : SecureCluster.NODES) {

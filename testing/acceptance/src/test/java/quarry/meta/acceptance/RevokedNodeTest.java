@@ -358,7 +358,7 @@ class RevokedNodeTest {
 
   @Test
   void aVoterThatStillRunsOnARevokedKeyIsNotCountedOn() throws IOException {
-    assertThat(cluster.as("admin", "voter", "lead", "voter-1").code()).isZero();
+    cluster.moveLeadTo("voter-1");
     new Authority(cluster.folder("")).revoke("voter-3");
     String address = cluster.address("voter-3");
     assertThat(credentials("add", "voter-3", "--role", "voter", "--address", address).code())

@@ -189,6 +189,12 @@ final class SecureCluster implements AutoCloseable {
     return address(VOTERS);
   }
 
+  void moveLeadTo(String voter) throws IOException {
+    try (QuarryClient admin = client("admin")) {
+      Lead.moveTo(admin.admin(), voter);
+    }
+  }
+
   String logs() throws IOException {
     return Files.readString(temp.resolve("output.log"));
   }
