@@ -49,7 +49,7 @@ A program of 0.5.0 sends no token, and its Java client declares the object model
 ## What cannot be closed
 
 - A caller that calls an old location new, or takes a new token for a retry, has only the 15 minutes.
-- A plain bucket's put may name a counted location. Proving otherwise for every blob would [search all plain buckets](tenants-locations.md) after each election. `check-blobs` finds such records.
+- A plain bucket's put may name a counted location. Proving otherwise for every blob would [search all plain buckets](tenants-locations.md) after each election. `check-blobs` finds such records. This one could be closed at a price, so it is [an open bug](bugs/plain-bucket-holds-a-counted-blob.md).
 - An S3 delete cannot declare anything. After another program's put without data, it frees parts that no record names.
 
 ## Tests
