@@ -64,7 +64,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A rename through the proxy erases metadata and encryption](rename-erases-unknown-headers.md) |
 | fixed | [The S3 port judged copies and lists of etags by a stat](s3-port-judges-writes-by-a-stat.md) |
 | fixed | [Some S3 retries are made twice, or never settled](s3-retry-is-made-twice.md) |
-| narrowed | [A power cut or one failed sync destroys a voter's store](torn-manifest-destroys-a-store.md) |
+| fixed | [A power cut or one failed sync destroys a voter's store](torn-manifest-destroys-a-store.md) |
 | narrowed | [Undoing a mass delete forgets buckets' properties, later deletes and other holders](undo-forgets-buckets-and-later-deletes.md) |
 | fixed | [An unfinished upload to S3 passes for a backup](unfinished-s3-upload-passes-for-a-backup.md) |
 | fixed | [Delta's `VACUUM` deletes the log of a table at a bucket's root](vacuum-at-a-buckets-root-deletes-the-log.md) |

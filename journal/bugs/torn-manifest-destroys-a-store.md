@@ -1,7 +1,7 @@
 # A power cut or one failed sync destroys a voter's store
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of disks
 - **Cases:** disks/power-cut-destroys-a-voters-store, disks/one-failed-sync-destroys-a-voters-store
 
@@ -64,12 +64,16 @@ A conversion drops a torn last record of its source in place, since its result i
 
 `ManifestRepairTest.zerosBeforeLaterRecordsLoseNoTable` and `aManifestIsReplacedOnceItHasGrown`, and `ListenerCopyTest.aConversionGoesOnPastATornRecordOfItsSource`.
 
-## What remains
+## A spare manifest
 
-A synced record with wider damage is not rebuilt after its log is trimmed. A sole voter then stays down, as it does after damage to a table. Its tables are kept, but no command reads them, and `aRescueRebuildsALostRecordWhoseLogIsTrimmed` is expected to fail.
+Wider damage to a synced record left a sole voter down once its log was trimmed. `SpareManifest` now copies the manifest within a second of each change, and at a close.
+A start or a rescue gives the copy the same trial as the original: its tables must exist and pass their checksums, and the log must lead on from it. So an old copy is refused, and never believed.
+That leaves a crash within a second of a compaction, together with damage to the manifest. It is then the loss of a sole voter's only copy, as is damage to a table.
+
+`ManifestRepairTest.theSpareManifestRebuildsLostRecordsWhoseLogIsTrimmed` replaces a test that was expected to fail, whose store had never been opened by a node. `aSpareManifestThatLacksTrimmedWritesIsNotTaken` guards the refusal.
 
 | Considered | Why it was not built |
 |---|---|
-| Merge the tables | It needs each table's deletes and sequence numbers, which `SstFileReader`'s iterator hides. The Java binding has no `RepairDB`. |
-| Keep a copy of the manifest at each trim | A later compaction deletes tables that the copy names. |
+| Merge the tables | It needs each table's deletes and sequence numbers, which `SstFileReader`'s iterator hides. The Java binding has no `RepairDB`. Its library does export `rocksdb_repair_db`, but an ingested table's sequence number is only in the manifest, so by reading that would put old rows over new ones. |
+| Keep a copy of the manifest at each trim | A later compaction deletes tables that the copy names. Copying after every change, as above, avoids that. |
 | A sole voter trims only up to a checkpoint that it keeps | It holds replaced tables, up to the store's size again, to guard a file of a few MiB. The tables beside it stay as exposed as before. |

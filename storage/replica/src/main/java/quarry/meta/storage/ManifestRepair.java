@@ -17,6 +17,7 @@ import quarry.meta.storage.rocks.Tables;
  *
  * <p>A record that was synced, and whose log has been trimmed, can come to look the same. So a
  * record is dropped only in a copy, and only once the log has been read to hold all that it added.
+ * Failing that, the store's spare manifest gets the same trial.
  * See journal/bugs/torn-manifest-destroys-a-store.md.
  */
 final class ManifestRepair {
@@ -83,8 +84,19 @@ final class ManifestRepair {
   static ClosedStore provedCopy(
       Path store, Path log, Path copy, Disk disk, Linker linker, DamagedDataException damage)
       throws IOException {
-    RocksManifest manifest = new RocksManifest(store);
-    linkTables(store, copy, disk, linker);
+    try {
+      linkTables(store, copy, disk, linker);
+      return provedCopy(new RocksManifest(store), log, copy, disk, damage);
+    } catch (DamagedDataException unproved) {
+      RocksManifest spare = RocksManifest.spareOf(store).orElseThrow(() -> unproved);
+      linkTables(store, copy, disk, linker);
+      return provedCopy(spare, log, copy, disk, unproved);
+    }
+  }
+
+  private static ClosedStore provedCopy(
+      RocksManifest manifest, Path log, Path copy, Disk disk, DamagedDataException damage)
+      throws IOException {
     for (long end : manifest.lastRecordEnds()) {
       manifest.copyUpTo(end, copy, disk);
       ClosedStore earlier;

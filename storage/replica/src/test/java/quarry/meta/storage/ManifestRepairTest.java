@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -305,15 +304,33 @@ class ManifestRepairTest {
     assertRescuesEveryKey();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/torn-manifest-destroys-a-store.md",
-      withExceptions = DamagedDataException.class)
-  void aRescueRebuildsALostRecordWhoseLogIsTrimmed() throws IOException {
-    trimWholeLog();
-    tear(data(), syncedBytes + 20, manifest.length);
+  /** Zeros from each offset on stand for bad sectors, from the whole file to its last record. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 100, 200})
+  void theSpareManifestRebuildsLostRecordsWhoseLogIsTrimmed(int keptBytes) throws IOException {
+    try (TestReplica voter = new TestReplica(data(), true)) {
+      voter.storage.log().compact(LAST, 0);
+      assertThat(voter.storage.log().base().getIndex()).isGreaterThan(FLUSHED);
+    }
+    manifest = Files.readAllBytes(manifestIn(data()));
+    tear(data(), keptBytes, manifest.length);
 
     assertRescuesEveryKey();
+    assertHoldsEveryKey(data());
+  }
+
+  /** As after release 0.5.0 has run on the folder, which keeps no spare. */
+  @Test
+  void aSpareManifestThatLacksTrimmedWritesIsNotTaken() throws IOException {
+    Path early = temp.resolve("early");
+    Calls.copyTree(data(), early);
+    tear(early, syncedBytes, syncedBytes);
+    new TestReplica(early, true).close();
+    trimWholeLog();
+    Calls.copyTree(storeIn(early).resolve("spare"), storeIn(data()).resolve("spare"));
+    tear(data(), syncedBytes + 20, manifest.length);
+
+    assertIsSetAside(2);
   }
 
   private void assertRescuesEveryKey() throws IOException {

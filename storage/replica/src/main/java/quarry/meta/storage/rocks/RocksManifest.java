@@ -1,5 +1,6 @@
 package quarry.meta.storage.rocks;
 
+import quarry.meta.files.Presence;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +22,7 @@ public final class RocksManifest {
   /** One sync may cover the records of an ingestion, a flush and two compactions. */
   private static final int MAX_DROPPED_RECORDS = 8;
 
-  private static final String CURRENT = "CURRENT";
+  static final String CURRENT = "CURRENT";
   private static final String NAME = "MANIFEST-[0-9]+";
 
   private final Path file;
@@ -33,7 +34,15 @@ public final class RocksManifest {
   private long misleadsAt = -1;
 
   public RocksManifest(Path store) throws IOException {
-    this(store.resolve(currentIn(store)), /* mends= */ false);
+    this(fileIn(store), /* mends= */ false);
+  }
+
+  /** Returns the store's {@link SpareManifest}, if it has one. */
+  public static Optional<RocksManifest> spareOf(Path store) throws IOException {
+    Path spare = store.resolve(SpareManifest.FOLDER);
+    return Presence.exists(spare.resolve(CURRENT))
+        ? Optional.of(new RocksManifest(spare))
+        : Optional.empty();
   }
 
   private RocksManifest(Path file, boolean mends) throws IOException {
@@ -51,7 +60,7 @@ public final class RocksManifest {
    */
   public static Optional<RocksManifest> mended(Path store) throws IOException {
     try {
-      return Optional.of(new RocksManifest(store.resolve(currentIn(store)), /* mends= */ true))
+      return Optional.of(new RocksManifest(fileIn(store), /* mends= */ true))
           .filter(manifest -> manifest.isMended);
     } catch (IOException unnamed) {
       String[] names = store.toFile().list((_, name) -> name.matches(NAME));
@@ -61,14 +70,14 @@ public final class RocksManifest {
     }
   }
 
-  private static String currentIn(Path store) throws IOException {
+  static Path fileIn(Path store) throws IOException {
     Path current = store.resolve(CURRENT);
     StoreFolder.requireFile(current);
     String name = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
     if (!name.matches(NAME)) {
       throw new DamagedDataException(current + " names no manifest");
     }
-    return name;
+    return store.resolve(name);
   }
 
   /** Reads up to the first fragment that is not whole. */

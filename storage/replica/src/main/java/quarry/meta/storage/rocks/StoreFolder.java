@@ -111,8 +111,10 @@ final class StoreFolder {
       if (!OPEN_FOR_WRITING.add(key)) {
         throw new IOException(folder + " is already open in this process");
       }
+      SpareManifest spare = new SpareManifest(held.path());
       release =
           () -> {
+            spare.close();
             OPEN_FOR_WRITING.remove(key);
             held.close();
           };

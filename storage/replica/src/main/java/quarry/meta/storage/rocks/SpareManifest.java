@@ -1,0 +1,74 @@
+package quarry.meta.storage.rocks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.storage.Disk;
+
+/**
+ * Keeps a second copy of an open store's manifest, at most a second old. Only the manifest knows
+ * the order of the tables, so without a copy one bad sector would cost a sole voter all of them.
+ *
+ * <p>The copy is always a whole manifest that the store once had. It may be out of date, so a
+ * repair takes it only if its tables exist and the log leads on from it.
+ */
+final class SpareManifest implements AutoCloseable {
+  static final String FOLDER = "spare";
+
+  private static final Logger LOG = LoggerFactory.getLogger(SpareManifest.class);
+
+  private final Path store;
+  private final Disk disk = new Disk();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("store-spare").daemon().factory());
+
+  SpareManifest(Path store) {
+    this.store = store;
+    var _ = timer.scheduleWithFixedDelay(this::refresh, 1, 1, TimeUnit.SECONDS);
+  }
+
+  private void refresh() {
+    Path spare = store.resolve(FOLDER);
+    try {
+      Path file = RocksManifest.fileIn(store);
+      Path copy = spare.resolve(file.getFileName());
+      // RocksDB only appends to a manifest, and never uses its name again.
+      if (copy.toFile().length() == Files.size(file)) {
+        return;
+      }
+      RocksManifest manifest = new RocksManifest(store);
+      if (manifest.isWhole()) {
+        disk.createFolder(spare);
+        manifest.copyUpTo(manifest.lastRecordEnds().getFirst(), spare, disk);
+        deleteAllBut(RocksManifest.fileIn(spare));
+      }
+    } catch (IOException e) {
+      // RocksDB has just replaced the manifest, or the disk has a fault that the store will report.
+      LOG.debug("Could not copy the manifest", e);
+    }
+  }
+
+  private static void deleteAllBut(Path manifest) throws IOException {
+    try (Stream<Path> files = Files.list(manifest.getParent())) {
+      for (Path file : files.toList()) {
+        if (!file.equals(manifest) && !file.endsWith(RocksManifest.CURRENT)) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  /** Call it once RocksDB has closed the store, so that the copy has its last record. */
+  @Override
+  public void close() {
+    timer.close();
+    refresh();
+  }
+}
