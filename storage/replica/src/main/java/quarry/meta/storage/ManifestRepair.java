@@ -17,8 +17,8 @@ import quarry.meta.storage.rocks.Tables;
  *
  * <p>A record that was synced, and whose log has been trimmed, can come to look the same. So a
  * record is dropped only in a copy, and only once the log has been read to hold all that it added.
- * Failing that, the store's spare manifest gets the same trial.
- * See journal/bugs/torn-manifest-destroys-a-store.md.
+ * Failing that, the store's spare manifest gets the same trial. See
+ * journal/bugs/torn-manifest-destroys-a-store.md.
  */
 final class ManifestRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ManifestRepair.class);

@@ -434,6 +434,24 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     assertThat(get("k")).isEqualTo("later");
   }
 
+  /**
+   * A forked worker draws its parent's id, so this may be a new put that a stale delete must miss.
+   */
+  @Test
+  void anEqualPutUnderAKnownIdGetsANewVersion() {
+    store.startCollector(HOUR);
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      assertThat(attempt(http, 1)).isEqualTo(200);
+      long first = client.stat(bucket, "k").object().orElseThrow().version();
+
+      assertThat(attempt(http, 1)).isEqualTo(200);
+
+      assertThat(client.stat(bucket, "k").object().orElseThrow().version()).isGreaterThan(first);
+    }
+    awaitOnlyLiveBlobs();
+    assertThat(get("k")).isEqualTo("first");
+  }
+
   @Test
   void aWriteWhoseCallerHasGoneIsNotCommitted() throws IOException {
     store.startCollector(HOUR);

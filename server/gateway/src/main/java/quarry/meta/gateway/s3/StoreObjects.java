@@ -186,16 +186,16 @@ final class StoreObjects {
     if (reply.getError() == ErrorCode.OK) {
       return new Stored(etag.get(), WriteResult.parseFrom(reply.getBody()).getModifiedMs());
     }
-    ObjectRecord same =
+    Long repeatedMs =
         reply.getError() != ErrorCode.OUTCOME_UNKNOWN || etag.get().isEmpty()
             ? null
             : write.hasPut()
-                ? findSame(write.getPut(), etag.get())
-                : findSame(write.getPutPart(), etag.get());
-    if (same == null) {
+                ? repeat(write.getPut(), etag.get())
+                : repeat(write.getPutPart(), etag.get());
+    if (repeatedMs == null) {
       throw ReplyErrors.toRefusal(asked, reply);
     }
-    return new Stored(etag.get(), same.getModifiedMs());
+    return new Stored(etag.get(), repeatedMs);
   }
 
   /** Those of a put, or of the completion of an upload. */
@@ -214,10 +214,11 @@ final class StoreObjects {
 
   /**
    * The leader lets an SDK's retry change nothing, and cannot see that two attempts have the same
-   * bytes in different blobs. If the key already holds what the put would leave, the put is done. A
-   * condition must not be won twice, so a conditional put's outcome stays unknown.
+   * bytes in different blobs. If the key already holds what the put would leave, this method gives
+   * that record a new version and time, as the put would, and returns the time. A condition must
+   * not be won twice, so a conditional put's outcome stays unknown.
    */
-  private @Nullable ObjectRecord findSame(Put put, String etag) throws IOException {
+  private @Nullable Long repeat(Put put, String etag) throws IOException {
     if (put.getIfAbsent() || put.getIfExists() || put.hasIfMatch()) {
       return null;
     }
@@ -234,11 +235,23 @@ final class StoreObjects {
             && found.getContentType().equals(wanted.getContentType())
             && found.getUserMetadataList().equals(wanted.getUserMetadataList())
             && StorageClasses.of(found).equals(StorageClasses.of(wanted));
-    return isSame ? found : null;
+    if (!isSame) {
+      return null;
+    }
+    Write.Builder renew = Write.newBuilder().setBucket(request.bucket());
+    renew
+        .getCopyBuilder()
+        .setKey(request.key())
+        .setTo(request.key())
+        .setIfVersion(found.getVersion());
+    Reply renewed = exchange.send(Request.newBuilder().setWrite(renew).build());
+    return renewed.getError() == ErrorCode.OK
+        ? WriteResult.parseFrom(renewed.getBody()).getModifiedMs()
+        : null;
   }
 
-  /** The same for a part. Returns its upload. */
-  private @Nullable ObjectRecord findSame(PutPart put, String etag) throws IOException {
+  /** The same for a part. Returns its upload's time. */
+  private @Nullable Long repeat(PutPart put, String etag) throws IOException {
     int number = put.getPart().getNumber();
     ListParts.Builder list =
         ListParts.newBuilder()
@@ -254,7 +267,7 @@ final class StoreObjects {
     PartPage page = PartPage.parseFrom(reply.getBody());
     for (Part part : page.getPartsList()) {
       if (part.getNumber() == number && part.getEtag().equals(etag)) {
-        return page.getRecord();
+        return page.getRecord().getModifiedMs();
       }
     }
     return null;

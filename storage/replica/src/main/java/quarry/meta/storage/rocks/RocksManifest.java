@@ -1,6 +1,5 @@
 package quarry.meta.storage.rocks;
 
-import quarry.meta.files.Presence;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import quarry.meta.files.Presence;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
 
