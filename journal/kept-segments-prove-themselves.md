@@ -35,4 +35,4 @@ It would recover [the moments before a first base that began again](bugs/archive
 | Log all former values at level 4 | Complete. But 1,000 deletes could add 4 MB to an entry, and removing parts would log each part again, so the limits on entries must be derived anew |
 | Replay backwards where the digest happens to agree | It fails for any stretch with an upload, a counted blob or a replaced body, and `--status` could not say which moments it has |
 
-Both gaps are reported, and never give a wrong answer.
+Both gaps are reported, and never give a wrong answer. [Going forwards](archive-keeps-what-any-node-has.md) recovers what any node still has.

@@ -1,7 +1,7 @@
 # An archive, or its copy, cannot give moments that it should hold
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the archive
 - **Cases:** operator/archive-called-whole-cannot-give-its-first-moments, operator/damaged-changes-cost-moments-after-next-base, operator/incremental-copy-of-archive-is-damaged, leads/archive-copy-breaks-when-files-expire, operator/verify-does-not-name-damaged-base
 
@@ -40,10 +40,8 @@ Failed copies of a base are tried again after 5 s, doubling to 5 minutes. The ma
 
 ## What remains
 
-- Moments before a first base that had to begin again are reported, and not recovered: no node has that namespace any more, and a change does
-  not carry the inline body that it replaced. Take two clusters that differ only in one inline body, whose put has left every log, and overwrite it in both
-  after the first pin. Their later bases and changes differ only in hashes, so no archiver can give the earlier moments of both.
-  Two special cases could be recovered, and are not: an archive that has the log from its first entry, and a stretch that replaced no body.
-  `MomentsTest.aFirstBaseThatHasToStartAgainCostsNoMoment` is expected to fail.
+- A first base that began again is [made from the log's first entries](../archive-keeps-what-any-node-has.md) if any node gives them. Otherwise no node has that namespace, and the gap is
+  [an assumption](../../docs/concepts/guarantees.md#assumptions): a change does not carry the inline body that it replaced. Take two clusters that differ only in one inline body, whose put has left every log,
+  and overwrite it in both after the first pin. Their later bases and changes differ only in hashes, so no archiver can give the earlier moments of both.
 - Bases that 0.2.0 added still need the file before them, until they expire.
 - A copy can hold a first block that 0.2.0 left torn, and that is then written otherwise. `--verify` of the copy names the file. [Crashes no longer cause that](first-block-is-not-repeated.md).

@@ -1,7 +1,7 @@
 # The archiver records a gap though a node has the entries
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the archive, and of cut links to the tools
 - **Cases:** operator/archiver-records-gap-while-listener-restarts, operator/archiver-records-gap-though-ready-listener-has-entries, tools/archiver-on-slow-link-records-gap
 
@@ -36,7 +36,5 @@ While an archive has a gap, every node gets one small request a minute for it.
 
 ## What remains
 
-A node that returns with only the later part of a gap is of no use, since no base leads there. Replaying backward from the next base [cannot work in general](archive-cannot-give-its-moments.md#what-remains).
+The archiver now [keeps any part of a gap](../archive-keeps-what-any-node-has.md). Its moments return only once the parts join the gap's start, since no base leads there before. Replaying backward from the next base [cannot work in general](archive-cannot-give-its-moments.md#what-remains).
 Take two clusters that differ only in an inline body, which is put in the part that no node has and overwritten in the gap's last entry. What the archiver can read differs only in hashes, so it cannot give the moments between for both.
-
-The archiver does not fetch those entries, though they could serve bills. That was not tried. `GapFillerTest.aNodeThatHasOnlyTheEndOfAGapShortensIt` is expected to fail.

@@ -16,13 +16,20 @@ public sealed class QuarryException extends RuntimeException
   private final ErrorCode code;
   private final long index;
   private final Cause reason;
+  private final long logResumesAfter;
 
   QuarryException(ErrorCode code, String message, long index) {
     this(code, message, index, Cause.NO_CAUSE);
   }
 
   QuarryException(ErrorCode code, String message, long index, Cause reason) {
+    this(code, message, index, reason, 0);
+  }
+
+  private QuarryException(
+      ErrorCode code, String message, long index, Cause reason, long logResumesAfter) {
     super(message);
+    this.logResumesAfter = logResumesAfter;
     this.reason = reason;
     this.code = code;
     this.index = index;
@@ -35,7 +42,9 @@ public sealed class QuarryException extends RuntimeException
     return switch (code) {
       case UNAVAILABLE -> new UnavailableException(message, reply.getCause());
       case OUTCOME_UNKNOWN -> new OutcomeUnknownException(message);
-      default -> new QuarryException(code, message, reply.getIndex(), reply.getCause());
+      default ->
+          new QuarryException(
+              code, message, reply.getIndex(), reply.getCause(), reply.getLogResumesAfter());
     };
   }
 
@@ -46,6 +55,14 @@ public sealed class QuarryException extends RuntimeException
   /** The log index at which the answer held, as for PRECONDITION_FAILED; otherwise 0. */
   public long index() {
     return index;
+  }
+
+  /**
+   * With CURSOR_COMPACTED, the nearest later index after which some node may still have changes. 0
+   * if none told of one.
+   */
+  public long logResumesAfter() {
+    return logResumesAfter;
   }
 
   /** Whether a write was refused because it names a storage class that the cluster lacks. */

@@ -82,6 +82,11 @@ public interface Log {
     return false;
   }
 
+  /** The nearest index above this one after which a run of kept entries begins, or 0. */
+  default long resumesAfter(long index) {
+    return coldBaseIndex() > index ? coldBaseIndex() : 0;
+  }
+
   /**
    * Like {@link #fetchCold}, for detached entries. Gives only those that the committed log with
    * these eras is proved to have.

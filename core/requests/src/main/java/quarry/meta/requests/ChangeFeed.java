@@ -266,7 +266,7 @@ public final class ChangeFeed {
     // Just after a checkpoint is installed, the log is being restarted and may not reach this far.
     long to = Math.min(applied, log.last().getIndex());
     if ((from <= log.coldBaseIndex() && !log.holdsDetached(from)) || from > to) {
-      poll.finish(compacted());
+      poll.finish(compacted(poll));
       return true;
     }
     int asked = poll.request().getMaxBytes();
@@ -287,7 +287,7 @@ public final class ChangeFeed {
             maxBytes,
             gate.lineage()::eraAt,
             entries -> sendCold(fetching, entries, applied),
-            () -> fetching.finish(compacted()));
+            () -> fetching.finish(compacted(poll)));
       }
     } else {
       return false;
@@ -321,7 +321,7 @@ public final class ChangeFeed {
     if (!entries.isEmpty()
         && Lineage.judgeByNext(cursor, entries.getFirst()) == Verdict.OTHER_LOG) {
       boolean isJoined = cursor.index() >= log.coldBaseIndex();
-      poll.finish(isJoined ? otherLog(poll) : compacted());
+      poll.finish(isJoined ? otherLog(poll) : compacted(poll));
     } else {
       // While a checkpoint is awaited, the log may start beyond what has been applied.
       send(poll, entries.stream().filter(entry -> entry.getIndex() <= applied).toList(), applied);
@@ -365,10 +365,10 @@ public final class ChangeFeed {
 
   /** A cursor that may come from a detached log says nothing against this node's. */
   private Reply otherLog(ChangePoll poll) {
-    return poll.request().getIncludeDetached() ? compacted() : HistoryGuard.OTHER;
+    return poll.request().getIncludeDetached() ? compacted(poll) : HistoryGuard.OTHER;
   }
 
-  private Reply compacted() {
+  private Reply compacted(ChangePoll poll) {
     return Replies.error(
             ErrorCode.CURSOR_COMPACTED,
             "this node's log starts after index "
@@ -376,6 +376,7 @@ public final class ChangeFeed {
                 + "; ask another node, or take a new snapshot")
         .toBuilder()
         .setBody(everyNode.get().toByteString())
+        .setLogResumesAfter(log.resumesAfter(poll.afterIndex()))
         .build();
   }
 
@@ -404,7 +405,7 @@ public final class ChangeFeed {
 
     @Override
     public void tooOld() {
-      poll.finish(compacted());
+      poll.finish(compacted(poll));
     }
 
     @Override

@@ -151,7 +151,7 @@ class ChangeFeedTest extends ReadFixture {
     assertThat(ChangePage.parseFrom(take(OK).getBody()).getLastIndex()).isEqualTo(3);
 
     poll(after(3).setAfterHash(log.positionAt(3).getHash()));
-    take(CURSOR_COMPACTED);
+    assertThat(take(CURSOR_COMPACTED).getLogResumesAfter()).isEqualTo(4);
     poll(after(1).setAfterHash(log.positionAt(2).getHash()));
     take(CURSOR_COMPACTED);
     for (int index = 0; index <= 1; index++) {

@@ -145,9 +145,27 @@ public final class Archive {
       reached = firstAfter(missing, base.index()).map(Gap::from).orElse(end());
     }
     if (firstAfter(missing, reached.index()).isPresent()) {
-      gaps.add(new Gap(reached, missing.getLast().to()));
+      gaps.add(new Gap(reached, firstPinFrom(missing.getLast().to())));
     }
     return gaps;
+  }
+
+  /** No base will lead to the entries at a gap's end. Gives the point itself if there is no pin. */
+  private Point firstPinFrom(Point point) {
+    return pins().filter(pin -> pin.index() >= point.index()).findFirst().orElse(point);
+  }
+
+  /** Where it hopes to get bases, in log order. */
+  Stream<Point> pins() {
+    return Stream.concat(
+            manifest.getEarlierBasesList().stream(),
+            Stream.of(manifest.getNextBase()).filter(_ -> manifest.hasNextBase()))
+        .map(pin -> Point.of(pin.getAt()));
+  }
+
+  /** Whether its first base is later than its first moment, as when the copy began again. */
+  boolean lacksFirstBase() {
+    return manifest.getBasesCount() > 0 && wantsBaseAt(firstMoment().index());
   }
 
   /** The stretches that left the log unarchived since the archive was begun, in log order. */

@@ -120,6 +120,19 @@ final class ArchiveWriter implements Closeable {
   }
 
   /**
+   * Adds the entries after an index inside a gap, of which the page must have one. The log's hash
+   * and time at that index are unknown until the entries before it come. Meanwhile the start has no
+   * hash, and the time of the next entry.
+   */
+  void fillWithin(Gap gap, long afterIndex, ChangePage page) throws IOException {
+    Point start = new Point(afterIndex, 0, page.getEntries(0).getTimeMs());
+    long before =
+        current().files().stream().filter(file -> file.getStart().getIndex() < afterIndex).count();
+    commit(edit().addFiles((int) before, emptyFile(start)));
+    fill(new Gap(start, gap.to()), page);
+  }
+
+  /**
    * Adds the entries that follow the file in this place. A search by time needs times that rise
    * within a file, so an entry of {@code reset-time} is the last of its file.
    */
@@ -133,7 +146,7 @@ final class ArchiveWriter implements Closeable {
         manifest.addFiles(++place, emptyFile(start));
       }
       ChangeFile file = manifest.getFiles(place);
-      Point cut = firstPinAfter(start);
+      Point cut = nextCut(start, rest);
       ChangePage part =
           Pages.throughFirstReset(
               cut.index() > start.index() ? Pages.through(rest, cut) : rest, start.timeMs());
@@ -152,6 +165,7 @@ final class ArchiveWriter implements Closeable {
           .setEnd(end.toStored())
           .setBytes(file.getBytes() + block.bytes().limit())
           .setChanges(file.getChanges() + Pages.countChanges(block.page()));
+      completeStartAt(end, place + 1, manifest);
       boolean endsFile =
           Pages.endsWithReset(block.page(), start.timeMs()) || cut.index() == end.index();
       if (endsFile && !current().startsFileAt(end.index())) {
@@ -202,11 +216,29 @@ final class ArchiveWriter implements Closeable {
     }
   }
 
-  /** Gives the point itself if there is none. */
-  private Point firstPinAfter(Point point) {
-    Manifest manifest = current().manifest;
-    return Stream.concat(manifest.getEarlierBasesList().stream(), Stream.of(manifest.getNextBase()))
-        .map(pin -> Point.of(pin.getAt()))
+  /** Gives a start from {@link #fillWithin} its true time, once the file before has reached it. */
+  private static void completeStartAt(Point reached, int place, Manifest.Builder manifest) {
+    if (place < manifest.getFilesCount()) {
+      ChangeFile.Builder next = manifest.getFilesBuilder(place);
+      if (next.getStart().getIndex() == reached.index() && next.getStart().getHash() == 0) {
+        next.setStart(reached.toStored());
+        if (next.getBytes() == 0) {
+          next.setEnd(reached.toStored());
+        }
+      }
+    }
+  }
+
+  /**
+   * Where a file must end, or the point itself. That is at each pin, and at the first entry after a
+   * start from {@link #fillWithin}, since that entry may prove to be a reset of the time.
+   */
+  private Point nextCut(Point point, ChangePage page) {
+    boolean isWithinGap =
+        point.hash() == 0 && current().holes().stream().anyMatch(hole -> hole.to().equals(point));
+    return Stream.concat(
+            current().pins(),
+            page.getEntriesList().stream().limit(isWithinGap ? 1 : 0).map(Point::of))
         .filter(at -> at.index() > point.index())
         .min(Comparator.comparingLong(Point::index))
         .orElse(point);

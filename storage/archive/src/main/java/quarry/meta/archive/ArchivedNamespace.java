@@ -75,8 +75,10 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
     this.deletesKnownThrough = index;
     this.onlyBucket = onlyBucket;
     this.overlay = overlay;
-    this.changed = new RowSorter(scratch, RowSorter.BUFFER_BYTES, overlay::combine);
-    this.changedOthers = new RowSorter(scratch, RowSorter.BUFFER_BYTES / 4, (_, later) -> later);
+    // Only a running archiver replays from nothing, and it must not need a larger heap for that.
+    long bufferBytes = startsEmpty() ? RowSorter.BUFFER_BYTES / 12 : RowSorter.BUFFER_BYTES;
+    this.changed = new RowSorter(scratch, bufferBytes, overlay::combine);
+    this.changedOthers = new RowSorter(scratch, bufferBytes / 4, (_, later) -> later);
     try {
       readBaseHeader();
       archive.forEachEntry(base.index(), index, this::apply);
@@ -90,7 +92,15 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
     }
   }
 
+  /** A log that has a first entry began with nothing, so it needs no base there. */
+  private boolean startsEmpty() {
+    return base.index() == 0 && !archive.bases().contains(base);
+  }
+
   private void readBaseHeader() throws IOException {
+    if (startsEmpty()) {
+      return;
+    }
     BaseFile stored = archive.stored(base);
     loggedObjects = stored.getObjects();
     loggedDigest = stored.getDigest();
@@ -120,7 +130,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   }
 
   private void apply(ChangeEntry entry) throws IOException {
-    replayed = new Point(entry.getIndex(), entry.getHash(), entry.getTimeMs());
+    replayed = Point.of(entry);
     loggedObjects = entry.getObjects();
     loggedDigest = entry.getDigest();
     for (SettingChange setting : entry.getSettingsList()) {
@@ -239,6 +249,9 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   }
 
   void readBaseOtherRows(RowSink rows) throws IOException {
+    if (startsEmpty()) {
+      return;
+    }
     try {
       BackupFile.readUpToObjects(
           archive.store.locationOf(archive.stored(base)),
@@ -284,6 +297,9 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
   }
 
   private void readBaseObjects(Runs runs) throws IOException {
+    if (startsEmpty()) {
+      return;
+    }
     try {
       archive.readBase(
           base,

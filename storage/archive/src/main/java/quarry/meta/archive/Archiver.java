@@ -82,6 +82,9 @@ public final class Archiver implements Closeable {
   private boolean wasQuick;
   private long writtenAtMs;
 
+  /** The newest base when the log's first entries were last replayed. */
+  private Optional<Point> replayedBeside = Optional.empty();
+
   Archiver(
       ArchiveSink sink,
       LogSource source,
@@ -353,7 +356,8 @@ public final class Archiver implements Closeable {
         && bases.isIdle()
         && !unavailable
         && baseRetry.isDue()
-        && !startEarlierBase()) {
+        && !startEarlierBase()
+        && !startFirstBase()) {
       Optional<Pinned> pinned = tryForBase(this::pinIfNeeded);
       if (pinned.isPresent()) {
         writer.beginBase(pinned.get().toStored());
@@ -380,6 +384,22 @@ public final class Archiver implements Closeable {
         archive.baseFor(archive.end().index()).flatMap(_ -> earlierPins.takeHeld());
     held.ifPresent(bases::start);
     return held.isPresent();
+  }
+
+  /** It is tried once for each newest base, so that a failure does not hold up the later ones. */
+  private boolean startFirstBase() {
+    Archive archive = writer.current();
+    Optional<Point> newest = archive.baseFor(archive.end().index());
+    if (newest.isEmpty()
+        || newest.equals(replayedBeside)
+        || archive.manifest.hasNextBase()
+        || !archive.lacksFirstBase()
+        || archive.reachFrom(0) < archive.firstMoment().index()) {
+      return false;
+    }
+    replayedBeside = newest;
+    bases.startReplay(archive);
+    return true;
   }
 
   private Optional<Pinned> pinIfNeeded() throws IOException {

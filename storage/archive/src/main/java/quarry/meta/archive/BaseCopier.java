@@ -22,6 +22,7 @@ import quarry.meta.backup.BackupFile;
 import quarry.meta.backup.BackupInfo;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.backup.BackupWriter;
+import quarry.meta.backup.Overlay;
 import quarry.meta.backup.PartialBackup;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryException;
@@ -150,6 +151,27 @@ final class BaseCopier {
   /** Starts a copy, in place of any other. */
   void start(Pinned pinned) {
     start(pinned.cursor().index(), pinned.release(), cancelled -> copy(pinned, cancelled));
+  }
+
+  /**
+   * Starts to make the base of an archive's first moment from the log's first entries, which it
+   * must hold. The writer compares the result with the log's count and digest.
+   */
+  void startReplay(Archive archive) {
+    Point at = archive.firstMoment();
+    start(at.index(), () -> {}, cancelled -> replay(archive, at, cancelled));
+  }
+
+  private BaseFile replay(Archive archive, Point at, AtomicBoolean cancelled) throws IOException {
+    LOG.info("Making a base at {} from the log's first entries", at);
+    Files.deleteIfExists(folder.nextBase());
+    PartialBackup.discard(folder.nextBase());
+    try (PartialBackup partial = new PartialBackup(folder.nextBase(), disk);
+        ArchivedNamespace namespace =
+            new ArchivedNamespace(
+                archive, Point.BEGINNING, at.index(), null, Overlay.LATEST, folder.bases())) {
+      return readBack(at, write(namespace, partial, cancelled));
+    }
   }
 
   private void start(long index, Runnable releasePin, IOFunction<AtomicBoolean, BaseFile> work) {

@@ -19,8 +19,9 @@ import quarry.meta.sort.Background;
 
 /**
  * Keeps asking for the entries that an archive lacks, since a node that has them may return. It
- * also asks for those before the archive was begun, which prove a cluster's first period. It asks
- * on another thread, as each question waits for the nodes that are down. For one thread.
+ * takes any part of a gap, as the rest may be on a node that returns after this one has dropped its
+ * part. It also asks for those before the archive was begun, which prove a cluster's first period.
+ * It asks on another thread, as each question waits for the nodes that are down. For one thread.
  */
 final class GapFiller {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
@@ -33,7 +34,13 @@ final class GapFiller {
   /** The first entries leave free this many times what they take, for what must be archived. */
   private static final int SPARE_ROOM = 3;
 
-  private record Question(Gap gap, CompletableFuture<ChangePage> page) {}
+  /**
+   * Asks for the entries of a gap after an index.
+   *
+   * @param otherwiseAfter where to ask next if no node has them, or 0 for where the nodes say
+   */
+  private record Question(
+      Gap gap, long after, long otherwiseAfter, CompletableFuture<ChangePage> page) {}
 
   interface Room {
     long freeBytes() throws IOException;
@@ -49,8 +56,13 @@ final class GapFiller {
   /** A round goes from the newest gap to the oldest. Those that end here or later are done. */
   private long askedDownTo = Long.MAX_VALUE;
 
-  /** Most archives are begun when no node has the first entry any more, so one no is enough. */
+  /**
+   * Most archives are begun when no node has the first entry any more, so one no is enough, unless
+   * only those entries lead to the first moments.
+   */
   private boolean isPrologueGone;
+
+  private boolean isPrologueTooLarge;
 
   GapFiller(ArchiveWriter writer, LogSource source, Executor thread, LongSupplier monotonicMs) {
     this(writer, source, thread, monotonicMs, writer.sink::freeBytes);
@@ -81,9 +93,13 @@ final class GapFiller {
     if (question == null || !question.page.isDone()) {
       return false;
     }
-    Gap gap = question.gap;
-    Optional<ChangePage> page = answerTo(question);
+    Question asked = question;
+    Gap gap = asked.gap;
     question = null;
+    Optional<ChangePage> page = answerTo(asked);
+    if (question != null) {
+      return false;
+    }
     // Retention may have dropped it meanwhile.
     if (page.isEmpty() || !wanted().contains(gap)) {
       askedDownTo = gap.to().index();
@@ -92,10 +108,15 @@ final class GapFiller {
     if (isPrologue(gap) && !hasRoomFor(gap, page.get())) {
       LOG.warn(
           "Leaving out the log's first entries after {}: the disk has little room", gap.from());
-      isPrologueGone = true;
+      isPrologueTooLarge = true;
       return false;
     }
-    writer.fill(gap, page.get());
+    if (asked.after == gap.from().index()) {
+      writer.fill(gap, page.get());
+    } else {
+      LOG.info("A node has entries after index {}, within the gap {}", asked.after, gap);
+      writer.fillWithin(gap, asked.after, page.get());
+    }
     if (writer.current().reachFrom(gap.from().index()) >= gap.to().index()) {
       LOG.info(
           isPrologue(gap)
@@ -122,7 +143,6 @@ final class GapFiller {
     if (question != null || !retry.isDue()) {
       return;
     }
-    Archive archive = writer.current();
     Optional<Gap> next =
         wanted().reversed().stream().filter(gap -> gap.to().index() < askedDownTo).findFirst();
     if (next.isEmpty()) {
@@ -130,10 +150,20 @@ final class GapFiller {
       retry.failed();
       return;
     }
-    Cursor cursor = archive.cursorAt(next.get().from().index(), next.get().from().hash());
+    ask(next.get(), next.get().from().index(), 0);
+  }
+
+  private void ask(Gap gap, long after, long otherwiseAfter) {
+    if (after >= gap.to().index()) {
+      return;
+    }
+    Cursor cursor =
+        writer.current().cursorAt(after, after == gap.from().index() ? gap.from().hash() : 0);
     question =
         new Question(
-            next.get(),
+            gap,
+            after,
+            otherwiseAfter,
             CompletableFuture.supplyAsync(() -> source.changesAfter(cursor, true).value(), thread));
   }
 
@@ -141,22 +171,55 @@ final class GapFiller {
   private List<Gap> wanted() {
     Archive archive = writer.current();
     return Stream.concat(archive.prologue().stream(), archive.holes().stream())
-        .filter(gap -> !isPrologueGone || !isPrologue(gap))
+        .filter(gap -> !isPrologue(gap) || wantsPrologue(archive))
         .toList();
+  }
+
+  private boolean wantsPrologue(Archive archive) {
+    return !isPrologueTooLarge && (!isPrologueGone || archive.lacksFirstBase());
   }
 
   private boolean isPrologue(Gap gap) {
     return gap.to().index() <= writer.current().firstMoment().index();
   }
 
-  /** The archiver's own reads report whatever is wrong with the cluster or the credential. */
+  /**
+   * Gives a page that the archive can take, or may ask further on in the gap. The archiver's own
+   * reads report whatever is wrong with the cluster or the credential.
+   */
   private Optional<ChangePage> answerTo(Question asked) throws IOException {
     try {
-      return Optional.of(Background.await(asked.page))
-          .filter(page -> page.getLastIndex() > asked.gap.from().index());
+      ChangePage page = Background.await(asked.page);
+      if (page.getLastIndex() <= asked.after) {
+        return Optional.empty();
+      } else if (asked.after == asked.gap.from().index()
+          || Pages.through(page, asked.gap.to()).getEntriesCount() > 0) {
+        return Optional.of(page);
+      }
+      // It covers only elections, which tell no time at which a file could start.
+      askFurther(asked, page.getLastIndex());
     } catch (QuarryException e) {
-      isPrologueGone |= e.code() == ErrorCode.CURSOR_COMPACTED && isPrologue(asked.gap);
-      return Optional.empty();
+      if (e.code() == ErrorCode.CURSOR_COMPACTED && isPrologue(asked.gap)) {
+        isPrologueGone = true;
+      } else if (e.code() == ErrorCode.CURSOR_COMPACTED) {
+        askFurther(asked, e.logResumesAfter());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * A log may be trimmed faster than a question waits for a node that is down. So once an index
+   * that the nodes told has given nothing, it first asks halfway from the next to the gap's end.
+   */
+  private void askFurther(Question asked, long told) {
+    Gap gap = asked.gap;
+    if (asked.otherwiseAfter != 0) {
+      ask(gap, asked.otherwiseAfter, 0);
+    } else if (told > asked.after && asked.after == gap.from().index()) {
+      ask(gap, told, 0);
+    } else if (told > asked.after) {
+      ask(gap, Math.floorDiv(told + gap.to().index(), 2), told);
     }
   }
 }

@@ -21,7 +21,13 @@ final class Pages {
       return page;
     }
     ChangePage.Builder part = page.toBuilder().clearEntries().setLastIndex(last.index());
-    part.getCursorBuilder().setIndex(last.index()).setHash(last.hash());
+    long hash =
+        page.getEntriesList().stream()
+            .filter(entry -> entry.getIndex() == last.index() && last.hash() == 0)
+            .mapToLong(ChangeEntry::getHash)
+            .findAny()
+            .orElse(last.hash());
+    part.getCursorBuilder().setIndex(last.index()).setHash(hash);
     return part.addAllEntries(
             page.getEntriesList().stream().filter(e -> e.getIndex() <= last.index()).toList())
         .build();
@@ -32,7 +38,7 @@ final class Pages {
     long timeMs = startMs;
     for (ChangeEntry entry : page.getEntriesList()) {
       if (entry.getTimeMs() < timeMs) {
-        return through(page, new Point(entry.getIndex(), entry.getHash(), entry.getTimeMs()));
+        return through(page, Point.of(entry));
       }
       timeMs = entry.getTimeMs();
     }

@@ -2,6 +2,7 @@ package quarry.meta.archive;
 
 import java.time.Instant;
 import quarry.meta.archive.wire.LogPoint;
+import quarry.meta.protocol.wire.ChangeEntry;
 
 /**
  * A place in the log.
@@ -15,6 +16,10 @@ public record Point(long index, long hash, long timeMs) {
 
   static Point of(LogPoint stored) {
     return new Point(stored.getIndex(), stored.getHash(), stored.getTimeMs());
+  }
+
+  static Point of(ChangeEntry entry) {
+    return new Point(entry.getIndex(), entry.getHash(), entry.getTimeMs());
   }
 
   LogPoint toStored() {

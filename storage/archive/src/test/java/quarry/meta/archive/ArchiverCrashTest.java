@@ -44,6 +44,7 @@ class ArchiverCrashTest extends ArchiveFixture {
     Path folder = temp.toRealPath().resolve("archive");
     CrashingDisk disk =
         new CrashingDisk(folder, Files.createDirectory(temp.resolve("links")), this::keep);
+    cluster.trimmedThrough = 1;
     cluster.failingRange = 1;
     try (Archiver archiver = archiver(folder, ArchiveOptions.UNCHANGED, disk)) {
       durableIndex = catchUp(archiver).end().index();
@@ -56,6 +57,37 @@ class ArchiverCrashTest extends ArchiveFixture {
       cluster.nowMs += Archiver.BASE_RETRY_MS;
       churn(archiver, 1);
       assertThat(churn(archiver, 1).gaps()).isEmpty();
+    }
+    resumeFromEachCrash();
+  }
+
+  @Test
+  @Tag("slow")
+  void aCrashAtAnyStepLosesNeitherAGapsEndNorABaseFromTheFirstEntries() throws IOException {
+    Path folder = temp.toRealPath().resolve("archive");
+    CrashingDisk disk =
+        new CrashingDisk(folder, Files.createDirectory(temp.resolve("links")), this::keep);
+    cluster.failingRange = 1;
+    try (Archiver archiver = archiver(folder, ArchiveOptions.UNCHANGED, disk)) {
+      durableIndex = catchUp(archiver).end().index();
+      cluster.failingRange = -1;
+      cluster.pinsFrom = 2;
+      cluster.nowMs += Archiver.BASE_RETRY_MS;
+      churn(archiver, 3);
+      assertThat(churn(archiver, 1).bases()).hasSize(2);
+      cluster.churn(14);
+      cluster.trimmedThrough = cluster.index() - 7;
+      for (int round = 0; round < 4; round++) {
+        cluster.nowMs += GapFiller.LONGEST_RETRY_MS;
+        catchUp(archiver);
+      }
+      assertThat(catchUp(archiver).holdsChangesAfter(cluster.trimmedThrough)).isTrue();
+      cluster.trimmedThrough = 0;
+      for (int round = 0; round < 2; round++) {
+        cluster.nowMs += GapFiller.LONGEST_RETRY_MS;
+        catchUp(archiver);
+      }
+      assertThat(catchUp(archiver).gaps()).isEmpty();
     }
     resumeFromEachCrash();
   }

@@ -216,6 +216,7 @@ class ArchiverTest extends ArchiveFixture {
 
   @Test
   void aBaseWhosePinWasLostIsTriedAgainAndJoinsOnlyOnceTheChangesReachIt() throws IOException {
+    cluster.trimmedThrough = 1;
     cluster.failingRange = 1;
     try (Archiver archiver = archiver()) {
       catchUp(archiver);

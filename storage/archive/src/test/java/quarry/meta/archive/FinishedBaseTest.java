@@ -19,6 +19,8 @@ class FinishedBaseTest extends ArchiveFixture {
   void leaveABaseThatCannotBeRead() throws IOException {
     List<Runnable> copies = new ArrayList<>();
     index = cluster.index();
+    // Or else a replay from the first entry would make up for the base.
+    cluster.trimmedThrough = index;
     try (Archiver archiver = archiver(ArchiveOptions.UNCHANGED, copies::add)) {
       catchUp(archiver);
       copies.forEach(Runnable::run);

@@ -9,10 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.wire.ChangeEntry;
 
 class GapFillerTest extends ArchiveFixture {
@@ -38,17 +38,83 @@ class GapFillerTest extends ArchiveFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/archiver-records-gap-that-a-node-could-fill.md",
-      withExceptions = AssertionError.class)
   void aNodeThatHasOnlyTheEndOfAGapShortensIt() throws IOException {
     try (Archiver archiver = archiver()) {
       catchUp(archiver);
-      long middle = miss(archiver, 12).gaps().getFirst().to().index() - 6;
-      cluster.trimmedThrough = middle;
-      cluster.nowMs += 2 * GapFiller.LONGEST_RETRY_MS;
+      Gap gap = miss(archiver, 12).gaps().getFirst();
+      long middle = gap.to().index() - 6;
+      Archive archive = withLogAfter(archiver, middle);
 
-      assertThat(churn(archiver, 1).gaps().getFirst().to().index()).isEqualTo(middle);
+      assertThat(archive.missingEntries())
+          .extracting(it -> it.to().index())
+          .containsExactly(middle);
+      assertThat(archive.gaps()).as("no base leads to those entries").containsExactly(gap);
+      assertExact(archive);
+    }
+  }
+
+  @Test
+  void aLogThatIsTrimmedDuringEachQuestionStillGivesAGapsEnd() throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      long end = miss(archiver, 200).gaps().getFirst().to().index();
+      cluster.trimmedDuringRefusal = 1;
+      withLogAfter(archiver, 20);
+      for (int step = 0; step < 30; step++) {
+        archiver.step();
+      }
+      Archive archive = catchUp(archiver);
+
+      assertThat(archive.missingEntries().getLast().to().index()).isLessThan(end / 2);
+      assertExact(archive);
+    }
+  }
+
+  /** Each node is away again before the next returns, and the log's time is sometimes reset. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void anEntryIsMissingOnlyIfNoNodeEverHadIt(int seed) throws IOException {
+    Random random = new Random(seed);
+    int last = 30;
+    boolean[] wasOffered = new boolean[last + 1];
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      while (cluster.index() < last - 1) {
+        if (random.nextInt(4) == 0) {
+          cluster.resetTime(150, true);
+        } else {
+          cluster.churn(1);
+        }
+      }
+      miss(archiver, 1);
+    }
+    for (int node = 0; node < 12; node++) {
+      cluster.keptAfter = node < 11 ? random.nextInt(1, last) : 1;
+      cluster.keptThrough =
+          node < 11 ? Math.min(last, cluster.keptAfter + random.nextInt(1, 8)) : last;
+      Arrays.fill(wasOffered, (int) cluster.keptAfter + 1, (int) cluster.keptThrough + 1, true);
+      try (Archiver archiver = archiver()) {
+        withLogAfter(archiver, last);
+        Archive archive = withLogAfter(archiver, last);
+        for (int index = 2; index <= last; index++) {
+          assertThat(archive.holdsChangesAfter(index - 1)).isEqualTo(wasOffered[index]);
+        }
+        assertExact(archive);
+      }
+    }
+    Archive whole = Archive.open(folder());
+    assertThat(whole.gaps()).isEmpty();
+    for (ChangeEntry entry : cluster.entries.subList(0, last)) {
+      long index = entry.getIndex();
+      assertThat(stateAt(whole, index)).isEqualTo(cluster.stateAt(index));
+      long timeMs = entry.getTimeMs() + 10;
+      assertThat(whole.indexAt(timeMs))
+          .isEqualTo(
+              cluster.entries.stream()
+                  .filter(e -> e.getTimeMs() <= timeMs)
+                  .toList()
+                  .getLast()
+                  .getIndex());
     }
   }
 

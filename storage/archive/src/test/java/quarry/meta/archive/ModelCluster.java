@@ -78,6 +78,17 @@ final class ModelCluster implements LogSource, InstantSource {
 
   long historyId = 7;
   long trimmedThrough;
+
+  /** A node also has the entries between these, from before it copied a checkpoint. */
+  long keptAfter;
+
+  long keptThrough;
+
+  /** How many more entries leave the logs while a search waits for a node that is down. */
+  long trimmedDuringRefusal;
+
+  private boolean hasToldWhereLogsResume;
+
   boolean down;
   int renewals;
 
@@ -329,9 +340,20 @@ final class ModelCluster implements LogSource, InstantSource {
     nowMs += patient ? pageMs : Math.min(pageMs, IMPATIENT_MS);
     refuseIf(down || (!patient && pageMs > IMPATIENT_MS), ErrorCode.UNAVAILABLE);
     refuseIf(cursor.historyId() != historyId, ErrorCode.WRONG_CLUSTER);
-    refuseIf(cursor.hash() != 31 * cursor.index(), ErrorCode.WRONG_CLUSTER);
-    refuseIf(cursor.index() < trimmedThrough, ErrorCode.CURSOR_COMPACTED);
-    long last = Math.min(index(), cursor.index() + PAGE_ENTRIES);
+    boolean mayLackHash = cursor.hash() == 0 && hasToldWhereLogsResume;
+    boolean isKept = keptAfter <= cursor.index() && cursor.index() < keptThrough;
+    refuseIf(cursor.hash() != 31 * cursor.index() && !mayLackHash, ErrorCode.WRONG_CLUSTER);
+    if (cursor.index() < trimmedThrough && !isKept) {
+      long resumes =
+          keptAfter > cursor.index() ? Math.min(keptAfter, trimmedThrough) : trimmedThrough;
+      trimmedThrough = Math.min(index(), trimmedThrough + trimmedDuringRefusal);
+      hasToldWhereLogsResume = true;
+      throw QuarryException.of(
+          Replies.error(ErrorCode.CURSOR_COMPACTED, "").toBuilder()
+              .setLogResumesAfter(resumes)
+              .build());
+    }
+    long last = Math.min(isKept ? keptThrough : index(), cursor.index() + PAGE_ENTRIES);
     return new Indexed<>(
         index(),
         ChangePage.newBuilder()

@@ -12,10 +12,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.files.DurableFiles;
@@ -23,6 +23,12 @@ import quarry.meta.namespace.read.Pins;
 
 /** An archive gives every moment that it lists, and damage costs no more of them than it must. */
 class MomentsTest extends ArchiveFixture {
+  /** Or else a replay from the first entry would make up for any base that is lost. */
+  @BeforeEach
+  void trimTheFirstEntry() {
+    cluster.trimmedThrough = 1;
+  }
+
   @Test
   void theMomentsBeforeAFirstBaseThatHadToStartAgainAreAGap() throws IOException {
     cluster.failingRange = 1;
@@ -60,15 +66,57 @@ class MomentsTest extends ArchiveFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/archive-cannot-give-its-moments.md",
-      withExceptions = AssertionError.class)
   void aFirstBaseThatHasToStartAgainCostsNoMoment() throws IOException {
+    cluster.trimmedThrough = 0;
     cluster.failingRange = 1;
     try (Archiver archiver = archiver()) {
       catchUp(archiver);
 
       assertThat(loseThePin(archiver).gaps()).isEmpty();
+    }
+  }
+
+  @Test
+  void norDoesItOnceANodeReturnsWithTheLogsFirstEntries() throws IOException {
+    cluster.writeOther("q1", "value").commit();
+    cluster.churn(30);
+    long begun = cluster.index();
+    cluster.failingRange = 1;
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      assertThat(loseThePin(archiver).gaps()).hasSize(1);
+      cluster.trimmedThrough = 0;
+      for (int round = 0; round < 3; round++) {
+        cluster.nowMs += GapFiller.LONGEST_RETRY_MS;
+        catchUp(archiver);
+      }
+      Archive archive = churn(archiver, 1);
+
+      assertThat(archive.gaps()).isEmpty();
+      for (long index = begun; index <= cluster.index(); index++) {
+        assertThat(stateAt(archive, index)).isEqualTo(cluster.stateAt(index));
+      }
+      assertExact(archive);
+    }
+  }
+
+  @Test
+  void firstEntriesThatDoNotLeadToTheLogsDigestMakeNoBaseAndHoldUpNoOther() throws IOException {
+    cluster.entries.set(0, cluster.entries.getFirst().toBuilder().removeChanges(0).build());
+    cluster.trimmedThrough = 0;
+    cluster.failingRange = 1;
+    try (Archiver archiver = archiver(new ArchiveOptions(null, ofSeconds(2)))) {
+      catchUp(archiver);
+      loseThePin(archiver);
+      cluster.pinsFrom = 0;
+      for (int round = 0; round < 3; round++) {
+        cluster.nowMs += 600_000;
+        churn(archiver, 30);
+      }
+      Archive archive = churn(archiver, 1);
+
+      assertThat(archive.gaps()).hasSize(1);
+      assertThat(archive.bases()).hasSizeGreaterThan(1);
     }
   }
 

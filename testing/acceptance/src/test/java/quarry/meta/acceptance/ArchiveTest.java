@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.archive.Archive;
+import quarry.meta.archive.ArchivedNamespace;
+import quarry.meta.archive.wire.Manifest;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
@@ -222,6 +226,8 @@ class ArchiveTest {
       }
       archive(dir);
       awaitArchived(client);
+      long stillLogged = Archive.open(folder()).bases().getLast().index() - 1;
+      await().atMost(PATIENCE).until(() -> Archive.open(folder()).holdsChangesAfter(stillLogged));
 
       assertThat(temp.resolve("archiver.log")).content().contains("has a gap from index " + end);
       Cli.Run verified = Cli.PLAIN.run("archive", folder(), "--verify");
@@ -234,6 +240,61 @@ class ArchiveTest {
     } finally {
       cluster.discard();
     }
+  }
+
+  @Test
+  @Tag("slow")
+  void aFirstBaseThatIsMadeFromTheLogsFirstEntriesEqualsThePinnedOne() throws Exception {
+    Path dir = temp.resolve("cluster");
+    LocalCluster cluster =
+        LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(0).small().withoutLedgerview());
+    try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
+      client.admin().addStorageClass("ARCHIVED");
+      client.createBucket("first");
+      client.put("first", PutOp.of("key", 4, "x").body(BODY));
+      archive(dir, "--base-interval", "1s");
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .until(
+              () -> {
+                client.put("first", PutOp.of("key", 1, "later"));
+                return Archive.open(folder());
+              },
+              a -> a.bases().size() > 1 && a.start().index() == 0 && a.gapAfter(0).isEmpty());
+      killArchivers();
+      List<Object> pinned = firstBase();
+      forgetFirstBase();
+      assertThat(Archive.open(folder()).gaps()).hasSize(1);
+
+      archive(dir, "--base-interval", "1h");
+      await().atMost(PATIENCE).until(() -> Archive.open(folder()).gaps().isEmpty());
+
+      assertThat(firstBase()).isEqualTo(pinned);
+      Cli.PLAIN.ok("archive", folder(), "--verify");
+    } finally {
+      cluster.discard();
+    }
+  }
+
+  /** Its place, digest and settings. */
+  private List<Object> firstBase() throws IOException {
+    Archive archive = Archive.open(folder());
+    try (ArchivedNamespace base = archive.namespaceAt(archive.bases().getFirst().index(), temp)) {
+      return List.of(archive.bases().getFirst(), base.loggedDigest(), base.settings());
+    }
+  }
+
+  /** Leaves the manifest as it would be if that base's pin had been lost. */
+  private void forgetFirstBase() throws IOException {
+    Path file = folder().resolve("manifest");
+    byte[] old = Files.readAllBytes(file);
+    Manifest manifest = Manifest.parseFrom(ByteBuffer.wrap(old, 8, old.length - 12));
+    byte[] body = manifest.toBuilder().removeBases(0).build().toByteArray();
+    ByteBuffer bytes = ByteBuffer.allocate(body.length + 12).put(old, 0, 8).put(body);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, bytes.position());
+    Files.write(file, bytes.putInt((int) checksum.getValue()).array());
   }
 
   private static ByteString locationOf(String key) {

@@ -56,6 +56,9 @@ final class LogSearch {
   private final Set<String> refused = new HashSet<>();
   private @Nullable String asked;
 
+  /** The lowest that any node has told, or 0. */
+  private long resumesAfter;
+
   LogSearch(Call call, Remotes remotes, Waits waits, long now) {
     this.call = call;
     this.remotes = remotes;
@@ -71,7 +74,11 @@ final class LogSearch {
     }
   }
 
-  void onLacking(String address) {
+  void onLacking(String address, Reply reply) {
+    long resumes = reply.getLogResumesAfter();
+    if (resumes != 0 && (resumesAfter == 0 || resumes < resumesAfter)) {
+      resumesAfter = resumes;
+    }
     asked = null;
     lacking.add(address);
     pending.remove(address);
@@ -151,7 +158,10 @@ final class LogSearch {
             ? ""
             : ", but for %s, out of service for %d s"
                 .formatted(others(now), waitNanos / SECONDS.toNanos(1));
-    return Replies.error(ErrorCode.CURSOR_COMPACTED, gone + unheard + "; take a new snapshot");
+    return Replies.error(ErrorCode.CURSOR_COMPACTED, gone + unheard + "; take a new snapshot")
+        .toBuilder()
+        .setLogResumesAfter(resumesAfter)
+        .build();
   }
 
   private String others(long now) {

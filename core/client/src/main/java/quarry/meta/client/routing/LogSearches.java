@@ -52,7 +52,7 @@ final class LogSearches {
         search.add(finder);
       }
     }
-    search.onLacking(address);
+    search.onLacking(address, reply);
     nodesNamedIn(reply).forEach(search::add);
   }
 

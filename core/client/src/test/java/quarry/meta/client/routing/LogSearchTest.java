@@ -80,6 +80,16 @@ class LogSearchTest {
   }
 
   @Test
+  void theFailureTellsTheNearestIndexAtWhichAnyLogResumes() {
+    Reply gone = Replies.ok(0, cluster.directory()).toBuilder().setError(CURSOR_COMPACTED).build();
+    cluster.node("v1").script = request -> gone.toBuilder().setLogResumesAfter(90).build();
+    cluster.node("l7").script = request -> gone.toBuilder().setLogResumesAfter(20).build();
+    cluster.node("l30").script = request -> gone.toBuilder().setLogResumesAfter(50).build();
+
+    assertThat(cluster.call(CHANGES).reply).extracting(Reply::getLogResumesAfter).isEqualTo(20L);
+  }
+
+  @Test
   void theyAreGivenUpAtOnceWhenEveryNodeHasSaidSo() {
     Result read = cluster.call(CHANGES);
 

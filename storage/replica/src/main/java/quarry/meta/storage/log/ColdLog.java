@@ -118,6 +118,14 @@ public final class ColdLog implements AutoCloseable {
     return holding(detached, index) != null;
   }
 
+  /** Each detached segment counts, since the one before it may not be proved. */
+  synchronized long resumesAfter(long index, long coldBaseIndex) {
+    return Stream.concat(detached.stream().map(ColdSegment::baseIndex), Stream.of(coldBaseIndex))
+        .filter(base -> base > index)
+        .min(Long::compare)
+        .orElse(0L);
+  }
+
   /**
    * Takes the segments that the log has just dropped. They can be read at once.
    *

@@ -133,6 +133,11 @@ public final class FileLog implements Log, AutoCloseable {
   }
 
   @Override
+  public long resumesAfter(long entryIndex) {
+    return cold.resumesAfter(entryIndex, coldBaseIndex());
+  }
+
+  @Override
   public void fetchDetached(
       long from,
       int maxBytes,

@@ -309,6 +309,9 @@ class ColdLogTest {
       committed = 190;
       assertThat(log.coldBaseIndex()).isEqualTo(1000);
       assertDetached(log, 190);
+      assertThat(log.resumesAfter(0)).isEqualTo(baseOf(coldFiles().get(1)));
+      assertThat(log.resumesAfter(500)).isEqualTo(1000);
+      assertThat(log.resumesAfter(1000)).isZero();
       Logs.chain(log, 100);
       log.compact(1100, 0);
     }

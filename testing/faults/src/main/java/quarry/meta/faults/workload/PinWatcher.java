@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import quarry.meta.archive.Archive;
@@ -28,6 +31,7 @@ final class PinWatcher implements Actor {
 
   private final Path folder;
   private final Session session;
+  private final NavigableSet<Long> pinned = new TreeSet<>();
   private final Map<Long, String> awaited = new HashMap<>();
   private final Map<Long, CompletableFuture<Boolean>> wasStillHeld = new TreeMap<>();
 
@@ -58,16 +62,25 @@ final class PinWatcher implements Actor {
           }
         });
     Stream.concat(Stream.of(archive.firstMoment()), archive.missingEntries().stream().map(Gap::to))
-        .filter(at -> lacksBase(archive, at.index()) && !wasStillHeld.containsKey(at.index()))
+        .map(at -> at.hash() == 0 ? pinFrom(at.index()) : at.index())
+        .filter(at -> lacksBase(archive, at) && !wasStillHeld.containsKey(at))
         // Its node is gone, and the lease has not run out. See isWaiting.
-        .filter(at -> !awaited.containsKey(at.index()))
-        .forEach(at -> problems.add("there is no base at " + at + ", and no pin was lost there"));
+        .filter(at -> !awaited.containsKey(at))
+        .forEach(
+            at -> problems.add("there is no base at index " + at + ", and no pin was lost there"));
     return problems;
+  }
+
+  /** A part that was fetched from within a gap has no hash at its start, and precedes the pin. */
+  private long pinFrom(long index) {
+    return Objects.requireNonNullElse(pinned.ceiling(index), index);
   }
 
   private synchronized Archive look() {
     Archive archive = open();
     Map<Long, String> now = archive.awaitedPins();
+    pinned.addAll(now.keySet());
+    archive.bases().forEach(base -> pinned.add(base.index()));
     awaited.forEach(
         (index, token) -> {
           if (!now.containsKey(index) && lacksBase(archive, index)) {
