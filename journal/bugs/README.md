@@ -305,7 +305,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | open | [A store with only the first entry passes for a restored backup](first-entry-passes-for-a-backup.md) |
 | open | [A leader whose links crawl is elected again, and stops writes for minutes](crawling-leader-is-elected-again.md) |
 | fixed | [A reader that resumes is sent to another history among its seeds](resumed-reader-is-sent-to-another-history.md) |
-| open | [The connector cannot ask an endpoint that S3A reaches](connector-cannot-ask-its-endpoint.md) |
+| fixed | [The connector cannot ask an endpoint that S3A reaches](connector-cannot-ask-its-endpoint.md) |
 | narrowed | [A voter's native memory crept to its limit](native-memory-creeps.md) |
 | open | [Wrong folders stop a new cluster before its first commit](wrong-folders-stop-a-new-cluster.md) |
 | fixed | [A mirror that was refused for two histories never recovers](refused-mirror-never-recovers.md) |

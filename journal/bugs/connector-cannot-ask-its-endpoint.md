@@ -1,11 +1,9 @@
 # The connector cannot ask an endpoint that S3A reaches
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** fixed
 - **Found by:** independent model-run testing of clients and connectors
-- **Cases:** testing/cases/clients/connector-cannot-ask-an-endpoint-that-s3a-reaches
-
-The fix and tests below are in c0d49948, which was reverted. It changes how the gateway and the proxy treat a signed request, and had neither a full run of CI nor an independent tester. The bug has its case, but no test that is expected to fail.
+- **Cases:** clients/connector-cannot-ask-an-endpoint-that-s3a-reaches
 
 ## How it showed
 
@@ -35,3 +33,6 @@ A job without `fs.s3a.quarry.endpoint` needs S3 credentials even if it only list
 
 `ConnectorEndpointTest.theQuestionLogsInToTheJobsHttpProxy` fails without the fix. `aNodeNamesItsClusterToAJobWithValidKeys` covers the node's refusal.
 `SparkTest.asksAnEndpointThatIsExemptFromTheHttpProxy` covers both SDKs and the proxy.
+
+The fix was first made in c0d49948, and taken back unreviewed before 0.5.0. The example store has since learnt S3, and it would have accepted the signed question, so a job would have taken it for another store.
+`S3FrontEnd.requestOf` now refuses the question for both, as `ObjectStoreS3Test.theStoreNamesItsClusterToTheConnectorsSignedQuestion` shows.

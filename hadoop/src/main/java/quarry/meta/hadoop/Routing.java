@@ -37,12 +37,12 @@ final class Routing implements AutoCloseable {
   private volatile @Nullable Endpoint unconfirmed;
 
   Routing(Settings settings, S3AFileSystem fs) throws IOException {
+    this.unconfirmed = Settings.unconfirmedEndpoint(fs);
     this.client = SharedClient.acquire(settings);
     this.session = client.newSession().requiringCompleteBuckets();
     this.bucket = fs.getBucket();
     this.retries = new Retries(settings.retryFor());
     this.tree = new FileTree(session, client.snapshots(), new Statuses(fs), retries);
-    this.unconfirmed = Settings.unconfirmedEndpoint(fs.getConf());
     logNative();
   }
 

@@ -1,8 +1,6 @@
 package quarry.meta.hadoop;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -69,21 +67,11 @@ record Settings(List<String> seeds, String credentials, Duration retryFor) {
    * The job's endpoint, or null if the settings name Quarry's. That an endpoint stands beside the
    * seeds shows nothing, since engines merge a site's settings with a job's own.
    */
-  static @Nullable Endpoint unconfirmedEndpoint(Configuration conf) {
-    if (isSet(conf, SEEDS_ENDPOINT)) {
-      return null;
-    }
-    String endpoint = conf.getTrimmed(ENDPOINT);
-    String scheme = conf.getBoolean("fs.s3a.connection.ssl.enabled", true) ? "https://" : "http://";
-    return new Endpoint(endpoint.contains("://") ? endpoint : scheme + endpoint, httpProxy(conf));
-  }
-
-  private static @Nullable Proxy httpProxy(Configuration conf) {
-    String host = conf.getTrimmed("fs.s3a.proxy.host", "");
-    int port = conf.getInt("fs.s3a.proxy.port", -1);
-    return host.isEmpty() || port < 0
+  static @Nullable Endpoint unconfirmedEndpoint(S3AFileSystem fs) throws IOException {
+    Configuration conf = fs.getConf();
+    return isSet(conf, SEEDS_ENDPOINT)
         ? null
-        : new Proxy(Proxy.Type.HTTP, InetSocketAddress.createUnresolved(host, port));
+        : new Endpoint(conf.getTrimmed(ENDPOINT), fs, ClusterRequest.of(fs));
   }
 
   private static boolean hasTemporaryKeys(Configuration conf) throws IOException {

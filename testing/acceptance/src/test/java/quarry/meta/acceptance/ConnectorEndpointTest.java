@@ -45,6 +45,7 @@ class ConnectorEndpointTest {
   private volatile String storesCluster = "";
   private volatile int statusOfAnswer = 403;
   private volatile int questionsInOutage;
+  private volatile boolean wantsProxyLogin;
 
   ConnectorEndpointTest(SharedCluster cluster) throws IOException {
     bucket = cluster.newBucket();
@@ -60,7 +61,10 @@ class ConnectorEndpointTest {
 
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
-      if (exchange.getRequestHeaders().containsKey("x-quarry-which-cluster")) {
+      if (wantsProxyLogin && !exchange.getRequestHeaders().containsKey("Proxy-Authorization")) {
+        exchange.getResponseHeaders().set("Proxy-Authenticate", "Basic realm=\"jobs\"");
+        exchange.sendResponseHeaders(407, -1);
+      } else if (exchange.getRequestHeaders().containsKey("x-quarry-which-cluster")) {
         if (questions.incrementAndGet() > questionsInOutage && !storesCluster.isEmpty()) {
           exchange.getResponseHeaders().set("x-quarry-cluster", storesCluster);
         }
@@ -161,6 +165,10 @@ class ConnectorEndpointTest {
 
   @Test
   void theQuestionGoesThroughTheJobsHttpProxy() throws IOException {
+    assertClusterAnswersBehindHttpProxy();
+  }
+
+  private void assertClusterAnswersBehindHttpProxy() throws IOException {
     storesCluster = clusterId;
     try (Socket closed = new Socket()) {
       closed.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -169,6 +177,25 @@ class ConnectorEndpointTest {
       settings.setInt("fs.s3a.proxy.port", store.getAddress().getPort());
 
       assertThat(size(settings)).isEqualTo(SIZE_IN_CLUSTER);
+    }
+  }
+
+  @Test
+  void theQuestionLogsInToTheJobsHttpProxy() throws IOException {
+    wantsProxyLogin = true;
+    settings.set("fs.s3a.proxy.username", "job");
+    settings.set("fs.s3a.proxy.password", "secret");
+
+    assertClusterAnswersBehindHttpProxy();
+  }
+
+  @Test
+  void aNodeNamesItsClusterToAJobWithValidKeys(SharedCluster cluster) throws IOException {
+    Configuration job = HadoopFiles.withConnector(HadoopFiles.s3a(cluster.describe()), seeds);
+
+    try (var files = HadoopFiles.open(bucket, job)) {
+      assertThat(size(files)).isEqualTo(SIZE_IN_CLUSTER);
+      assertThat(HadoopFiles.s3Reads(files)).isZero();
     }
   }
 

@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import example.store.ObjectStore.Step;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,6 +36,7 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
@@ -94,6 +97,21 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
         assertThat(s3.headObject(r -> r.bucket(bucket).key(key)).contentEncoding()).isNull();
       }
     }
+  }
+
+  @Test
+  void theStoreNamesItsClusterToTheConnectorsSignedQuestion() {
+    assertThatExceptionOfType(S3Exception.class)
+        .isThrownBy(
+            () ->
+                s3.headBucket(
+                    r ->
+                        r.bucket(bucket)
+                            .overrideConfiguration(
+                                c -> c.putHeader("x-quarry-which-cluster", "1"))))
+        .extracting(
+            e -> e.awsErrorDetails().sdkHttpResponse().firstMatchingHeader("x-quarry-cluster"))
+        .isEqualTo(Optional.of(client.clusterId()));
   }
 
   @Test

@@ -68,6 +68,15 @@ public final class S3FrontEnd implements FrontEnd {
     return new Signed(target, signature, checker.check(head, target, signature));
   }
 
+  /** Refuses the connector's question: version 1 of the AWS SDK shows only a refusal's headers. */
+  static S3Request requestOf(HttpRequest head, Signed signed, boolean isInStore) {
+    S3Request request = new S3Request(head, signed.target(), isInStore);
+    if (request.operation() == Operation.HEAD_BUCKET && head.headers().contains(WHICH_CLUSTER)) {
+      throw Refusal.accessDenied("this request only asks for the cluster's id");
+    }
+    return request;
+  }
+
   S3Call newCall(Responder exchange, S3Request request, Signed signed) {
     return new S3Call(exchange, request, signed.signature(), commonHeaders);
   }
@@ -76,7 +85,7 @@ public final class S3FrontEnd implements FrontEnd {
   public Admission admit(Exchange exchange) {
     Signed signed = authenticate(exchange.head());
     exchange.grant(signed.signer().rights());
-    S3Request request = new S3Request(exchange.head(), signed.target(), /* isInStore= */ false);
+    S3Request request = requestOf(exchange.head(), signed, /* isInStore= */ false);
     return new Admission(
         request.operation().maxSentBytes(),
         request.operation()::tooLarge,

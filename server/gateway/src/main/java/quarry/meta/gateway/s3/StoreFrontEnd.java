@@ -40,7 +40,7 @@ public final class StoreFrontEnd implements StreamingConnection.Handler {
   /** Returns null if it has responded. */
   private @Nullable Refusal answer(StreamedRequest http) throws IOException {
     S3FrontEnd.Signed signed = common.authenticate(http.head());
-    S3Request request = new S3Request(http.head(), signed.target(), /* isInStore= */ true);
+    S3Request request = S3FrontEnd.requestOf(http.head(), signed, /* isInStore= */ true);
     try (StoreExchange exchange = new StoreExchange(http, signed.signer().rights(), data)) {
       try {
         run(common.newCall(exchange, request, signed), exchange, signed.body(request, http));
