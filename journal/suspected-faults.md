@@ -125,7 +125,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kL25 | Time stays unbilled, and is marked so, although its entries exist | narrowed | [A gap whose record is gone is filled](bugs/billing-gap-is-never-filled.md#a-gap-without-a-record). [Some still cannot be](bugs/billing-gap-is-never-filled.md#what-cannot-be-billed) |
 | kL27 | After `adopt` of old disks, each damage to the meter leaves a period incomplete | fixed | [Its entry](bugs/damage-after-adopt-drops-periods.md) |
 | kT3 | Two adoptions with no mirror between spoil bills | refuted | It held (`git show d8d6d1de:testing/cases/operator/FINDS.md`) |
-| kT8, kT9 | A detached log of another branch is summed into a bill | narrowed | [Its entry](bugs/lost-branch-fills-a-gap.md). Nodes and the mirror now refuse such a branch. No real cluster has billed from a detached log |
+| kT8, kT9 | A detached log of another branch is summed into a bill | fixed | [Its entry](bugs/lost-branch-fills-a-gap.md), `ClonedVotersTest`. No real cluster has billed from a detached log |
 | kW6 | A view that was edited, or restored to exactly its index, goes on as `following` | narrowed | [Its entry](bugs/ledgerview-misjudges-damage.md). Every view is audited about every 10 s, or in a hundredth of the time |
 | kW7 | SQL readers of a replaced file see wrong rows until a mirror starts, and totals from 0.1.0 pass their checksum | narrowed | [Its entry](bugs/wrong-rows-were-moved-on.md). All totals are rebuilt if the meter differs from the cluster. `EveryTableTest.sqlReadersSeeNoEditedRowBeforeAMirrorHasLooked` is expected to fail |
 | disks | A flipped bit in a field that the meter's checksum omits gives a wrong bill | refuted | [Each stalled or ended the mirror](leads.md#the-operators-tools), and no amount was wrong |

@@ -166,7 +166,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [`cp -r --if-absent` took a target with another body for a copy](copy-passes-over-another-body.md) |
 | fixed | [A leap of the leader's own clocks voids a month of exact bills](one-machines-clock-voids-past-bills.md) |
 | fixed | [An idle old cluster's archive completes its successor's periods](idle-old-cluster-completes-its-successors-periods.md) |
-| narrowed | [Another branch of the log fills a billing gap](lost-branch-fills-a-gap.md) |
+| fixed | [Another branch of the log fills a billing gap](lost-branch-fills-a-gap.md) |
 | fixed | [An emptied bucket kept a line of zero on its bills](emptied-account-stays-on-bills.md) |
 | assumed | [Clocks that nobody watched left wrong bills exact](clocks-that-nobody-watched.md) |
 | fixed | [`compare` lets any later write explain another body](compare-excuses-another-body.md) |

@@ -1,7 +1,7 @@
 # Another branch of the log fills a billing gap
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** a model-run review of detached logs
 
 ## How it showed
@@ -33,7 +33,10 @@ A gap's entries are read once more before it is filled, and each stored gap cost
 Clones of running voters share their eras, so only hashes tell them apart. A replay now takes a node's entries only if their hashes lead to the gap's end, and otherwise only the archive's.
 A kept log that ends within a gap therefore fills none of it. `DetachedLogTest.norThoseOfOneThatEndsWithinTheGap` had been expected to fail.
 
+That left the meter's ordinary reads, and those of `bucket_usage`, which took a kept log's page as any other. So a node now marks such a page, and [every read of a mirror proves it by its hashes](../detached-pages-are-proved-by-hashes.md).
+Six of the seven stories of `ClonedVotersTest` failed without that.
+
 ## What remains
 
-Running voters were cloned with their memory, and a node of the clone has joined the original. A meter that stands just where that node's kept log begins reads it as any other page, before any gap is recorded.
-Pages do not say that they come from a kept log. If they did, the meter could record a gap instead, but `bucket_usage` would have to refuse them too, since the meter resumes from its totals. That was not built.
+- Nodes of 0.5.0 mark no page, so only a gap's replay checks what they have kept.
+- The archiver and other readers still take a kept log on its eras, since it may be the last copy. A mirror that bills from such an archive follows it. [The guarantees](../../docs/concepts/guarantees.md#disks-and-copies) assume that running voters are not cloned.

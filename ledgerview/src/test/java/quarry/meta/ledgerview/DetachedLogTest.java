@@ -216,7 +216,7 @@ class DetachedLogTest extends OnEachEngine {
     return rig.start(List.of(new BucketUsage())).withMeter(new PeriodLength(10_000), null);
   }
 
-  private static void write(FakeCluster log, int lastIndex, long scale) {
+  static void write(FakeCluster log, int lastIndex, long scale) {
     log.entryGapMs = 1000;
     while (log.head() < lastIndex) {
       log.write(Op.put("a", scale * (log.head() + 1)));

@@ -58,17 +58,14 @@ final class FakeCluster implements Source {
     }
   }
 
-  /**
-   * What a node kept of a log when it copied a checkpoint. It goes to a cursor with a hash, or on
-   * request.
-   */
+  /** What a node kept of a log when it copied a checkpoint. */
   record Detached(FakeCluster log, long afterIndex, long lastIndex) {
-    boolean serves(ReadChanges read) {
+    boolean serves(ReadChanges read, boolean isOldNode) {
       long after = read.getAfterIndex();
       return after >= afterIndex
           && after < lastIndex
           && (read.getAfterHash() == 0
-              ? read.getIncludeDetached()
+              ? !isOldNode || read.getIncludeDetached()
               : read.getAfterHash() == log.hashes.get((int) after));
     }
   }
@@ -129,6 +126,9 @@ final class FakeCluster implements Source {
   @Nullable RoutedReads client;
 
   @Nullable Detached detached;
+
+  /** A node of 0.5.0 marks no page as detached, and gives one to no hash only on request. */
+  boolean isDetachedOnOldNode;
 
   /** Whether readers are told as little of buckets' updates as those of release 0.3.0. */
   boolean hidesUpdates;
@@ -367,9 +367,11 @@ final class FakeCluster implements Source {
 
   private Reply changes(long applied, ReadChanges read) {
     long after = read.getAfterIndex();
-    if (after < compactedIndex && detached != null && detached.serves(read)) {
+    if (after < compactedIndex && detached != null && detached.serves(read, isDetachedOnOldNode)) {
       long last = Math.min(detached.lastIndex, after + PAGE_ITEMS);
-      return Replies.ok(Math.max(applied, last), detached.log.changePage(after, last));
+      return Replies.ok(Math.max(applied, last), detached.log.changePage(after, last)).toBuilder()
+          .setDetached(!isDetachedOnOldNode)
+          .build();
     }
     if (after < (random.nextDouble() < freshInstalls ? applied : compactedIndex)) {
       return Replies.error(ErrorCode.CURSOR_COMPACTED, "compacted");

@@ -286,7 +286,7 @@ public final class ChangeFeed {
             from,
             maxBytes,
             gate.lineage()::eraAt,
-            entries -> sendCold(fetching, entries, applied),
+            entries -> sendCold(fetching.detached(), entries, applied),
             () -> fetching.finish(compacted(poll)));
       }
     } else {

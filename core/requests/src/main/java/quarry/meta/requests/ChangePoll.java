@@ -1,5 +1,7 @@
 package quarry.meta.requests;
 
+import static quarry.meta.protocol.wire.ErrorCode.OK;
+
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import quarry.meta.namespace.ChangeFilter;
@@ -43,6 +45,13 @@ record ChangePoll(
     ReadChanges moved =
         request.toBuilder().clearSinceMs().setAfterIndex(index).setAfterHash(hash).build();
     return new ChangePoll(moved, filter, credential, done, loop, deadlineNanos, endTurn);
+  }
+
+  /** Its page will say that it is from a detached log. */
+  ChangePoll detached() {
+    Consumer<Reply> marking =
+        reply -> done.accept(reply.toBuilder().setDetached(reply.getError() == OK).build());
+    return new ChangePoll(request, filter, credential, marking, loop, deadlineNanos, endTurn);
   }
 
   ChangePoll holding(Runnable giveBack) {

@@ -161,6 +161,17 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
+  void onlyTheirPagesSayThatTheyAreDetached() {
+    log.compact(4, 0);
+    log.detachedThrough = 3;
+
+    poll(after(1));
+    assertThat(take(OK).getDetached()).isTrue();
+    poll(after(4));
+    assertThat(take(OK).getDetached()).isFalse();
+  }
+
+  @Test
   void thoseOfAnotherBranchGoToNobody() throws InvalidProtocolBufferException {
     Payload write = new Payload(Totals.EMPTY, List.of(), List.of(), PayloadExtension.EMPTY);
     log.add(Entry.Kind.DATA, write.encode());

@@ -1,8 +1,10 @@
 package quarry.meta.ledgerview.billing;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.LogPosition;
 
 /**
  * Entries that the meter had to skip, with all that it takes to measure them later.
@@ -19,8 +21,16 @@ public record Gap(
   /**
    * The meter's pages after the last entry, from which totals can be worked back, and the log's
    * hash at that entry or a later one.
+   *
+   * @param closing the entry that closed the gap's last period, once the meter has met it. Its hash
+   *     proves a detached log's entries between the two
    */
-  public record End(long hashIndex, long hash, Map<Integer, ByteString> pages) {}
+  public record End(
+      long hashIndex, long hash, Map<Integer, ByteString> pages, @Nullable LogPosition closing) {
+    public End(long hashIndex, long hash, Map<Integer, ByteString> pages) {
+      this(hashIndex, hash, pages, null);
+    }
+  }
 
   public Gap(PeriodStore.Stored meter, long lastIndex, long firstNumber, int resets) {
     this(meter, lastIndex, firstNumber, resets, null);
@@ -48,6 +58,29 @@ public record Gap(
   public boolean covers(ClosedPeriod period) {
     long nextIndex = Math.max(lastIndex + 1, end == null ? 0 : end.hashIndex());
     return period.number() >= firstNumber && period.firstIndex() <= nextIndex;
+  }
+
+  /** Notes the first entry after it that closed a partly measured period. */
+  public Gap closedBy(LogPosition entry) {
+    return end == null || end.closing() != null || entry.index() <= lastIndex
+        ? this
+        : new Gap(
+            meter,
+            lastIndex,
+            firstNumber,
+            resets,
+            new End(end.hashIndex(), end.hash(), end.pages(), entry));
+  }
+
+  /** The positions of the cluster's log that it remembers from after its entries. */
+  List<LogPosition> knownPositions() {
+    if (end == null) {
+      return isOfAdoption()
+          ? List.of(LogPosition.ofHash(lastIndex, meter.history().hash()))
+          : List.of();
+    }
+    LogPosition first = LogPosition.ofHash(end.hashIndex(), end.hash());
+    return end.closing() == null ? List.of(first) : List.of(first, end.closing());
   }
 
   /** What is left of it for a meter that has got further. */

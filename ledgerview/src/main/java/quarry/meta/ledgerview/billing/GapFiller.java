@@ -12,6 +12,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.follow.History;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -99,6 +100,7 @@ final class GapFiller {
     if (gap == null) {
       return null;
     }
+    gap.knownPositions().forEach(source::trust);
     if (gap.isBackward()) {
       return new LookBack(gap);
     }
@@ -119,8 +121,8 @@ final class GapFiller {
   }
 
   /**
-   * Lets a replay read a node's entries only if their hashes lead to the gap's end. Nothing else
-   * tells them from those of a cloned cluster.
+   * Lets a replay read a node's entries only if their hashes lead to the gap's end. The source
+   * cannot see to that for a node of 0.5.0, which does not say that a page is detached.
    */
   private final class BranchCheck implements Attempt {
     private final Gap gap;
@@ -365,6 +367,9 @@ final class GapFiller {
         }
         PeriodUsage usage = meter.closeBefore(entry, feed.history().id(), endMs);
         if (usage != null) {
+          if (meter.mayEndGap(usage)) {
+            store.noteClosing(LogPosition.ofHash(entry.getIndex(), entry.getHash()));
+          }
           if (!store.fill(gap, usage, isPastGap) || (isPruned && isPastGap)) {
             return end();
           }

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.billing;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.LogPosition;
 
 /**
  * The gaps that may still be filled. Each call is one transaction, as in {@link PeriodStore}, and
@@ -68,6 +69,9 @@ public interface GapStore {
 
   /** Stores a gap that reaches from the oldest such period up to the meter. */
   default void cover() {}
+
+  /** Calls {@link Gap#closedBy} for each gap. */
+  default void noteClosing(LogPosition entry) {}
 
   /** For a gap whose entries are of no use. */
   void forget(Gap gap);

@@ -104,6 +104,11 @@ final class Meter {
     return open != null && !isMeasuring();
   }
 
+  /** Whether the period that it has just closed may be the last that a gap touched. */
+  boolean mayEndGap(PeriodUsage closed) {
+    return isMeasuring() && !closed.period().complete();
+  }
+
   /** Closes the open period if the entry is past its end. Call it until it returns null. */
   @Nullable PeriodUsage closeBefore(ChangeEntry entry, long historyId) {
     return open == null ? null : closeBefore(entry, historyId, length.endOf(open.timeMs()));

@@ -15,6 +15,7 @@ import quarry.meta.ledgerview.mirror.Backlog;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.protocol.ClockDoubt;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.TimeReset;
 import quarry.meta.protocol.TimeStep;
 import quarry.meta.protocol.UnwatchedTime;
@@ -70,6 +71,7 @@ final class MeterUpdater {
 
   // Since the last commit.
   private @Nullable Gap gap;
+  private @Nullable LogPosition gapsClosing;
   private @Nullable List<ClockDoubt> doubts;
 
   /** A doubt has ended, and a fresh reading of the log's time may narrow it before it marks. */
@@ -291,7 +293,11 @@ final class MeterUpdater {
     events.committed(before, committed, changes, oldestEntryMs);
     events.closed(closedComplete, closedIncomplete);
     steps.stream().filter(TimeStep::isReset).forEach(this::reportReset);
+    if (gapsClosing != null) {
+      store.gaps().noteClosing(gapsClosing);
+    }
     gap = null;
+    gapsClosing = null;
     doubts = null;
     comparisonDueMs = Long.MAX_VALUE;
     hasHeardUnwatched = false;
@@ -330,6 +336,9 @@ final class MeterUpdater {
         PeriodUsage usage = audit.isSkipped(whole.period(), entry) ? whole.unmeasured() : whole;
         closedComplete += usage.period().complete() ? 1 : 0;
         closedIncomplete += usage.period().complete() ? 0 : 1;
+        if (gapsClosing == null && meter.mayEndGap(whole)) {
+          gapsClosing = LogPosition.ofHash(entry.getIndex(), entry.getHash());
+        }
         staging.add(usage);
         if (staging.fillsATransaction()) {
           return false;

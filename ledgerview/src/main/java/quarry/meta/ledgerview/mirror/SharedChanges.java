@@ -19,7 +19,8 @@ import quarry.meta.protocol.wire.Request;
  * Lets views read each page of the log once between them, without tying them together. Views that
  * ask for the same page at the same time share the request, and one that is a little behind gets a
  * page that was kept, which may begin before its cursor. One that is far behind reads for itself.
- * Committed entries never change, so a kept page is as good as a new one. Thread-safe.
+ * Committed entries never change, so a kept page is as good as a new one. A detached page may be of
+ * another log, and is not kept. Thread-safe.
  */
 public final class SharedChanges implements Source {
   /** About a second of a backlog: what one view reads while another commits. */
@@ -79,7 +80,8 @@ public final class SharedChanges implements Source {
   private synchronized void onReply(LogPosition cursor, Reply reply) {
     inFlight.remove(cursor);
     long after = cursor.index();
-    long lastIndex = reply.getError() == ErrorCode.OK ? lastIndexOf(reply) : after;
+    long lastIndex =
+        reply.getError() == ErrorCode.OK && !reply.getDetached() ? lastIndexOf(reply) : after;
     if (lastIndex <= after || kept.putIfAbsent(after, new Page(reply, lastIndex)) != null) {
       return;
     }

@@ -26,6 +26,7 @@ import quarry.meta.ledgerview.sql.periods.RecoverablePeriods;
 import quarry.meta.ledgerview.sql.periods.StoredPeriod;
 import quarry.meta.ledgerview.sql.periods.TimeTables;
 import quarry.meta.ledgerview.sql.periods.WitnessedRows;
+import quarry.meta.protocol.LogPosition;
 
 /** {@code ledgerview_gaps}. Its writers hold the lock on {@link MeterRow}. For one thread. */
 final class SqlGapStore implements GapStore {
@@ -91,12 +92,13 @@ final class SqlGapStore implements GapStore {
   }
 
   private Optional<Gap> readIfWhole(long lastIndex) {
+    return connection.transact(sql -> readIfWhole(sql, lastIndex));
+  }
+
+  private static Optional<Gap> readIfWhole(Sql sql, long lastIndex) throws SQLException {
     record Row(long checksum, byte[] meter) {}
     String query = "SELECT checksum, meter FROM ledgerview_gaps WHERE last_index = ?";
-    return connection
-        .transact(
-            sql -> sql.query(query, row -> new Row(row.getLong(1), row.getBytes(2)), lastIndex))
-        .stream()
+    return sql.query(query, row -> new Row(row.getLong(1), row.getBytes(2)), lastIndex).stream()
         .filter(row -> row.checksum() == GapCodec.checksum(row.meter()))
         .map(row -> GapCodec.decode(row.meter()))
         .findAny();
@@ -248,6 +250,20 @@ final class SqlGapStore implements GapStore {
   /** Reads one at a time, since each is large. */
   Stream<Gap> all() {
     return lastIndexes().stream().flatMap(lastIndex -> readIfWhole(lastIndex).stream());
+  }
+
+  @Override
+  public void noteClosing(LogPosition entry) {
+    for (long lastIndex : lastIndexes()) {
+      connection.update(
+          sql -> {
+            MeterRow.lock(sql);
+            Gap gap = readIfWhole(sql, lastIndex).orElse(null);
+            if (gap != null && !gap.closedBy(entry).equals(gap)) {
+              add(sql, gap.closedBy(entry));
+            }
+          });
+    }
   }
 
   @Override

@@ -5,8 +5,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.ChangeKinds;
+import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -22,7 +24,8 @@ import quarry.meta.protocol.wire.ScanPage;
 
 /**
  * The reads that followers and copiers make. All but {@link #freshIndex} are bounded-stale, so a
- * listener answers them alone and mirrors cost the leader nothing. Thread-safe.
+ * listener answers them alone and mirrors cost the leader nothing. Changes from a detached log are
+ * given only as far as {@link DetachedPages} proves them. Thread-safe.
  */
 public final class SourceReader {
   /** A listener's default lag limit. Every answer names its index, so age costs no accuracy. */
@@ -41,17 +44,24 @@ public final class SourceReader {
   private final Runnable onReply;
   private final long historyId;
   private final boolean includesDetached;
+  private final DetachedPages detached;
 
-  /** Calls {@code onReply}, on any thread, after each call is done. */
+  /** Calls {@code onReply}, on any thread, after each reply. */
   public SourceReader(Source source, Runnable onReply) {
-    this(source, onReply, 0, false);
+    this(source, onReply, 0, false, new DetachedPages());
   }
 
-  private SourceReader(Source source, Runnable onReply, long historyId, boolean includesDetached) {
+  private SourceReader(
+      Source source,
+      Runnable onReply,
+      long historyId,
+      boolean includesDetached,
+      DetachedPages detached) {
     this.source = source;
     this.onReply = onReply;
     this.historyId = historyId;
     this.includesDetached = includesDetached;
+    this.detached = detached;
   }
 
   /** For a caller that blocks in {@link Call#get}. */
@@ -65,14 +75,19 @@ public final class SourceReader {
 
   /** A reader whose calls fail with WRONG_CLUSTER if the history has another id. */
   public SourceReader in(History history) {
-    return new SourceReader(source, onReply, history.id(), includesDetached);
+    return new SourceReader(source, onReply, history.id(), includesDetached, detached);
   }
 
   /**
    * A reader whose {@link #resume} may give entries of another log, which its caller must detect.
    */
   public SourceReader includingDetached() {
-    return new SourceReader(source, onReply, historyId, true);
+    return new SourceReader(source, onReply, historyId, true, detached);
+  }
+
+  /** Tells a hash of the cluster's log, which proves detached entries that lead up to it. */
+  public void trust(LogPosition position) {
+    detached.trust(position);
   }
 
   /**
@@ -105,6 +120,17 @@ public final class SourceReader {
   }
 
   private Call<ChangePage> changes(long afterIndex, long afterHash, int waitMs) {
+    CompletableFuture<Reply> reply = sendChanges(afterIndex, afterHash, waitMs);
+    DetachedPages.Check check =
+        includesDetached
+            ? null
+            : detached
+            .new Check(
+                afterIndex, reply, at -> includingDetached().sendChanges(at.index(), at.hash(), 0));
+    return new Call<>(reply, check, ChangePage.parser());
+  }
+
+  private CompletableFuture<Reply> sendChanges(long afterIndex, long afterHash, int waitMs) {
     ReadChanges.Builder read =
         ReadChanges.newBuilder()
             .setAfterIndex(afterIndex)
@@ -116,7 +142,7 @@ public final class SourceReader {
             .setWaitMs(waitMs);
     // A node catches up to the cursor unasked. With a minIndex beyond the log it would answer
     // UNAVAILABLE, as if that could pass, in place of CURSOR_AHEAD.
-    return call(stale(0).setReadChanges(read), ChangePage.parser());
+    return send(stale(0).setReadChanges(read));
   }
 
   /** The page is exact at whatever index its reply names. */
@@ -175,12 +201,16 @@ public final class SourceReader {
   }
 
   private <T> Call<T> call(Request.Builder request, Parser<T> parser) {
+    return new Call<>(send(request), null, parser);
+  }
+
+  private CompletableFuture<Reply> send(Request.Builder request) {
     if (historyId != 0) {
       request.setHistoryId(historyId);
     }
     CompletableFuture<Reply> reply = source.send(request.setClusterId(clusterId()).build());
     reply.whenComplete((_, _) -> onReply.run());
-    return new Call<>(reply, parser);
+    return reply;
   }
 
   /** A reply's body, and the index of the replica that sent it. */
@@ -189,21 +219,25 @@ public final class SourceReader {
   /** A read in flight. Its reply is parsed by the thread that takes it, not by the client's. */
   public static final class Call<T> {
     private final CompletableFuture<Reply> future;
+    private final DetachedPages.@Nullable Check check;
     private final Parser<T> parser;
     private volatile boolean isLate;
 
-    private Call(CompletableFuture<Reply> future, Parser<T> parser) {
+    private Call(
+        CompletableFuture<Reply> future, DetachedPages.@Nullable Check check, Parser<T> parser) {
       this.future = future;
+      this.check = check;
       this.parser = parser;
     }
 
+    /** If not, ask again after the next reply: a call may need several. */
     public boolean isDone() {
-      return future.isDone();
+      return check == null ? future.isDone() : check.isDone();
     }
 
     /** Whether it is a {@link #guess} that nobody should go on waiting for. */
     boolean isOverdue() {
-      return isLate && !isDone();
+      return isLate && !future.isDone();
     }
 
     /**
@@ -213,7 +247,7 @@ public final class SourceReader {
      */
     public Answer<T> get() {
       try {
-        Reply reply = future.join();
+        Reply reply = check == null ? future.join() : check.join();
         if (reply.getError() != ErrorCode.OK) {
           throw QuarryException.of(reply);
         }

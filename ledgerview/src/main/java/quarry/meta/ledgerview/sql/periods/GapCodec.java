@@ -17,10 +17,14 @@ import quarry.meta.ledgerview.billing.MeterState;
 import quarry.meta.ledgerview.billing.OpenPeriod;
 import quarry.meta.ledgerview.billing.PeriodLength;
 import quarry.meta.ledgerview.billing.PeriodStore;
+import quarry.meta.protocol.LogPosition;
 
 /** A gap in protobuf's encodings, without tags. Part of the format. */
 public final class GapCodec {
-  /** In the place of a page's number. The hash and the pages of {@link Gap#end} follow. */
+  /**
+   * In the place of a page's number. The hash and the pages of {@link Gap#end} follow the first,
+   * and its closing entry the second, at which 0.5.0 stops reading.
+   */
   private static final int END = -1;
 
   /** By their stored numbers. */
@@ -61,6 +65,12 @@ public final class GapCodec {
         out.writeInt64NoTag(gap.end().hashIndex());
         out.writeInt64NoTag(gap.end().hash());
         write(gap.end().pages(), out);
+        LogPosition closing = gap.end().closing();
+        if (closing != null) {
+          out.writeInt32NoTag(END);
+          out.writeInt64NoTag(closing.index());
+          out.writeInt64NoTag(closing.hash());
+        }
       }
       out.flush();
     } catch (IOException e) {
@@ -103,7 +113,13 @@ public final class GapCodec {
       MeterState.Phase phase = PHASES.get(in.readInt32());
       Map<Integer, ByteString> pages = readPages(in);
       Gap.End end =
-          in.isAtEnd() ? null : new Gap.End(in.readInt64(), in.readInt64(), readPages(in));
+          in.isAtEnd()
+              ? null
+              : new Gap.End(
+                  in.readInt64(),
+                  in.readInt64(),
+                  readPages(in),
+                  in.isAtEnd() ? null : LogPosition.ofHash(in.readInt64(), in.readInt64()));
       MeterState state = new MeterState(length, phase, open);
       return new Gap(
           new PeriodStore.Stored(version, history, state, lastEntryMs, pages, closedPeriods, false),

@@ -1,0 +1,175 @@
+package quarry.meta.follow;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.ChangePages;
+import quarry.meta.protocol.LogPosition;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ChangeEntry;
+import quarry.meta.protocol.wire.ChangePage;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
+
+/**
+ * Lets a reader have an entry of a node's detached log only if the chain of hashes leads from it to
+ * a node's present log, or to a position that the reader knows. Nothing else tells it from an entry
+ * of cloned voters. Thread-safe.
+ */
+final class DetachedPages {
+  /** One for each page, so this covers 16 GiB. Forgetting them costs only another walk. */
+  private static final int MAX_PROVED = 1 << 16;
+
+  private static final Reply UNPROVED =
+      Replies.error(
+          ErrorCode.CURSOR_COMPACTED,
+          "only a detached log has these entries, and its hashes lead to no later log");
+
+  private final Set<LogPosition> proved = new HashSet<>();
+
+  /** The hashes by index along the last walk that proved nothing. A later walk skips to its end. */
+  private NavigableMap<Long, Long> lastWalk = new TreeMap<>();
+
+  synchronized void trust(LogPosition position) {
+    if (position.hash() != LogPosition.UNKNOWN && proved.add(position)) {
+      // That walk may have passed it.
+      lastWalk = new TreeMap<>();
+    }
+  }
+
+  /** One read of changes, and the reads after it that prove its page. */
+  final class Check {
+    private final long afterIndex;
+    private final Function<LogPosition, CompletableFuture<Reply>> readAfter;
+
+    /** The hashes by index at which the first page and each later one ended. */
+    private final NavigableMap<Long, Long> walk = new TreeMap<>();
+
+    private final CompletableFuture<Reply> first;
+    private CompletableFuture<Reply> latest;
+    private @Nullable Reply outcome;
+
+    /** The function must send the position's hash, so that the node checks each link. */
+    Check(
+        long afterIndex,
+        CompletableFuture<Reply> first,
+        Function<LogPosition, CompletableFuture<Reply>> readAfter) {
+      this.afterIndex = afterIndex;
+      this.first = first;
+      this.latest = first;
+      this.readAfter = readAfter;
+    }
+
+    /** Takes the replies that have come. If it returns false, call it again after the next. */
+    synchronized boolean isDone() {
+      while (outcome == null && latest.isDone()) {
+        take(latest.join());
+      }
+      return outcome != null;
+    }
+
+    /** Blocks for the part of the page that is proved, or an error. */
+    synchronized Reply join() {
+      while (outcome == null) {
+        take(latest.join());
+      }
+      return outcome;
+    }
+
+    private void take(Reply reply) {
+      if (walk.isEmpty() && !reply.getDetached()) {
+        outcome = reply;
+        return;
+      }
+      synchronized (DetachedPages.this) {
+        outcome = walk.isEmpty() ? begin(reply) : follow(reply);
+      }
+      if (outcome == null) {
+        latest = readAfter.apply(LogPosition.ofHash(walk.lastKey(), walk.lastEntry().getValue()));
+      }
+    }
+
+    private @Nullable Reply begin(Reply reply) {
+      ChangePage page = pageOf(reply);
+      LogPosition known = lastIn(page, proved::contains);
+      if (known != null && known.index() > afterIndex) {
+        return reply.toBuilder().setBody(through(page, known).toByteString()).build();
+      }
+      return extend(page);
+    }
+
+    private @Nullable Reply follow(Reply reply) {
+      if (reply.getError() != ErrorCode.OK) {
+        lastWalk = walk;
+        boolean isDeadEnd =
+            reply.getError() == ErrorCode.CURSOR_COMPACTED
+                || reply.getError() == ErrorCode.CURSOR_AHEAD;
+        return isDeadEnd ? UNPROVED : reply;
+      }
+      ChangePage page = pageOf(reply);
+      if (!reply.getDetached() || lastIn(page, proved::contains) != null) {
+        if (proved.size() > MAX_PROVED) {
+          proved.clear();
+        }
+        walk.forEach((index, hash) -> proved.add(LogPosition.ofHash(index, hash)));
+        return first.join();
+      }
+      LogPosition met =
+          lastIn(page, at -> Long.valueOf(at.hash()).equals(lastWalk.get(at.index())));
+      if (met == null) {
+        return extend(page);
+      }
+      walk.putAll(lastWalk.tailMap(met.index()));
+      return null;
+    }
+
+    private @Nullable Reply extend(ChangePage page) {
+      long hash = page.getCursor().getHash();
+      if (hash == LogPosition.UNKNOWN) {
+        return UNPROVED;
+      }
+      walk.put(page.getLastIndex(), hash);
+      return null;
+    }
+  }
+
+  private static @Nullable LogPosition lastIn(ChangePage page, Predicate<LogPosition> wanted) {
+    return Stream.concat(
+            ChangePages.allEntries(page).stream()
+                .map(entry -> LogPosition.ofHash(entry.getIndex(), entry.getHash())),
+            Stream.of(LogPosition.ofHash(page.getLastIndex(), page.getCursor().getHash())))
+        .filter(wanted)
+        .reduce((_, later) -> later)
+        .orElse(null);
+  }
+
+  private static ChangePage through(ChangePage page, LogPosition last) {
+    ChangePage.Builder part = page.toBuilder().setLastIndex(last.index());
+    part.getCursorBuilder().setIndex(last.index()).setHash(last.hash()).clearEra().clearEraIndex();
+    return part.clearEntries()
+        .addAllEntries(through(page.getEntriesList(), last))
+        .clearTimeEntries()
+        .addAllTimeEntries(through(page.getTimeEntriesList(), last))
+        .build();
+  }
+
+  private static List<ChangeEntry> through(List<ChangeEntry> entries, LogPosition last) {
+    return entries.stream().filter(entry -> entry.getIndex() <= last.index()).toList();
+  }
+
+  private static ChangePage pageOf(Reply reply) {
+    try {
+      return ChangePage.parseFrom(reply.getBody());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the cluster sent a malformed reply", e);
+    }
+  }
+}
