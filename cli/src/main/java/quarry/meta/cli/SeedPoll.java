@@ -18,6 +18,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.SeedVote;
 import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;

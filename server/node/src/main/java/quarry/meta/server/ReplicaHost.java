@@ -15,6 +15,7 @@ import quarry.meta.consensus.CheckStep;
 import quarry.meta.consensus.Host;
 import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.VoterStore;
+import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.latency.OldRecordWaits;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.raft.RaftStatus;
@@ -147,10 +148,15 @@ final class ReplicaHost {
                     vouching.trustDisk(),
                     vouching.discarded()))
             : null;
-    replica =
-        voter != null
-            ? voter
-            : new ListenerReplica(sizing.replica(storage.contacts().read()), host);
+    if (voter != null) {
+      replica = voter;
+    } else {
+      ReplicaSettings settings = sizing.replica(storage.contacts().read());
+      ListenerReplica listener = new ListenerReplica(settings, host);
+      SeedCheck check = new SeedCheck(config.clusterId(), settings, access, core, listener);
+      openParts.keep(check).install();
+      replica = listener;
+    }
     space =
         openParts.keep(
             new SpaceWatch(

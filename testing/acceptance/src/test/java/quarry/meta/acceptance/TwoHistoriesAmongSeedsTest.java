@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,14 +11,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LoopbackPorts;
+import quarry.meta.protocol.wire.NodeStatus;
 
 /** A cluster is created again under its id, and the old voter runs on. */
 @Tag("slow")
@@ -60,6 +64,91 @@ class TwoHistoriesAmongSeedsTest {
     words.set(words.size() - 1, seeds + "," + named);
     start(log, words.toArray(String[]::new));
     await().atMost(PATIENCE).until(() -> says(log, following));
+  }
+
+  /** The same seeds would leave a new mirror waiting. */
+  @Test
+  void aRestartedMirrorKeepsToItsStoredHistory(@TempDir Path dir) throws IOException {
+    int port = LoopbackPorts.findFree(6);
+    String old = startVoter(dir, "old", port);
+    String own = startVoter(dir, "new", port + 3);
+    String database = "--database=" + dir.resolve("copy");
+    Path log = dir.resolve("mirror.log");
+    Process first = start(log, "ledgerview", "run", database, "--seeds", own);
+    await().atMost(PATIENCE).until(() -> says(log, "is built"));
+    first.destroyForcibly().onExit().join();
+    fillBucket(old, "of-the-old");
+    fillBucket(own, "of-its-own");
+
+    Process second = start(log, "ledgerview", "run", database, "--seeds", old + "," + own);
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !second.isAlive() || says(log, WAITING) || usage(database).contains("of-"));
+    assertThat(usage(database)).contains("of-its-own").doesNotContain("of-the-old");
+  }
+
+  private static void fillBucket(String seed, String name) {
+    Cli.PLAIN.ok("mb", name, "--seeds", seed, "--timeout=120");
+    Cli.PLAIN.ok("put", name + "/key", "--size=1", "--etag=e", "--seeds", seed, "--timeout=120");
+  }
+
+  private static String usage(String database) {
+    return Cli.PLAIN.run("ledgerview", "usage", database).out();
+  }
+
+  @Test
+  void anEmptyListenerTakesUpNeitherOfTwoHistories(@TempDir Path dir) throws IOException {
+    int port = LoopbackPorts.findFree(9);
+    String old = startVoter(dir, "old", port);
+    String own = startVoter(dir, "new", port + 3);
+    String address = "127.0.0.1:" + (port + 6);
+
+    startListener(dir, address, old, own);
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(() -> status(address), now -> now.getReady() || isSplit(now));
+
+    assertThat(status(address)).matches(now -> isSplit(now) && now.getHistoryId().isEmpty());
+    assertThat(dir.resolve("listener.log")).content().contains("two histories");
+  }
+
+  @Test
+  void anEmptyListenerNeedsOnlyOneOfItsSeeds(@TempDir Path dir) throws IOException {
+    int port = LoopbackPorts.findFree(9);
+    String own = startVoter(dir, "new", port + 3);
+    String address = "127.0.0.1:" + (port + 6);
+
+    startListener(dir, address, "127.0.0.1:" + port, own, address);
+
+    await().atMost(PATIENCE).ignoreExceptions().until(() -> status(address).getReady());
+  }
+
+  private static boolean isSplit(NodeStatus status) {
+    return status.getProblem().contains("two histories");
+  }
+
+  private static NodeStatus status(String address) {
+    try (QuarryClient client = QuarryClient.connect(address)) {
+      return client.admin().status(address);
+    }
+  }
+
+  private void startListener(Path dir, String address, String... seeds) throws IOException {
+    Path config = dir.resolve("node.json");
+    String peers =
+        IntStream.range(0, seeds.length)
+            .mapToObj(i -> "{\"id\": \"v%d\", \"address\": \"%s\"}".formatted(i, seeds[i]))
+            .collect(joining(", "));
+    Files.writeString(
+        config,
+        """
+        {"version": 1, "id": "listener", "role": "LISTENER", "clusterId": "%s", "dataDir": "data",
+         "listen": "%2$s", "advertise": "%2$s", "voters": [%3$s]}
+        """
+            .formatted(clusterId, address, peers));
+    start(dir.resolve("listener.log"), "node", "--config", config.toString());
   }
 
   private static boolean says(Path log, String text) throws IOException {

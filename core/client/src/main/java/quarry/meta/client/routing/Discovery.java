@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -152,8 +153,13 @@ final class Discovery {
     return answers == 0 || topologies.leaders().size() > 1;
   }
 
-  List<String> liveLeaders() {
+  Map<Long, String> liveLeaders() {
     return topologies.liveLeaders();
+  }
+
+  /** How many seeds last answered from a history. */
+  long seedsIn(long history) {
+    return topologies.countIn(history, seeds);
   }
 
   /** Whether even an idle client should {@link #refresh}. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +14,12 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 
 /**
- * Keeps a client that knows its cluster only by its seeds from using another that has taken one of
- * them. Its first calls wait for every seed's greeting, and are refused if two differ: nothing
- * shows which of them the caller meant. Asking for the directory is always allowed, so that a tool
- * can go on to name its cluster.
+ * Keeps a client that knows its cluster only by its seeds from using another cluster, or another
+ * history, that runs among them. A client whose seeds name their history needs none of this.
  *
- * <p>The same goes for two histories of one cluster that both have a leader, as when the old voters
- * run on after a restore. Neither TLS nor the cluster's id tells those apart. A client whose seeds
- * name their history needs none of this.
+ * <p>The invariant: no call is routed until every seed has greeted, failed or stayed silent, and
+ * none is routed if they disagree, since nothing shows which the caller meant. The one exception is
+ * a minority of the seeds that is left over from a history without a leader, which counts as down.
  */
 final class SeedComparison {
   /** How long a silent seed is awaited after the first greeting. */
@@ -37,8 +36,8 @@ final class SeedComparison {
   private OptionalLong firstGreetingAt = OptionalLong.empty();
   private @Nullable String disagreement;
 
-  /** The leaders last heard. Two are kept for good, since either may go away only for a while. */
-  private List<String> leaders = List.of();
+  /** The leaders last heard, by history. Two are kept for good: either may be down for a while. */
+  private Map<Long, String> leaders = Map.of();
 
   SeedComparison(
       List<String> seeds, ClusterIdentity identity, Remotes remotes, Discovery discovery) {
@@ -67,19 +66,12 @@ final class SeedComparison {
   /** Returns false if the call must wait, or has been refused. */
   boolean admits(Call call, long now) {
     boolean comparesClusters = !identity.isConfirmed() && call.request.getClusterId().isEmpty();
-    boolean comparesHistories =
-        identity.isHistoryInDoubt()
-            && call.request.getHistoryId() == 0
-            // A new writer dials every seed anyway. A crowd of new readers must not.
-            && (comparesClusters || !call.isRead() || histories.size() > 1 || leaders.size() > 1);
-    if (!(comparesClusters || comparesHistories)
-        || seeds.size() == 1
-        || call.node != null
-        || call.request.hasDiscover()) {
+    boolean comparesHistories = call.request.getHistoryId() == 0 && identity.isHistoryInDoubt();
+    if (seeds.size() == 1 || call.node != null) {
       return true;
     } else if (comparesClusters && disagreement != null) {
       return refuse(call, disagreement);
-    } else if (!haveSeedsGreeted(call, now)) {
+    } else if ((comparesClusters || comparesHistories) && !haveSeedsGreeted(call, now)) {
       return false;
     } else if (comparesHistories && !hasOneLiveHistory(call, now)) {
       return false;
@@ -87,12 +79,12 @@ final class SeedComparison {
     if (comparesClusters) {
       identity.confirm();
     }
+    if (call.request.getHistoryId() == 0) {
+      discovery.seekBoundHistory(); // Any of the client's threads may just have chosen it.
+    }
     return true;
   }
 
-  /**
-   * A node that is left over from an earlier history serves nothing, and is no reason to refuse.
-   */
   private boolean hasOneLiveHistory(Call call, long now) {
     if (leaders.size() <= 1) {
       leaders = discovery.liveLeaders();
@@ -101,11 +93,25 @@ final class SeedComparison {
       return refuse(
           call,
           "The seeds belong to two histories of this cluster, led by %s. Stop the old voters, correct the seeds or add history=ID to them, and connect again"
-              .formatted(String.join(" and ", leaders)));
-    } else if (histories.size() > 1 && !hasWaited(PATIENCE_NANOS, call, now)) {
+              .formatted(String.join(" and ", leaders.values())));
+    } else if (histories.size() <= 1) {
+      identity.onHistoriesCompared();
+      return true;
+    } else if (!hasWaited(PATIENCE_NANOS, call, now)) {
       return false;
+    } else if (leaders.isEmpty()) {
+      call.lastProblem = "the seeds belong to two histories, and neither has a leader";
+      // 'status' needs a directory to show which nodes hold which.
+      return call.request.hasDiscover();
     }
-    identity.onHistoriesCompared();
+    long led = leaders.keySet().iterator().next();
+    if (2 * discovery.seedsIn(led) <= seeds.size()) {
+      return refuse(
+          call,
+          "The seeds belong to two histories of this cluster, and most are not of the one that %s leads. Correct the seeds, or add history=ID to them"
+              .formatted(leaders.get(led)));
+    }
+    identity.learnHistory(led);
     return true;
   }
 

@@ -73,13 +73,16 @@ final class Topologies {
     return byHistory.values().stream().map(Topology::leader).filter(Objects::nonNull).toList();
   }
 
-  /** The nodes that have themselves said that they lead, one for each history. */
-  List<String> liveLeaders() {
-    return byHistory.values().stream()
-        .filter(Topology::hasLiveLeader)
-        .map(Topology::leader)
-        .filter(Objects::nonNull)
-        .toList();
+  /** The nodes that have themselves said that they lead, by history. */
+  Map<Long, String> liveLeaders() {
+    Map<Long, String> leaders = new LinkedHashMap<>();
+    byHistory.forEach(
+        (history, described) -> {
+          if (described.hasLiveLeader()) {
+            leaders.put(history, Objects.requireNonNull(described.leader()));
+          }
+        });
+    return leaders;
   }
 
   void onDirectory(String address, Directory directory) {
@@ -132,7 +135,7 @@ final class Topologies {
     return taken == seeds.size() || (wasNeverMet && 2 * taken > seeds.size());
   }
 
-  private long countIn(long history, Collection<String> addresses) {
+  long countIn(long history, Collection<String> addresses) {
     return addresses.stream().filter(each -> historyAt.getOrDefault(each, 0L) == history).count();
   }
 

@@ -20,7 +20,7 @@ import quarry.meta.consensus.wire.StateMetadata;
  * that its sender knows to be committed, and a replica of another drops it. So nothing is fed,
  * confirmed or installed across the two, and each keeps its data. Nothing is latched: a replica
  * that meets its own history again goes on. An empty listener takes up the first history that it
- * meets, unless its settings name one.
+ * meets, unless its settings or its host name one.
  */
 final class HistoryFence implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFence.class);
@@ -29,7 +29,7 @@ final class HistoryFence implements Transport {
   private final Supplier<StateMetadata> held;
   private final Supplier<@Nullable History> committed;
   private final Predicate<Position> isInLog;
-  private final long namedId;
+  private long namedId;
   private boolean fencedOut;
 
   /** After a crash the store may lack the history, which {@code committed} then gives. */
@@ -44,6 +44,20 @@ final class HistoryFence implements Transport {
     this.held = held;
     this.committed = committed;
     this.isInLog = isInLog;
+  }
+
+  /** From now on, drops the messages of every other history. */
+  void keepTo(long historyId) {
+    namedId = historyId;
+  }
+
+  /** The history that a message would have this replica take up, if it is free to, or else 0. */
+  long offeredBy(PeerMessage message) {
+    if (namedId != 0 || own() != null || held.get().getPosition().getIndex() > 0) {
+      return 0;
+    }
+    Membership copied = message.getCatchUp().getManifest().getStateMetadata().getMembership();
+    return (message.hasHistory() ? message.getHistory() : copied.getHistory()).getId();
   }
 
   /** Whether the latest word from a voter was that it has another history. */

@@ -2,6 +2,7 @@ package quarry.meta.consensus.replica;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Host;
@@ -26,7 +27,7 @@ import quarry.meta.consensus.wire.StateMetadata;
  */
 public final class ListenerReplica extends AbstractReplica {
   /** The host still has waits to end after each poll. */
-  private static final long DIVERGED_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Host host;
   private final Applier applier;
@@ -35,6 +36,9 @@ public final class ListenerReplica extends AbstractReplica {
 
   /** Kept while there is no parent, so that a top listener's checks go on as it finds the next. */
   private CheckRoute route = CheckRoute.PARENT;
+
+  private @Nullable LongConsumer onFirstHistory;
+  private @Nullable String historyDoubt;
 
   /** Starts from whatever the log and the state machine hold, which may be nothing. */
   public ListenerReplica(ReplicaSettings settings, Host host) {
@@ -46,9 +50,41 @@ public final class ListenerReplica extends AbstractReplica {
     this.guard = new LastCopyGuard(host, applier, parts.checks());
   }
 
+  /**
+   * If this listener is empty and names no history, it tells {@code check} the first that it meets,
+   * and then takes and asks for nothing until {@link #keepTo}.
+   */
+  public void checkFirstHistory(LongConsumer check) {
+    onFirstHistory = check;
+  }
+
+  public void keepTo(long historyId) {
+    parts.fence().keepTo(historyId);
+    onFirstHistory = null;
+    historyDoubt = null;
+  }
+
+  /** Says why it goes on waiting for {@link #keepTo}. */
+  public void doubtHistory(String why) {
+    historyDoubt = why;
+  }
+
+  /** Null unless it waits for {@link #keepTo}. */
+  public @Nullable String historyDoubt() {
+    return historyDoubt;
+  }
+
   @Override
   public void onMessage(Peer from, boolean fromVoter, PeerMessage message) {
-    if (!parts.checks().isDiverged()
+    if (onFirstHistory != null && historyDoubt == null) {
+      long offered = parts.fence().offeredBy(message);
+      if (offered != 0) {
+        historyDoubt = "It is asking its seeds which history they hold.";
+        onFirstHistory.accept(offered);
+      }
+    }
+    if (historyDoubt == null
+        && !parts.checks().isDiverged()
         && parts.fence().admits(from, fromVoter, message)
         && parts.growth().admits(from, fromVoter, message)) {
       PeerMessage screened = guard.screen(fromVoter, message);
@@ -68,9 +104,12 @@ public final class ListenerReplica extends AbstractReplica {
     RelayTree tree = parts.tree();
     ReadChecks checks = parts.checks();
     guard.poll();
+    if (historyDoubt != null) {
+      return host.clock().nanos() + IDLE_POLL_NANOS;
+    }
     if (checks.isDiverged()) {
       // It neither feeds its history to others nor gives up its data, which may be the last copy.
-      return host.clock().nanos() + DIVERGED_POLL_NANOS;
+      return host.clock().nanos() + IDLE_POLL_NANOS;
     }
     if (tree.parent() != null) {
       checks.setTick(tree.tickNanos());

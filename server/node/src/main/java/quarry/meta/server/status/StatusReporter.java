@@ -3,6 +3,7 @@ package quarry.meta.server.status;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.ReplicaStatus;
@@ -96,6 +97,9 @@ public final class StatusReporter {
     }
     if (replica.holdsOtherHistory()) {
       problem = replica instanceof VoterReplica ? SPLIT_HISTORY : OTHER_HISTORY;
+    }
+    if (replica instanceof ListenerReplica listener) {
+      problem = Objects.requireNonNullElse(listener.historyDoubt(), problem);
     }
     if (replica.isLeaving()) {
       problem = "It is stopping.";

@@ -1,4 +1,4 @@
-package quarry.meta.cli;
+package quarry.meta.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package quarry.meta.cli;
+package quarry.meta.protocol;
 
 import static java.util.stream.Collectors.joining;
 
@@ -14,18 +14,18 @@ import quarry.meta.protocol.wire.NodeStatus;
  * and no seed was ever seen to serve another. So a minority of the seeds can neither choose the
  * history nor, by being down or left over from an earlier one, hold the choice up.
  */
-final class SeedVote {
+public final class SeedVote {
   private final int seeds;
 
   /** A seed that served each history. Two are kept for good: either may be down for a while. */
   private final Map<String, String> servedAt = new LinkedHashMap<>();
 
-  SeedVote(int seeds) {
+  public SeedVote(int seeds) {
     this.seeds = seeds;
   }
 
   /** Takes the answers of one round, by seed. Returns that of a serving node once it is decided. */
-  Optional<NodeStatus> count(Map<String, NodeStatus> answers) {
+  public Optional<NodeStatus> count(Map<String, NodeStatus> answers) {
     answers.forEach(
         (seed, status) -> {
           if (serves(status)) {
@@ -39,12 +39,12 @@ final class SeedVote {
   }
 
   /** Whether no later round can decide it. */
-  boolean isSplit() {
+  public boolean isSplit() {
     return servedAt.size() > 1;
   }
 
   /** Why the last round has not decided it. */
-  String problem() {
+  public String problem() {
     if (isSplit()) {
       return servedAt.entrySet().stream()
           .map(each -> each.getValue() + " serves " + each.getKey())

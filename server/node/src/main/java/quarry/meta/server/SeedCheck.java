@@ -1,0 +1,144 @@
+package quarry.meta.server;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.replica.ListenerReplica;
+import quarry.meta.protocol.SeedVote;
+import quarry.meta.protocol.Seeds;
+import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.server.access.Access;
+
+/**
+ * Has an empty listener with bare seeds ask all of them before it takes up the first history that
+ * it meets. It takes that one if no seed has named another, and otherwise only what a {@link
+ * SeedVote} decides.
+ */
+final class SeedCheck implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SeedCheck.class);
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A silent seed is awaited this long once another has named its history. */
+  private static final Executor AFTER_PATIENCE =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
+  private static final long ROUND_GAP_MS = 500;
+
+  private final String clusterId;
+  private final List<String> seeds;
+  private final Access access;
+  private final Executor core;
+  private final ListenerReplica listener;
+  private final ExecutorService thread =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("seed-check").daemon().factory());
+
+  SeedCheck(
+      String clusterId,
+      ReplicaSettings settings,
+      Access access,
+      Executor core,
+      ListenerReplica listener) {
+    this.clusterId = clusterId;
+    this.seeds =
+        settings.seeds().stream()
+            .map(Peer::address)
+            .filter(seed -> !seed.equals(settings.self().address()))
+            .toList();
+    this.access = access;
+    this.core = core;
+    this.listener = listener;
+  }
+
+  /** Called before the listener starts. One seed has no other to disagree with. */
+  void install() {
+    if (seeds.size() > 1) {
+      listener.checkFirstHistory(met -> thread.execute(() -> check(met)));
+    }
+  }
+
+  private void check(long met) {
+    try (QuarryClient client =
+        access
+            .identify(QuarryClient.builder(seeds).clusterId(clusterId))
+            .ioThreads(1)
+            .timeout(ASK_TIMEOUT)
+            .build()) {
+      Map<String, NodeStatus> answers = ask(client);
+      String id = Seeds.formatHistory(met);
+      if (answers.values().stream().allMatch(status -> status.getHistoryId().equals(id))) {
+        core.execute(() -> listener.keepTo(met));
+      } else {
+        vote(client, answers);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void vote(QuarryClient client, Map<String, NodeStatus> first)
+      throws InterruptedException {
+    SeedVote vote = new SeedVote(seeds.size());
+    String reported = "";
+    for (Map<String, NodeStatus> answers = first; ; answers = ask(client)) {
+      NodeStatus chosen = vote.count(answers).orElse(null);
+      if (chosen != null) {
+        core.execute(() -> listener.keepTo(Seeds.parseHistory(chosen.getHistoryId())));
+        return;
+      }
+      String problem =
+          vote.isSplit()
+              ? vote.problem() + ". It copies nothing until you restart it."
+              : "It has met two histories, and copies neither yet: " + vote.problem() + ".";
+      if (!problem.equals(reported)) {
+        reported = problem;
+        LOG.error("{}", problem);
+        core.execute(() -> listener.doubtHistory(problem));
+      }
+      if (vote.isSplit()) {
+        return;
+      }
+      Thread.sleep(ROUND_GAP_MS);
+    }
+  }
+
+  /** The answers that name a history, by seed. */
+  private Map<String, NodeStatus> ask(QuarryClient client) throws InterruptedException {
+    Map<String, NodeStatus> answers = new ConcurrentHashMap<>();
+    CountDownLatch over = new CountDownLatch(1);
+    CompletableFuture<?>[] asked =
+        seeds.stream()
+            .map(
+                seed ->
+                    client
+                        .admin()
+                        .statusAsync(seed, false)
+                        .thenAccept(
+                            status -> {
+                              if (!status.getHistoryId().isEmpty()) {
+                                answers.put(seed, status);
+                                AFTER_PATIENCE.execute(over::countDown);
+                              }
+                            }))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> over.countDown());
+    over.await();
+    return Map.copyOf(answers);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}
