@@ -16,6 +16,7 @@ If any reachable machine holds evidence that tells them apart, the row is a bug.
 | [A sole voter's last block reads as zeros](bugs/damaged-log-end-passes-for-a-tear.md) | A power cut before that block was written | An assumption. The only copy is gone, whatever the software does | `LogEndTest` |
 | [A late HTTP write](bugs/abandoned-put-overwrites-later-write.md) | A caller that has just sent the same bytes | An assumption. Linearizability lets an unanswered write take effect at any later time | `AbandonedWriteTest`, `PipelinedWritesTest` |
 | [A revoked node acknowledges writes](bugs/clients-believe-revoked-node.md) | A real cluster of one voter, before any revocation | An assumption | `RevokedNodeTest` |
+| [Another history at bare seeds](bare-seeds.md#what-no-program-can-see) | The right cluster, with its other seeds down | **A bug if the seeds disagree,** and fixed. Otherwise an assumption | `SeedComparisonTest` |
 | [Another program writes SQLite's file](bugs/sqlite-log-trusted-after-failed-sync.md) | None is needed: the other program does the damage, even while Ledgerview is stopped | An assumption | `SqliteFileTest` |
 | [Most clocks drift slowly](bugs/exact-bills-after-wrong-clocks.md), and records keep a wrong time | That much time has really passed | An assumption. A step that a running voter sees is evidence, and so a bug | `WrongClocksTest` |
 | [Most clocks come up wrong after all voters restart](bugs/exact-bills-after-wrong-clocks.md) | An outage of that length | An assumption | None |

@@ -30,7 +30,7 @@ A mirror or archiver with a stored history now connects as if its seeds named th
 | A majority holds it, and no seed serves another | Chosen, in `SeedVote`. With two seeds and one down, the program waits and asks for a name |
 
 `SeedComparison` stays for clients with bare seeds. Without it, 23 of 24 puts went to another cluster at a reused seed. A majority rule there would stop a job that has two seeds and has lost one.
-An empty listener with bare seeds still takes the first history that it meets, since it must run before the cluster is founded, and dials one seed at a time.
+[Bare seeds](bare-seeds.md) has the later rules for clients and empty listeners.
 
 ## A reader that resumes
 

@@ -51,8 +51,8 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kL20, kJ18 | Below format level 3, an HTTP retry is a new write | narrowed | An `Idempotency-Key` [is refused there](bugs/idempotency-key-is-ignored-before-the-upgrade.md). An SDK's retry [is still made twice](bugs/s3-retry-is-made-twice.md) |
 | kL20, kJ18 | An HTTP retry is a new write after 15 to 30 minutes, or after a restore | narrowed | After a restore an SDK's retry destroys no object. Expiry has no fix: [its entry](bugs/sdk-retry-is-a-new-write.md). [The manual](../docs/concepts/retries.md#retries-over-http) states it |
 | kL20, http | Some SDKs send no invocation id, so each retry is a new write | assumption | Seen with s5cmd 2.3, and with AWS's JavaScript SDK 2 |
-| kL16 | Without TLS, a client or mirror takes another cluster at a reused seed for its own | narrowed | [Its entry](bugs/write-reaches-another-cluster.md), `SeedComparisonTest` |
-| kJ23, kT3 | An old cluster runs on among the seeds of its restored one, and a new client keeps to it | narrowed | [Its entry](bugs/old-cluster-among-the-seeds.md), `SeedComparisonTest` |
+| kL16 | Without TLS, a client or mirror takes another cluster at a reused seed for its own | fixed | [Its entry](bugs/write-reaches-another-cluster.md), `SeedComparisonTest` |
+| kJ23, kT3 | An old cluster runs on among the seeds of its restored one, and a new client keeps to it | fixed | [Its entry](bugs/old-cluster-among-the-seeds.md), `SeedComparisonTest` |
 | kL22 | Versions repeat in a cluster that is made again, so a stale `ifVersion` matches | fixed | [Its entry](bugs/write-reaches-another-cluster.md), `ClusterMadeAgainTest` |
 | kL22 | Versions repeat after disks and clocks both go back, or under a leader of 0.3.0 | narrowed | [Its entry](bugs/versions-repeat-after-old-disks.md). It remains under leaders of earlier releases |
 | kW9 | A delayed administrative request over JSON undoes a later one | fixed | [Its entry](bugs/delayed-admin-request-undoes-a-later-one.md) |

@@ -1,7 +1,7 @@
 # A new client wrote to an earlier restore that still ran among its seeds
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** model-run testing of the untried suspicions
 - **Cases:** operator/old-cluster-among-the-seeds-of-its-restored-one
 
@@ -28,7 +28,6 @@ Refusing any two histories would let one forgotten listener, which serves nothin
 
 With TLS, a client whose first call is a write now waits for its seeds' greetings: 100 ms for a paused seed, or a second if at most half answer. A leftover node among the seeds costs a new client a second.
 
-## What remains
+## Since then
 
-Nothing for [seeds that name their history](../named-histories.md), as `NamedHistoryTest` shows. A new mirror or archiver with bare seeds needs a majority of them.
-With bare seeds, an empty listener takes the first history that it meets. A client with TLS that reads first still compares only the two seeds that it dials, since dialling all would multiply a crowd's handshakes.
+That fix left out readers with TLS, requests for the directory and empty listeners, and took the only history with a leader even against most seeds. [All are now compared](../bare-seeds.md), and what no program can see is an assumption.

@@ -39,7 +39,7 @@ The refusal has the cause `CONFLICTING_SEEDS`, which `QuarryException.hasConflic
 
 ## Tests
 
-`ConflictingSeedsTest`, `SeedConflictWatchTest`, `RestartedArchiverTest`, `TwoHistoriesAmongSeedsTest` and `SeedComparisonTest.aProgramCanTellEitherRefusalFromOthers`.
+`RestartedArchiverTest`, `TwoHistoriesAmongSeedsTest` and `SeedComparisonTest.aProgramCanTellEitherRefusalFromOthers`.
 
 ## Cost
 

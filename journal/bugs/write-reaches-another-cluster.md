@@ -17,7 +17,7 @@
 
 ## Fix
 
-- A client with several seeds, no TLS and no cluster id holds its first calls until each seed has greeted it or failed. `SeedComparison` refuses them if two clusters answer. A call that names its cluster, and a request for the directory, are not held, so [tools that resume](reused-seed-stops-mirror-and-archiver.md) still find their own.
+- A client with several seeds, no TLS and no cluster id holds its first calls until each seed has greeted it or failed. `SeedComparison` refuses them if two clusters answer. A call that names its cluster is not held, so [tools that resume](reused-seed-stops-mirror-and-archiver.md) still find their own.
 - A new log starts at a random version below 2^32. A stale version then matches a given record about once in four billion tries.
 
 ## Rejected
@@ -34,4 +34,4 @@ A version takes five bytes from a cluster's first write on. It used to reach tha
 ## What remains
 
 Nothing for [seeds that name their history](../named-histories.md): `NamedHistoryTest.nothingIsSentToAnotherClusterWhileTheOnlyTrueSeedIsPaused`. A mirror's first start, and `ledgerview adopt`, now need a name or a majority of the seeds.
-With bare seeds, nothing shows another cluster that is at every seed that answers.
+With bare seeds, nothing shows another cluster that is at every seed that answers. That is [an assumption](../bare-seeds.md#what-no-program-can-see).
