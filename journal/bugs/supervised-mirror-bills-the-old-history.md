@@ -29,7 +29,7 @@ Storing the conflict was rejected on paper. It needs a new format, and a command
 ## Cost
 
 An operator must still restart them. A supervisor shows them as running meanwhile.
-[Like any new client](old-cluster-among-the-seeds.md#what-remains), one that starts while a leader is down sees only the other.
+[Like any new client](../bare-seeds.md#what-no-program-can-see), one that starts while a leader is down sees only the other.
 
 ## Since then
 

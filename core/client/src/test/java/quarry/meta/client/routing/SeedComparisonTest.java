@@ -116,7 +116,9 @@ class SeedComparisonTest {
 
       ScriptedCluster.Result result = both.call(WRITE);
 
-      assertThat(result.code() == OK).as("seed %d: %s of %s, led by %s: %s", seed, followers, seeds, live, result.reply).isEqualTo(isDecided);
+      assertThat(result.code() == OK)
+          .as("seed %d: %s of %s, led by %s: %s", seed, followers, seeds, live, result.reply)
+          .isEqualTo(isDecided);
       assertThat(both.nodes.values().stream().filter(node -> !node.writes.isEmpty()))
           .as("seed %d", seed)
           .extracting(node -> node.name)
