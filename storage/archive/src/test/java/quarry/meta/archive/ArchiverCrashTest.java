@@ -40,6 +40,14 @@ class ArchiverCrashTest extends ArchiveFixture {
 
   @Test
   @Tag("slow")
+  void soItIsWhenNoReplayFromTheFirstEntryCanMakeUpForABase() throws IOException {
+    cluster.trimmedThrough = 1;
+    liveThroughBasesRetentionAndAGap();
+    resumeFromEachCrash();
+  }
+
+  @Test
+  @Tag("slow")
   void aCrashAtAnyStepCostsNoBaseWhoseNodeWasSilent() throws IOException {
     Path folder = temp.toRealPath().resolve("archive");
     CrashingDisk disk =
@@ -161,6 +169,7 @@ class ArchiverCrashTest extends ArchiveFixture {
     Path folder = temp.toRealPath().resolve("archive");
     CrashingDisk disk =
         new CrashingDisk(folder, Files.createDirectory(temp.resolve("links")), this::keep);
+    long goneForGood = cluster.trimmedThrough;
     cluster.churn(10);
     try (Archiver archiver = archiver(folder, SHORT, disk)) {
       Archive archive = catchUp(archiver);
@@ -177,7 +186,7 @@ class ArchiverCrashTest extends ArchiveFixture {
       assertThat(archive.start().index()).as("retention has run").isGreaterThan(start);
       assertThat(archive.gaps()).hasSize(1);
 
-      cluster.trimmedThrough = 0;
+      cluster.trimmedThrough = goneForGood;
       cluster.nowMs += GapFiller.LONGEST_RETRY_MS;
       assertThat(catchUp(archiver).gaps()).isEmpty();
     }
