@@ -61,8 +61,11 @@ final class PinWatcher implements Actor {
             problems.add("the pin at index " + index + " was given up, and its node still had it");
           }
         });
-    Stream.concat(Stream.of(archive.firstMoment()), archive.missingEntries().stream().map(Gap::to))
-        .map(at -> at.hash() == 0 ? pinFrom(at.index()) : at.index())
+    Stream.concat(
+            Stream.of(archive.firstMoment().index()),
+            archive.missingEntries().stream()
+                .map(Gap::to)
+                .map(at -> at.hash() == 0 ? pinFrom(at.index()) : at.index()))
         .filter(at -> lacksBase(archive, at) && !wasStillHeld.containsKey(at))
         // Its node is gone, and the lease has not run out. See isWaiting.
         .filter(at -> !awaited.containsKey(at))
