@@ -34,6 +34,7 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 | Sessions' answers | `PackedSession` takes about 5 bytes for each, and only a leader unpacks them | `PackedSessionTest` |
 | Roots of runs | `Root` keeps at most a thousandth of a run's size, and a search reads the index pages in between | `SmallHeapTest` |
 | Heavy entries for children | `HeavyFeeds` gives them turns | `HeavyFeedsTest` |
+| A heavy entry's rows | A listener's store drains the decoded rows as it copies them, so the heap holds an entry twice and not three times | `WriteWeightTest`, `SmallHeapTest` |
 | The log's oldest entry | `LogStart` passes over those that the heap has no room for, and reports the next one's time | `LogStartTest` |
 
 `FloodsTest` floods a voter of 256 MiB and a listener of 64 MiB with the shapes in `WorstShapes`, which does not compile if an operation or a kind of write lacks one. No format changed.
@@ -50,11 +51,27 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 - Refusing, as `InvalidArgument`, a batch whose worst `previous` could never fit. That was the first fix. Independent model-run testing of it objected that a listener of 64 MiB then refused every batch of over about 300 operations, even of small records, which 0.4.0 served. With the wait instead, the case's 72 batches of 1,000 records of 6 KB were all answered whole.
 - Letting the reply of `previous` overdraw the budget. The listener applies the same heavy entry at that moment, so the heap has no room.
 - Cutting each root key to the prefix that parts it from its neighbour. Names that share half of their length would still take 2% of the store.
+- Cutting the budget for requests to what applying leaves, which is 5 MiB of a heap of 64 ([the patch](../requests-within-the-heap.patch)). We guessed that callers filled the heap, and heap dumps showed otherwise.
+  With the cut, the listener still died under reads on all three ports, and it would have refused JSON batches of over about 1.4 MB.
+- Keeping heavy entries outside the heap. A `ByteString` copies a direct buffer.
+- Having a heavy entry wait for callers' memory. Reads that hold it may be waiting for that entry.
+
+| In the heap at its exhaustion, in MB, before rows were drained | Whole budget | Cut budget |
+|---|---|---|
+| The directories of the test's jars. The release's take about 2 | 10.7 | 10.7 |
+| The entry | 10.0 | 10.0 |
+| Its decoded rows | 8.1 | 8.2 |
+| Their copy in the write buffer | 6.7 | 8.2 |
+| A merge's index and scratch space | 6 | 5.5 |
+| Requests and replies, about | 6 | 6 |
 
 ## What remains
 
 - `load` holds every bucket's settings at once.
 - Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB. `Sizing` counts 48 MiB for applying, yet the budgets for requests and replies take another 24.
-  `FloodsTest.theListenerLivesThroughLargeReadsBesideTheHeaviestBatches` is expected to fail. It showed only with batches of inline bodies that do not compress. `FloodsTest` uses only the native port.
+  `FloodsTest` has two such floods, of the native port and of all three, which are expected to fail. It showed only with batches of inline bodies that do not compress.
+  With rows drained, the listener lived through the first and died in the second, once with the cut budget and once without. Both runs also had the patch below.
+  One dump held a second entry of 10 MB beside the one being applied. The other held 49 MB, so it probably failed to allocate one. Where that entry comes from is not yet known: the parent's window, or a read of the log.
+- A reader of changes makes a listener read a heavy entry from the disk, even if it is then refused. [A patch](../heavy-entry-refused-unread.patch) refuses it unread. Its test has not been run.
 - `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.
 - A waiting read keeps its view's write buffers, which nothing charges.

@@ -13,6 +13,7 @@ import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.read.LoopReader;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.read.Reads;
+import quarry.meta.namespace.read.Replacement;
 import quarry.meta.namespace.read.Tokens;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
@@ -82,8 +83,9 @@ public final class Namespace implements AutoCloseable {
     do {
       List<Map.Entry<Long, Payload>> step = decodeStep(rest);
       long index = rest.hasNext() ? step.getLast().getKey() : lastIndex;
+      List<Replacement> replacements = Replacement.allOf(step);
       state.apply(step, index, stateMetadataAt.apply(index));
-      step.forEach(applied -> pins.onApplied(applied.getKey(), applied.getValue().effects()));
+      pins.onApplied(replacements);
     } while (rest.hasNext());
   }
 

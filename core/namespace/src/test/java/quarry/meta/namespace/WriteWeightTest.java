@@ -1,10 +1,14 @@
 package quarry.meta.namespace;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.namespace.Requests.request;
 import static quarry.meta.namespace.Requests.utf8;
 
 import com.google.protobuf.ByteString;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +18,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.store.OrderedStore;
+import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Validation;
@@ -59,6 +66,47 @@ class WriteWeightTest {
     node.write(batch(0, 600, i -> small("a", i)));
     assertThat(node.write(renames)).isEqualTo(refusal);
     assertThat(node.log).allMatch(e -> Payload.decode(e.bytes()).weight() <= Limits.ENTRY_WEIGHT);
+  }
+
+  @Test
+  void aListenerKeepsNoRowOfAHeavyEntryThatItsStoreHasTaken() {
+    TestNode node = TestNode.with().callingAsStore();
+    assertOk(node.write(batch(0, 600, i -> put("a", i))));
+    MemoryStore rows = new MemoryStore();
+    List<Boolean> wasFreed = new ArrayList<>();
+    InvocationHandler copying =
+        (_, method, arguments) -> {
+          if (!method.getName().equals("drain")) {
+            return method.invoke(rows, arguments);
+          }
+          WeakReference<byte[]> value = drain((List<?>) arguments[0], rows);
+          System.gc();
+          return wasFreed.add(value.refersTo(null));
+        };
+    Class<?>[] types = {OrderedStore.class};
+    var store = (OrderedStore) Proxy.newProxyInstance(types[0].getClassLoader(), types, copying);
+
+    try (Namespace listener =
+        new Namespace(store, new NamespaceOptions("cluster", 0, () -> 0, () -> 1))) {
+      listener.apply(node.log, node.log.size(), new byte[0]);
+
+      assertThat(wasFreed).containsExactly(true);
+      Request stat = Requests.stat(key("a", 599).toStringUtf8());
+      assertOk(listener.read(stat));
+      assertThat(listener.read(stat)).isEqualTo(node.namespace.read(stat));
+    }
+  }
+
+  /** Moves copies of the rows into a store, and returns the value of the middle one. */
+  private static WeakReference<byte[]> drain(List<?> batch, MemoryStore store) {
+    byte[] middle = requireNonNull(((Row) batch.get(batch.size() / 2)).value());
+    for (Object each : batch) {
+      Row row = (Row) each;
+      byte[] value = row.value();
+      store.write(List.of(new Row(row.key(), value == null ? null : value.clone())));
+    }
+    batch.clear();
+    return new WeakReference<>(middle);
   }
 
   @Test

@@ -50,6 +50,18 @@ final class Contents {
     return filledBytes - before;
   }
 
+  /** As {@link #add}, a sixteenth at a time, and removes each part. No view falls in between. */
+  synchronized long drain(List<Row> rows) {
+    int partSize = Math.ceilDiv(rows.size(), 16);
+    long added = 0;
+    while (!rows.isEmpty()) {
+      List<Row> part = rows.subList(0, Math.min(partSize, rows.size()));
+      added += add(part);
+      part.clear();
+    }
+    return added;
+  }
+
   /** How full the newest buffer is: 1 or more when it should be ended. */
   double fill() {
     return Math.max(

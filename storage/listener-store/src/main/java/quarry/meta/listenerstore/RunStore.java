@@ -141,12 +141,22 @@ public final class RunStore implements OrderedStore {
 
   @Override
   public void write(List<Row> rows) {
+    write(rows, /* drains= */ false);
+  }
+
+  @Override
+  public void drain(List<Row> rows) {
+    write(rows, /* drains= */ true);
+  }
+
+  private void write(List<Row> rows, boolean drains) {
     checkWritable();
     for (Row row : rows) {
       RunWriter.checkSizes(row.key().length, row.value() == null ? 0 : row.value().length);
     }
-    long added = contents.add(rows);
-    changes.addAndGet(rows.size());
+    int count = rows.size();
+    long added = drains ? contents.drain(rows) : contents.add(rows);
+    changes.addAndGet(count);
     // Slowing down early spares the writer a pause as long as a whole flush.
     for (long left = added;
         left > 0 && isBehind() && contents.fill() > WRITER_HELPS_FROM;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -56,6 +57,22 @@ class SmallHeapTest {
     assertThat(store.getFlushed(key(0))).isNull();
     store.makeRoomFor(3 << 20);
     assertThat(store.getFlushed(key(0))).isNotNull();
+  }
+
+  @Test
+  void aDrainedListGivesUpItsRowsAndTheStoreHoldsThemAll() {
+    List<Row> rows = new ArrayList<>(rows(0, 1001));
+    try (RunStore written = open(new MemoryFolder())) {
+      written.write(rows);
+
+      store.drain(rows);
+
+      assertThat(rows).isEmpty();
+      try (StoreView drained = store.view();
+          StoreView expected = written.view()) {
+        assertThat(Changes.text(drained)).hasSize(1001).isEqualTo(Changes.text(expected));
+      }
+    }
   }
 
   @Test

@@ -117,7 +117,7 @@ class FloodsTest {
     flood(voter, i -> WorstShapes.request(shape.apply(i)));
   }
 
-  /** It depends on timing, so it counts as skipped if the listener lives. */
+  /** This and the next depend on timing, so they count as skipped if the listener lives. */
   @Order(3)
   @Test
   @ExpectedToFail("journal/bugs/budgets-miss-what-requests-become.md")
@@ -134,8 +134,29 @@ class FloodsTest {
                 Request.OperationCase.SCAN)
             .flatMap(operation -> shapes.of(operation, 0).stream())
             .toList();
-    AtomicInteger batches = new AtomicInteger();
 
+    besideTheHeaviestBatches(() -> burst(listener, i -> reads.get(i % reads.size()).apply(i)));
+  }
+
+  @Order(4)
+  @Test
+  @ExpectedToFail("journal/bugs/budgets-miss-what-requests-become.md")
+  void theListenerLivesThroughLargeRepliesOnEveryPortBesideTheHeaviestBatches() throws Exception {
+    ClusterFile.Node listener = cluster.describe().nodes().getLast();
+    IntFunction<Request.Builder> statMany =
+        shapes.of(Request.OperationCase.STAT_MANY, 0).getFirst();
+    try (HttpFlood http = new HttpFlood(cluster.describe(), listener)) {
+      http.awaitAnswersOnBothPorts();
+      besideTheHeaviestBatches(() -> burst(listener, statMany));
+    }
+  }
+
+  private interface Round {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private void besideTheHeaviestBatches(Round reads) throws IOException, InterruptedException {
+    AtomicInteger batches = new AtomicInteger();
     try (ExecutorService writer = Executors.newSingleThreadExecutor();
         NativeSocket socket = connect(voter)) {
       var _ =
@@ -147,7 +168,7 @@ class FloodsTest {
                 }
               });
       for (int round = 0; round < 10; round++) {
-        burst(listener, i -> reads.get(i % reads.size()).apply(i));
+        reads.run();
       }
     }
     abort("this time the listener lived through " + batches + " batches");

@@ -66,7 +66,7 @@ final class WorstShapes {
   static final String FULL = "full";
 
   /** Empty objects under one long prefix: small in the store, and large in a reply. */
-  private static final String NAMES = "names";
+  static final String NAMES = "names";
 
   private static final int BUCKETS = 40_000;
   private static final int REMOVED_BUCKETS = 1000;
@@ -360,7 +360,7 @@ final class WorstShapes {
     return "b".repeat(Limits.BUCKET_BYTES - 6) + (100_000 + number);
   }
 
-  private static ByteString key(int number) {
+  static ByteString key(int number) {
     return copyFromUtf8("k".repeat(Limits.KEY_BYTES - 4) + (1000 + number % Limits.BATCH_KEYS));
   }
 }

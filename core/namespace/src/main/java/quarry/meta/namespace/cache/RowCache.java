@@ -123,6 +123,12 @@ public final class RowCache {
     shards.growTowards(objects * WANTED_BYTES_PER_OBJECT);
   }
 
+  /** In place of {@link #apply}, for changes whose values are no longer at hand. */
+  public synchronized void skip(long index) {
+    empty();
+    lastSkippedIndex = index;
+  }
+
   private synchronized boolean skipIfUnused(long index) {
     if (inUse) {
       return false;

@@ -1,6 +1,5 @@
 package quarry.meta.namespace.read;
 
-import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.protocol.Limits;
@@ -11,13 +10,13 @@ final class KeptRows {
   private long mostBytes;
   private long successorBytes;
 
-  void add(Effect effect, byte[] before) {
-    byte[] after = effect.after();
+  void add(Replacement replaced) {
+    byte[] before = replaced.before();
     rows++;
     boolean mayBeCut = before.length == Payload.OLD_HEAD_BYTES;
     int head = mayBeCut ? Limits.FULL_RECORD_BYTES : before.length;
-    mostBytes += effect.key().bytes().length + head + Records.mostBodyBytes(before);
-    successorBytes += after == null ? 0 : after.length;
+    mostBytes += replaced.key().length + head + Records.mostBodyBytes(before);
+    successorBytes += replaced.successorBytes();
   }
 
   KeptRows add(KeptRows more) {

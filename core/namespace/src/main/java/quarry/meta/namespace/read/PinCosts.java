@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.state.NamespaceView;
 
@@ -52,20 +51,20 @@ final class PinCosts {
     chargeFrom(differences.higherEntry(place), difference);
   }
 
-  /** Notes that the entry at this index replaced an object's record. */
-  void onReplaced(long index, Effect effect, byte[] before) {
+  /** Notes that an entry replaced an object's record. */
+  void onReplaced(Replacement replaced) {
     Map.Entry<Place, KeptRows> oldestToSee =
-        differences.ceilingEntry(new Place(Records.version(before), 0, Long.MIN_VALUE));
+        differences.ceilingEntry(new Place(Records.version(replaced.before()), 0, Long.MIN_VALUE));
     if (oldestToSee == null) {
       return;
     }
     KeptRows row = new KeptRows();
-    row.add(effect, before);
+    row.add(replaced);
     chargeFrom(oldestToSee, row);
     // A pin may have been opened since the entry was applied.
     Map.Entry<Place, KeptRows> oldestAfter = null;
     for (var pin = differences.lastEntry();
-        pin != null && pin.getKey().index >= index;
+        pin != null && pin.getKey().index >= replaced.index();
         pin = differences.lowerEntry(pin.getKey())) {
       oldestAfter = pin;
     }

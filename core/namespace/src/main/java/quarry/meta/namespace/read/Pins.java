@@ -13,7 +13,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.Limits;
@@ -181,16 +180,15 @@ public final class Pins {
   }
 
   /**
-   * Notes the rows that the entry at this index replaced. A pin keeps those that it can see, and
-   * none that was written after it.
+   * Notes the rows that applied entries replaced. A pin keeps those that it can see, and none that
+   * was written after it.
    */
-  public synchronized void onApplied(long index, List<Effect> effects) {
-    for (Effect effect : effects) {
-      byte[] before = effect.before();
-      if (before != null) {
-        replacedRows++;
-        if (!pins.isEmpty() && effect.key().bytes()[0] == Keys.OBJECT) {
-          costs.onReplaced(index, effect, before);
+  public synchronized void onApplied(List<Replacement> replacements) {
+    replacedRows += replacements.size();
+    if (!pins.isEmpty()) {
+      for (Replacement replacement : replacements) {
+        if (replacement.key()[0] == Keys.OBJECT) {
+          costs.onReplaced(replacement);
         }
       }
     }

@@ -17,7 +17,11 @@ import quarry.meta.namespace.store.StoreView;
  * Changes are blind: nothing is read in order to apply a payload, and nothing is decided here.
  */
 public final class AppliedState {
+  /** A step whose rows take more than this is heavy. */
+  private static final int HEAVY_BYTES = 2 << 20;
+
   private final OrderedStore store;
+  private final boolean cachesRows;
   private final RowCache rowCache;
   private final NamespaceViews views;
   private final ControlRows control;
@@ -28,6 +32,7 @@ public final class AppliedState {
 
   public AppliedState(OrderedStore store, long cacheBytes) {
     this.store = store;
+    this.cachesRows = cacheBytes > 0;
 
     StoreView rows = store.view();
     try {
@@ -61,7 +66,11 @@ public final class AppliedState {
     return rowCache;
   }
 
-  /** Applies payloads, by index, as one step that readers see whole. On the apply thread. */
+  /**
+   * Applies payloads, by index, as one step that readers see whole. On the apply thread. It may
+   * empty their lists of effects, since a small heap has no room for a heavy entry, its decoded
+   * rows and the store's copy of them at once.
+   */
   public void apply(
       List<Map.Entry<Long, Payload>> payloads, long lastIndex, StepMetadata metadata) {
     List<Effect> effects = new ArrayList<>();
@@ -70,7 +79,7 @@ public final class AppliedState {
       effects.removeIf(effect -> RowScope.VOTERS.includes(effect.key().bytes()));
     }
     List<Row> batch = new ArrayList<>(effects.size() + 2);
-    effects.forEach(effect -> batch.add(effect.toRow()));
+    long weight = addRows(effects, batch);
     if (!metadata.appended().isEmpty()) {
       batch.add(metadata.appendedRow(lastIndex));
     }
@@ -85,12 +94,29 @@ public final class AppliedState {
       Settings before = control.settings();
       StorePosition position = control.addRows(payloads, lastIndex, metadata.current(), batch);
       usage.addRows(effects, position.totals().payloads(), batch);
-      store.write(batch);
+      if (cachesRows || weight <= HEAVY_BYTES) {
+        store.write(batch);
+        rowCache.apply(effects, lastIndex, position.totals().objects());
+      } else {
+        payloads.forEach(logged -> logged.getValue().effects().clear());
+        effects.clear();
+        store.drain(batch);
+        rowCache.skip(lastIndex);
+      }
       control.onWritten();
-      rowCache.apply(effects, lastIndex, position.totals().objects());
       views.publish(position, control.settings());
       StoredAnswers.dropExpired(before, control.settings(), store);
     }
+  }
+
+  /** Returns their weight. */
+  private static long addRows(List<Effect> effects, List<Row> batch) {
+    long weight = 0;
+    for (Effect effect : effects) {
+      batch.add(effect.toRow());
+      weight += effect.weight();
+    }
+    return weight;
   }
 
   public EpochStart epochStart() {

@@ -12,6 +12,11 @@ public interface OrderedStore extends AutoCloseable {
   /** Applies the rows in order, all or none. Called by one thread at a time. */
   void write(List<Row> rows);
 
+  /** As {@link #write}, but may remove rows from the list once it has copied them. */
+  default void drain(List<Row> rows) {
+    write(rows);
+  }
+
   /**
    * Announces a write of some megabytes, by the thread that will make it. The store may wait for
    * the disk to free memory, which open views then still hold.

@@ -115,6 +115,11 @@ public final class ListenerStore implements DiskStore {
   }
 
   @Override
+  public void drain(List<Row> rows) {
+    runs.drain(rows);
+  }
+
+  @Override
   public boolean writesAtOnce() {
     return runs.writesAtOnce();
   }

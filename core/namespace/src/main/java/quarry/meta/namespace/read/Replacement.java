@@ -1,0 +1,24 @@
+package quarry.meta.namespace.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.Payload;
+
+/** What {@link Pins} must know of a deleted or overwritten row. It does not hold the new value. */
+public record Replacement(long index, byte[] key, byte[] before, int successorBytes) {
+  public static List<Replacement> allOf(List<Map.Entry<Long, Payload>> payloads) {
+    List<Replacement> all = new ArrayList<>();
+    for (Map.Entry<Long, Payload> logged : payloads) {
+      for (Effect effect : logged.getValue().effects()) {
+        byte[] before = effect.before();
+        if (before != null) {
+          int successorBytes = Effect.length(effect.after());
+          all.add(new Replacement(logged.getKey(), effect.key().bytes(), before, successorBytes));
+        }
+      }
+    }
+    return all;
+  }
+}
