@@ -35,6 +35,7 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 | Roots of runs | `Root` keeps at most a thousandth of a run's size, and a search reads the index pages in between | `SmallHeapTest` |
 | Heavy entries for children | `HeavyFeeds` gives them turns | `HeavyFeedsTest` |
 | A heavy entry's rows | A listener's store drains the decoded rows as it copies them, so the heap holds an entry twice and not three times | `WriteWeightTest`, `SmallHeapTest` |
+| An entry too large to send | `ChangeFeed` refuses it by its length in the log, unread, if the reader has no filter | `ChangeFeedTest` |
 | The log's oldest entry | `LogStart` passes over those that the heap has no room for, and reports the next one's time | `LogStartTest` |
 
 `FloodsTest` floods a voter of 256 MiB and a listener of 64 MiB with the shapes in `WorstShapes`, which does not compile if an operation or a kind of write lacks one. No format changed.
@@ -70,8 +71,8 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 - `load` holds every bucket's settings at once.
 - Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB. `Sizing` counts 48 MiB for applying, yet the budgets for requests and replies take another 24.
   `FloodsTest` has two such floods, of the native port and of all three, which are expected to fail. It showed only with batches of inline bodies that do not compress.
-  With rows drained, the listener lived through the first and died in the second, once with the cut budget and once without. Both runs also had the patch below.
+  With rows drained, the listener lived through the first and died in the second, once with the cut budget and once without.
   One dump held a second entry of 10 MB beside the one being applied. The other held 49 MB, so it probably failed to allocate one. Where that entry comes from is not yet known: the parent's window, or a read of the log.
-- A reader of changes makes a listener read a heavy entry from the disk, even if it is then refused. [A patch](../heavy-entry-refused-unread.patch) refuses it unread. Its test has not been run.
+- A reader with a filter, or of the cold log, still makes a listener read a heavy entry from the disk.
 - `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.
 - A waiting read keeps its view's write buffers, which nothing charges.

@@ -275,6 +275,9 @@ public final class ChangeFeed {
     List<Entry> recent = log.recent(from, to, maxBytes);
     if (recent != null) {
       send(counted(poll, pages), recent, applied);
+    } else if (from > log.base().getIndex()
+        && builder.isTooLarge(log.bytesUpTo(from) - log.bytesUpTo(from - 1), poll)) {
+      poll.finish(Replies.tooLarge());
     } else if (mayFetch()) {
       ChangePoll fetching = counted(counted(poll, fetches), pages);
       if (from > log.base().getIndex()) {

@@ -22,6 +22,9 @@ import quarry.meta.protocol.wire.Reply;
 final class ChangePageBuilder {
   static final int MAX_PAGE_BYTES = 4 << 20;
 
+  /** More than the log adds to a payload. */
+  private static final int FRAMING_BYTES = 1 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(ChangePageBuilder.class);
 
   /** A page or an error. {@code emptyUpTo} is the end of a page that has no entry. */
@@ -48,6 +51,11 @@ final class ChangePageBuilder {
           Replies.error(ErrorCode.INTERNAL, "this node cannot decode the changes; see its log"),
           null);
     }
+  }
+
+  /** Whether an entry that takes so much of the log can be refused without reading it. */
+  boolean isTooLarge(long loggedBytes, ChangePoll poll) {
+    return poll.filter().passesEverything() && loggedBytes > maxEntryBytes + FRAMING_BYTES;
   }
 
   /** A page without entries that ends at this index. */

@@ -299,6 +299,18 @@ class ChangeFeedTest extends ReadFixture {
   }
 
   @Test
+  void suchAnEntryIsNotReadFromTheDiskJustToBeRefused() {
+    log.add(Entry.Kind.DATA, ByteString.copyFrom(new byte[2 << 20]));
+    check(6);
+    log.cold = true;
+
+    poll(after(5));
+
+    assertThat(log.fetches).isEmpty();
+    assertThat(take(UNAVAILABLE)).isEqualTo(Replies.tooLarge());
+  }
+
+  @Test
   void suchAnEntryHoldsUpOnlyTheReadersThatMaySeeIt() throws InvalidProtocolBufferException {
     addEntry(300, 4096, "");
     Request.Builder read = Request.newBuilder().setMaxStalenessMs(60_000).setReadChanges(after(5));

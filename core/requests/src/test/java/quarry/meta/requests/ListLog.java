@@ -109,7 +109,7 @@ final class ListLog implements Log {
 
   @Override
   public long bytesUpTo(long index) {
-    throw new UnsupportedOperationException();
+    return entries.stream().limit(index).mapToLong(Entry::getSerializedSize).sum();
   }
 
   @Override
