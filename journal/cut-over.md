@@ -22,7 +22,7 @@ We first missed that an object can be written again with the same bytes and othe
 `migration cutover` is `compare` with no allowance for later writes, plus the refusals. Nothing in the cluster shows whether the old store's writers are paused, and the inventory that was imported always equals the records.
 So the operator states `--paused-at`, and the inventory must be later. Demanding an inventory after the last imported one was rejected: it would keep the writers paused for a second whole listing.
 
-It finishes all the buckets of its files or none, since finishing one can free a blob that another's row has yet to name. It does not mark them, because that proof needs the new store.
+It finishes all the buckets of its files or none, since finishing one can free a blob that another's row has yet to name.
 
 ## Tests
 
@@ -40,4 +40,16 @@ On four crowded cores that also ran SeaweedFS, `migration headers` held `--rate 
 | A listed object that could not be copied got a delete marker or no row, so the cut-over passed without it. | Its row has no location, which a cut-over refuses. | An exit code, which pasted commands ignore. Trying again, which never ends if the data is lost. |
 | A delete marker freed a counted blob with no flag, even if the file listed the renamed object without a location. | Beside such a row, the marker needs `--blobs-kept`. | Asking that of every marker, as 0.5.0 did. A live migration would need the flag. |
 
-A tag that is added after an object's HEAD is lost, since no inventory shows it. A second HEAD of every object would make the pause as long as the copy, so the guide says to stop tagging first.
+## Data, tags and empty buckets
+
+The cut-over passed a bucket whose blob had been deleted or cut short, since a location is opaque. It also lost a tag that was added after the object's HEAD, since no inventory shows tags.
+We first listed both as limits, because a request for each object makes the pause as long as the copy of the headers: 17 minutes for a million at the default rate. But the old store is then retired, so these are losses, and the pause now pays for the check. Its rate was not measured at scale.
+
+| Choice | Passed over |
+|---|---|
+| The new store gives the last byte of each blob, and of each part. | A HEAD, which it answers from the record alone. The first byte, which a short blob still has. Whole objects, which would make the pause as long as the copy of the data. |
+| The new store must first pass the proof of the mark, which leaves no object behind. | Trusting the address. The old store would give every byte, whatever the locations hold. |
+| `GetObjectTagging` for each object. | A second HEAD. A store may leave out the count of tags, as S3 does for a caller who may not read them, while this call then fails. |
+| Tags pass only if the last inventory has the record's attributes. | Any record with attributes. They are opaque, and may be older than the tags. |
+| The checks run in the comparison's own walk, and not in a bucket that its settings already refuse. | Checking data before the pause and saving the result. A blob can go missing afterwards, and the saved state needs its own rules. |
+| `inventory.py` ends with the bucket's own row, and the old store must list nothing if no key was compared. | Accepting an empty file, which is also what a failed script leaves. |

@@ -59,7 +59,7 @@ def main(url, bucket, root, earlier_file=None):
     earlier = {}
     if earlier_file:
         with open(earlier_file, encoding="utf-8") as lines:
-            earlier = {row["key"]: row.get("location") for row in map(json.loads, lines)}
+            earlier = {row["key"]: row.get("location") for row in map(json.loads, lines) if "key" in row}
 
     for page in store.get_paginator("list_objects_v2").paginate(Bucket=bucket):
         for listed in page.get("Contents", []):
@@ -82,6 +82,8 @@ def main(url, bucket, root, earlier_file=None):
 
     directory = os.open(folder, os.O_RDONLY)
     os.fsync(directory)
+    # An empty bucket has only this row. A file with no row at all is refused, since a failed run leaves one.
+    print(json.dumps({"bucket": bucket, "createdMs": 0}))
 
 
 if __name__ == "__main__":

@@ -17,6 +17,9 @@
 
 It makes that call, so the exit code is 8.
 
+That only reported the harm. A command that was refused for lack of `--object-model` had still freed the blobs that waited. So it now removes the objects first, finishes the migration only if that succeeded, and lists the bucket again for what an import stored behind it.
+Refusing `rm -r` in every migration was passed over, since it is how people clear away a trial. Checking the flag first would miss every other failure.
+
 ## Test and cost
 
-`PartlyDoneTest.aRemovalThatFailsAfterItEndedAMigrationSaysSo`. It costs nothing.
+`PartlyDoneTest.aRemovalThatFailsAfterItEndedAMigrationSaysSo`. `MigrationTest` has the refusal and the second pass. Each of the deletes now leaves a tombstone, which the finish removes.

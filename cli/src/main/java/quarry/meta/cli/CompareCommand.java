@@ -1,23 +1,15 @@
 package quarry.meta.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.transfer.BucketComparison;
-import quarry.meta.transfer.Comparer;
-import quarry.meta.transfer.ImportOptions;
 
 @Command(
     description = {
@@ -25,46 +17,14 @@ import quarry.meta.transfer.ImportOptions;
       "Writes since the inventory began are allowed for. A bucket that really differs loses its"
           + " mark as complete. The exit code is 4 if any key differs or cannot be judged."
     })
-final class CompareCommand extends ClientCommand {
-  @Mixin private InputOptions input;
-
-  @Option(
-      names = "--as-of",
-      paramLabel = "TIME",
-      converter = PastOptions.TimeConverter.class,
-      description =
-          "When the store began the inventory, such as 2027-01-06T09:30:00Z. Beside a manifest,"
-              + " the earlier of the two times counts.")
-  private @Nullable Instant asOf;
-
-  @Option(
-      names = "--state-dir",
-      paramLabel = "D",
-      description = "An existing folder in which to sort the rows. Default: here.")
-  private Path stateDir = Path.of(".");
-
+final class CompareCommand extends ComparingCommand {
   private final Set<String> cleared = new HashSet<>();
-
-  /** Rides out an election or a stalled disk. */
-  @Override
-  Duration usualTimeout() {
-    return Duration.ofMinutes(1);
-  }
 
   @Override
   int run(QuarryClient client) throws IOException {
-    ImportOptions options =
-        input.toOptions(false, false, ImportOptions.DEFAULT_MAX_BAD_ROWS).withAge(asOf, false);
     List<BucketComparison> results;
     try (ProgressBar progress = new ProgressBar(output.err())) {
-      results =
-          new Comparer(
-                  reached(client),
-                  input.files,
-                  options,
-                  progress,
-                  bucket -> clearMark(client, bucket))
-              .compare(stateDir);
+      results = comparer(client, progress, bucket -> clearMark(client, bucket)).compare(stateDir);
     }
     results.forEach(this::print);
     return results.stream().allMatch(result -> result.different() + result.undecided() == 0)

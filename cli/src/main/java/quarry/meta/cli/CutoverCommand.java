@@ -1,8 +1,8 @@
 package quarry.meta.cli;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.remote.OldStore;
 import quarry.meta.transfer.Cutover;
-import quarry.meta.transfer.ImportOptions;
+import quarry.meta.transfer.Throttle;
 
 @Command(
     name = "cutover",
@@ -21,8 +21,7 @@ import quarry.meta.transfer.ImportOptions;
       "Check that the records can replace the old store's index, and then finish the migration.",
       "The exit code is 4 if any bucket of the inventories is refused, and none is then finished."
     })
-final class CutoverCommand extends ClientCommand {
-  @Mixin private InputOptions input;
+final class CutoverCommand extends ComparingCommand {
   @Mixin private StoreOptions store;
 
   @Option(
@@ -35,34 +34,38 @@ final class CutoverCommand extends ClientCommand {
   private Instant pausedAt = Instant.MAX;
 
   @Option(
-      names = "--as-of",
-      paramLabel = "TIME",
-      converter = PastOptions.TimeConverter.class,
-      description = "When the store began the inventory, unless a manifest says so.")
-  private @Nullable Instant asOf;
+      names = "--new-store",
+      required = true,
+      paramLabel = "URL",
+      description = "The own S3 endpoint of the store that takes over. --store is the old one's.")
+  private URI newStore = URI.create("");
+
+  @Option(names = "--new-store-ca", paramLabel = "FILE", description = "As --store-ca, for it.")
+  private @Nullable Path newAuthorities;
 
   @Option(
-      names = "--state-dir",
-      paramLabel = "D",
-      description = "An existing folder in which to sort the rows. Default: here.")
-  private Path stateDir = Path.of(".");
+      names = "--new-store-profile",
+      paramLabel = "NAME",
+      description = "The AWS profile with its keys, if those are not the old store's.")
+  private String newProfile = "";
 
-  /** Rides out an election or a stalled disk. */
-  @Override
-  Duration usualTimeout() {
-    return Duration.ofMinutes(1);
-  }
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "The most requests a second to each store. Default: ${DEFAULT-VALUE}.")
+  private int rate = 1000;
 
   @Override
   int run(QuarryClient client) throws IOException {
-    ImportOptions options =
-        input.toOptions(false, false, ImportOptions.DEFAULT_MAX_BAD_ROWS).withAge(asOf, false);
     SortedMap<String, List<String>> obstacles;
-    try (OldStore old = new OldStore(store.endpoint("read the buckets' settings"), 1);
+    try (OldStore old =
+            new OldStore(store.endpoint("read the old store's settings"), Throttle.CONNECTIONS);
+        NewStoreProbe next =
+            new NewStoreProbe(client, StoreOptions.endpoint(newStore, newAuthorities, newProfile));
         ProgressBar progress = new ProgressBar(output.err())) {
       obstacles =
-          new Cutover(reached(client), old::featuresOf, pausedAt)
-              .check(input.files, options, progress, stateDir);
+          new Cutover(client, old, next, pausedAt, rate, progress)
+              .check(comparer(client, progress, _ -> {}), stateDir);
     }
     // Finishing one bucket could free a blob that a row of another has yet to name.
     boolean isReady = obstacles.values().stream().allMatch(List::isEmpty);

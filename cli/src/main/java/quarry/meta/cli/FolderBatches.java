@@ -43,14 +43,20 @@ final class FolderBatches {
     this.verb = verb;
   }
 
-  /** Emptying a whole bucket ends its migration, so that no earlier inventory fills it again. */
+  /**
+   * Emptying a whole bucket ends its migration, so that no earlier inventory fills it again. That
+   * frees blobs, so it comes only after every delete has succeeded. A second pass then removes what
+   * an import has added behind the first.
+   */
   void remove() {
     awaitEarlierWrites(folder);
     if (folder.key().isEmpty() && isMigrating()) {
+      walk(DeleteOp::of);
       session.migrations().finish(folder.bucket());
+      lastKey = "";
       output.noteDone(
-          "The migration has ended. Run the command again to remove the objects.",
-          Output.object().put("objects", 0));
+          "The migration has ended. Run the command again to remove any objects that are left.",
+          Output.object().put("objects", objects));
       output.err().println("Finished the migration of " + folder.bucket());
     }
     run(DeleteOp::of);
@@ -77,6 +83,16 @@ final class FolderBatches {
   /** Goes through the folder once, in order, and prints the result. */
   void run(Function<String, Op> operation) {
     refuseMigration();
+    walk(operation);
+    output.print(
+        () ->
+            isEmpty
+                ? "There is nothing under " + folder
+                : done() + ", atomic by batch, by index " + session.index(),
+        () -> Output.object().put("objects", objects).put("index", session.index()));
+  }
+
+  private void walk(Function<String, Op> operation) {
     long shownAt = System.nanoTime();
     for (int batches = 1; nextBatch(operation); batches++) {
       output.noteDone(
@@ -90,12 +106,6 @@ final class FolderBatches {
         shownAt = System.nanoTime();
       }
     }
-    output.print(
-        () ->
-            isEmpty
-                ? "There is nothing under " + folder
-                : done() + ", atomic by batch, by index " + session.index(),
-        () -> Output.object().put("objects", objects).put("index", session.index()));
   }
 
   /**

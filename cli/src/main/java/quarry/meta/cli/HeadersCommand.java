@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.remote.OldStore;
 import quarry.meta.transfer.HeaderCopier;
+import quarry.meta.transfer.Throttle;
 
 @Command(
     name = "headers",
@@ -35,7 +36,7 @@ final class HeadersCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) throws IOException {
     long left = 0;
-    try (OldStore old = new OldStore(store.endpoint("read the headers"), HeaderCopier.CONNECTIONS);
+    try (OldStore old = new OldStore(store.endpoint("read the headers"), Throttle.CONNECTIONS);
         ProgressBar progress = new ProgressBar(output.err())) {
       HeaderCopier copier = new HeaderCopier(client, old::head, rate, progress);
       try {

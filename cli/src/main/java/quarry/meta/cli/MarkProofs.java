@@ -12,7 +12,6 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.remote.StoreEndpoint;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Runs {@link StoreProof} on many buckets for one command, and updates each one that passes. A
@@ -57,13 +56,8 @@ final class MarkProofs {
       return new Result(bucket, client.updateBucket(bucket, proof).index(), null);
     } catch (StoreProof.Failure e) {
       return new Result(bucket, 0, e.getMessage());
-    } catch (S3Exception e) {
-      return new Result(bucket, 0, "the store refused a call: " + e.getMessage());
     } catch (QuarryException e) {
-      if (e.isQuotaExceeded()) {
-        return new Result(bucket, 0, "the proof needs room for one object within the quota");
-      } else if (List.of(
-              ErrorCode.PRECONDITION_FAILED, ErrorCode.NO_SUCH_KEY, ErrorCode.NO_SUCH_BUCKET)
+      if (List.of(ErrorCode.PRECONDITION_FAILED, ErrorCode.NO_SUCH_KEY, ErrorCode.NO_SUCH_BUCKET)
           .contains(e.code())) {
         return new Result(bucket, 0, e.getMessage());
       }

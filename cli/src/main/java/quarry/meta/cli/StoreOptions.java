@@ -38,7 +38,14 @@ final class StoreOptions {
     if (url == null) {
       throw new IllegalArgumentException("give --store URL to " + purpose);
     }
+    return endpoint(url, authorities, "");
+  }
+
+  static StoreEndpoint endpoint(URI url, @Nullable Path authorities, String profile)
+      throws IOException {
     return new StoreEndpoint(
-        url, authorities == null ? List.of() : CredentialFolder.readCertificates(authorities));
+        url,
+        authorities == null ? List.of() : CredentialFolder.readCertificates(authorities),
+        profile);
   }
 }

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpResponse;
@@ -58,6 +59,18 @@ final class StoreProof {
 
   /** Returns only if the store passes. */
   void run() {
+    try {
+      prove();
+    } catch (S3Exception e) {
+      throw new Failure("the store refused a call: " + e.getMessage());
+    } catch (QuarryException e) {
+      throw e.isQuotaExceeded()
+          ? new Failure("the proof needs room for one object within the quota")
+          : e;
+    }
+  }
+
+  private void prove() {
     removeLeftovers();
     try {
       followAddedRecord();
@@ -172,7 +185,7 @@ final class StoreProof {
   private static void requireStore(SdkHttpResponse response) {
     if (response.firstMatchingHeader(NODES_HEADER).isPresent()) {
       throw new IllegalArgumentException(
-          "a node of quarry-meta answered at --store; give the store's own address, and not a"
+          "a node of quarry-meta answered for the store; give the store's own address, and not a"
               + " node's or the proxy's");
     }
   }

@@ -60,6 +60,24 @@ public final class OldStore implements Closeable {
     }
   }
 
+  /** A HEAD may leave out the number of tags, as S3 does for a caller who may not read them. */
+  public boolean hasTags(String bucket, String key) {
+    return isTrue(
+        bucket + "/" + key,
+        () -> !s3.getObjectTagging(get -> get.bucket(bucket).key(key)).tagSet().isEmpty());
+  }
+
+  public boolean isEmpty(String bucket) {
+    try {
+      return !s3.listObjectsV2Paginator(list -> list.bucket(bucket))
+          .contents()
+          .iterator()
+          .hasNext();
+    } catch (SdkException e) {
+      throw failure(bucket, e);
+    }
+  }
+
   /** Fails unless the store has the bucket. */
   public void requireBucket(String bucket) {
     try {
@@ -106,8 +124,8 @@ public final class OldStore implements Closeable {
     return s3.getBucketVersioning(get -> get.bucket(bucket)).status();
   }
 
-  /** A store answers 404 for a setting that the bucket lacks, and 501 for one that all do. */
-  private static boolean isTrue(String bucket, BooleanSupplier question) {
+  /** A store answers 404 for a setting that a bucket or object lacks, and 501 if all do. */
+  private static boolean isTrue(String name, BooleanSupplier question) {
     try {
       return question.getAsBoolean();
     } catch (SdkException e) {
@@ -115,7 +133,7 @@ public final class OldStore implements Closeable {
           && (refusal.statusCode() == NOT_FOUND || refusal.statusCode() == NOT_IMPLEMENTED)) {
         return false;
       }
-      throw failure(bucket, e);
+      throw failure(name, e);
     }
   }
 

@@ -26,8 +26,9 @@ import software.amazon.awssdk.services.s3.S3Client;
  * The S3 endpoint of the object store whose records the cluster keeps.
  *
  * @param authorities those that may sign its certificate; if empty, the JVM's own
+ * @param profile the AWS profile that has its keys; if empty, they are sought as usual
  */
-public record StoreEndpoint(URI url, List<X509Certificate> authorities) {
+public record StoreEndpoint(URI url, List<X509Certificate> authorities, String profile) {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
 
   public StoreEndpoint {
@@ -59,18 +60,23 @@ public record StoreEndpoint(URI url, List<X509Certificate> authorities) {
         .build();
   }
 
-  private static AwsCredentialsProvider keys() {
+  private AwsCredentialsProvider keys() {
     AwsCredentialsProvider keys =
-        AwsCredentialsProviderChain.of(
-            SystemPropertyCredentialsProvider.create(),
-            EnvironmentVariableCredentialsProvider.create(),
-            ProfileCredentialsProvider.create());
+        !profile.isEmpty()
+            ? ProfileCredentialsProvider.create(profile)
+            : AwsCredentialsProviderChain.of(
+                SystemPropertyCredentialsProvider.create(),
+                EnvironmentVariableCredentialsProvider.create(),
+                ProfileCredentialsProvider.create());
     try {
       keys.resolveCredentials();
       return keys;
     } catch (SdkClientException e) {
       throw new IllegalArgumentException(
-          "give the store's keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or an AWS profile",
+          !profile.isEmpty()
+              ? "the AWS profile " + profile + " gives no keys"
+              : "give the store's keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or an AWS"
+                  + " profile",
           e);
     }
   }

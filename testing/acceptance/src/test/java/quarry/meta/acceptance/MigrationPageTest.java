@@ -1,9 +1,13 @@
 package quarry.meta.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.URI;
@@ -108,11 +112,8 @@ class MigrationPageTest {
     store("retyped", new Original(originalOf("retyped").data, "image/png", "another"));
     old.deleteObject(delete -> delete.bucket(BUCKET).key("deleted"));
     originals.remove("deleted");
-    assertThat(ok(steps.get(2))).contains("lake is ready", "copied the headers of 3 objects");
-    spawn(shell("exec " + steps.get(3)), "example");
-    await()
-        .atMost(MixedCluster.PATIENCE)
-        .until(() -> Files.readString(dir.resolve("example.log")).contains("Serving"));
+    startNewStore();
+    assertThat(ok(steps.get(3))).contains("lake is ready", "copied the headers of 3 objects");
     ok(steps.get(4));
 
     try (S3Client served = ExampleStore.s3(urlOf(port + SeaweedFs.PORTS)).build();
@@ -170,9 +171,9 @@ class MigrationPageTest {
     put("versioned");
     put("versioned");
     client.put(BUCKET, PutOp.of("recorded", 5, "e"));
+    startNewStore();
     String cutover =
-        "quarry-meta migration cutover first.jsonl --as-of %s --paused-at %s --store "
-            + urlOf(port);
+        "quarry-meta migration cutover first.jsonl --as-of %s --paused-at %s" + stores();
     Instant earlier = Instant.now().minusSeconds(600);
 
     Result refused = run(cutover.formatted(earlier, Instant.now()));
@@ -231,10 +232,147 @@ class MigrationPageTest {
         runpy.run_path(sys.argv[0], run_name="__main__")
         """);
 
-    Result result = run("set +e\n" + steps.get(2).replace(" -B ", " -B racing.py "));
+    startNewStore();
+
+    Result result = run("set +e\n" + steps.get(3).replace(" -B ", " -B racing.py "));
 
     assertThat(result.output).contains("could not be copied", "lake is refused");
     assertThat(client.stat(BUCKET, "first").object()).isPresent();
+  }
+
+  @Test
+  void aBlobThatIsMissingOrCutShortStopsTheCutover() throws Exception {
+    Stream.of("lost", "short", "sound")
+        .forEach(key -> store(key, new Original("data", "text/csv", "team")));
+    ok(steps().get(0) + steps().get(1));
+    startNewStore();
+    Files.delete(blobOf("lost"));
+    Files.writeString(blobOf("short"), "dat");
+
+    String refusal = refused(cutover("first.jsonl"));
+
+    assertThat(refusal)
+        .contains("2 records whose data", "lake/lost", "lake/short")
+        .doesNotContain("lake/sound");
+    String newUrl = urlOf(port + SeaweedFs.PORTS).toString();
+    assertThat(refused(cutover("first.jsonl").replace(newUrl, urlOf(port).toString())))
+        .as("the old store has the data, but not by the records")
+        .contains("an index of its own");
+    Files.writeString(blobOf("lost"), "data");
+    Files.writeString(blobOf("short"), "data");
+    Files.writeString(
+        dir.resolve("keys"),
+        "[new]\naws_access_key_id=%s\naws_secret_access_key=%s\n"
+            .formatted(ProxySite.ACCESS_KEY, ProxySite.SECRET));
+    String profiled =
+        "export AWS_SHARED_CREDENTIALS_FILE=keys; "
+            + cutover("first.jsonl")
+            + " --new-store-profile ";
+    assertThat(run(profiled + "other").output).contains("other gives no keys");
+    assertThat(ok(profiled + "new")).contains("lake is ready");
+  }
+
+  @Test
+  void soDoesAnyPartThatIsMissing() throws Exception {
+    old.deleteObject(delete -> delete.bucket(BUCKET).key("first"));
+    store("parts", new Original("abc", "text/csv", "team"));
+    ok(steps().get(0) + steps().get(1));
+    startNewStore();
+    ObjectNode row = firstRow().put("placedMs", System.currentTimeMillis());
+    row.remove("location");
+    ArrayNode parts = row.put("partCount", 3).putArray("parts");
+    for (String name : List.of("a", "b", "c")) {
+      Files.writeString(dir.resolve("blobs/lake/" + name), name);
+      parts
+          .addObject()
+          .put("partNumber", parts.size())
+          .put("size", 1)
+          .put("etag", name)
+          .put("location", name.getBytes(UTF_8));
+    }
+    importRow(row);
+    Files.delete(dir.resolve("blobs/lake/b"));
+
+    assertThat(refused(cutover("row.jsonl"))).contains("does not give byte 1");
+
+    Files.writeString(dir.resolve("blobs/lake/b"), "b");
+    assertThat(ok(cutover("row.jsonl"))).contains("lake is ready");
+  }
+
+  @Test
+  void aTagThatWasAddedAfterTheHeadersStopsTheCutoverUntilARowHasIt() throws Exception {
+    ok(steps().get(0) + steps().get(1));
+    startNewStore();
+    old.putObjectTagging(
+        put ->
+            put.bucket(BUCKET)
+                .key("first")
+                .tagging(tags -> tags.tagSet(tag -> tag.key("keep").value("yes"))));
+
+    assertThat(refused(steps().get(3))).contains("1 objects whose tags", "lake/first");
+
+    ObjectNode row =
+        firstRow()
+            .put("attributesBase64", "keep=yes".getBytes(UTF_8))
+            .put("placedMs", System.currentTimeMillis());
+    row.putObject("userMetadata").put(":headers", "whole").put(":x-amz-tagging-count", "1");
+    importRow(row);
+    assertThat(refused(cutover("first.jsonl")))
+        .as("an inventory without attributes does not show that they are current")
+        .contains("1 objects whose tags");
+    assertThat(ok(cutover("row.jsonl"))).contains("lake is ready");
+  }
+
+  @Test
+  void anEmptyBucketIsCutOverOnlyIfTheOldStoresIsEmpty() throws Exception {
+    old.deleteObject(delete -> delete.bucket(BUCKET).key("first"));
+    ok(steps().get(0) + steps().get(1));
+    startNewStore();
+    put("unlisted");
+    assertThat(refused(cutover("first.jsonl"))).contains("but the old store does");
+    old.deleteObject(delete -> delete.bucket(BUCKET).key("unlisted"));
+
+    assertThat(ok(steps().get(3))).contains("lake is ready");
+
+    assertThat(client.migrations().tracking(BUCKET).getState()).isNotEqualTo(State.MIGRATING);
+  }
+
+  private void startNewStore() throws IOException {
+    spawn(shell("exec " + steps().get(2)), "example");
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .until(() -> Files.readString(dir.resolve("example.log")).contains("Serving"));
+  }
+
+  private String stores() {
+    return " --store " + urlOf(port) + " --new-store " + urlOf(port + SeaweedFs.PORTS);
+  }
+
+  /** Takes the file for an inventory of this moment. */
+  private String cutover(String file) {
+    return "quarry-meta migration cutover %s --as-of %s --paused-at %2$s%s"
+        .formatted(file, Instant.now(), stores());
+  }
+
+  private String refused(String commands) throws Exception {
+    Result result = run(commands);
+    assertThat(result.code).as(result.output).isEqualTo(4);
+    assertThat(client.migrations().tracking(BUCKET).getState()).isEqualTo(State.MIGRATING);
+    return result.output;
+  }
+
+  private ObjectNode firstRow() throws IOException {
+    return (ObjectNode) new ObjectMapper().readTree(dir.resolve("first.jsonl").toFile());
+  }
+
+  private void importRow(ObjectNode row) throws Exception {
+    Files.writeString(dir.resolve("row.jsonl"), row.toString());
+    ok("quarry-meta import row.jsonl --as-of " + Instant.now());
+    ok("quarry-meta migration headers lake --store " + urlOf(port));
+  }
+
+  private Path blobOf(String key) {
+    return dir.resolve("blobs/lake/" + locationOf(key).toStringUtf8());
   }
 
   private ByteString locationOf(String key) {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -238,6 +239,44 @@ class MigrationTest {
 
     assertThat(cli.ok("rm", "-r", bucket).err()).contains("Finished the migration");
     assertRefused(load(listing("tmp/b"), "--as-of", since), "migration begin");
+    assertThat(keys()).isEmpty();
+  }
+
+  @Test
+  void aRefusedRemovalLeavesTheMigrationAndItsBlobs() {
+    client.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
+    client.migrations().begin(bucket);
+    for (String key : List.of("dropped", "kept")) {
+      ByteString blob = ByteString.copyFromUtf8(bucket + key);
+      client.put(bucket, PutOp.of(key, 1, "e").newLocation(blob, client.birthToken()));
+    }
+    client.withObjectModel().delete(bucket, "dropped");
+
+    Cli.Run refused = cli.run("rm", "-r", bucket);
+
+    assertThat(cli.ok("migration", "status", bucket).out()).contains("migrating", "blobs wait");
+    assertThat(refused.code()).isEqualTo(2);
+    assertThat(refused.err()).contains("--object-model");
+    assertThat(cli.ok("rm", "-r", bucket, "--object-model").out()).contains("Removed 1 object");
+    assertThat(cli.ok("migration", "status", bucket).out()).doesNotContain("migrating", "wait");
+  }
+
+  @Test
+  void aRemovalAlsoTakesWhatWasStoredBehindItBeforeTheMigrationEnded() {
+    client.migrations().begin(bucket);
+    client.put(bucket, PutOp.of("z", 0, "e"));
+    StringWriter storesAnEarlierKey =
+        new StringWriter() {
+          @Override
+          public void write(String text, int offset, int length) {
+            if (text.startsWith("Finished the migration")) {
+              client.put(bucket, PutOp.of("a", 0, "e"));
+            }
+          }
+        };
+
+    assertThat(cli.runWithErr(storesAnEarlierKey, "rm", "-r", bucket).out())
+        .contains("Removed 2 objects");
     assertThat(keys()).isEmpty();
   }
 

@@ -29,12 +29,23 @@ public final class Comparer {
   private static final Comparator<ByteString> KEY_ORDER =
       ByteString.unsignedLexicographicalComparator();
 
+  /** Follows the walk through the buckets that the cluster has. */
+  interface Visitor {
+    /** Comes before the bucket is listed. */
+    default void onBucket(BucketComparison bucket) {}
+
+    /** Takes a record of the latest bucket that agrees with its row. */
+    default void onSame(String key, ObjectRecord listed, ObjectRecord recorded) {}
+  }
+
   private final List<BucketComparison> results = new ArrayList<>();
   private final List<Source> sources;
   private final QuarryClient client;
   private final ImportOptions options;
   private final Observer observer;
   private final Mismatches mismatches;
+
+  private Visitor visitor = new Visitor() {};
 
   /** The buckets that have yet to be started. */
   private final NavigableMap<String, BucketComparison> waiting = new TreeMap<>();
@@ -101,6 +112,11 @@ public final class Comparer {
     return results;
   }
 
+  List<BucketComparison> compare(Path scratch, Visitor follower) throws IOException {
+    visitor = follower;
+    return compare(scratch);
+  }
+
   private void compareChunk(Chunk chunk) {
     if (chunk.leftOut.report().unsettled() > 0) {
       throw new IllegalArgumentException(chunk.leftOut.notices().getFirst());
@@ -118,6 +134,7 @@ public final class Comparer {
     finishBucket();
     results.add(requireNonNull(waiting.remove(bucket)));
     if (client.statBucket(bucket).isPresent()) {
+      visitor.onBucket(results.getLast());
       pages = client.listAll(ListQuery.of(bucket).fullRecords()).iterator();
       advance();
     }
@@ -194,6 +211,9 @@ public final class Comparer {
       mismatches.countUndecided(counts, key, "has no time in the inventory; add LastModifiedDate");
     } else {
       counts.same++;
+      if (listed != null && recorded != null) {
+        visitor.onSame(key.toStringUtf8(), listed.state().record(), recorded);
+      }
     }
   }
 

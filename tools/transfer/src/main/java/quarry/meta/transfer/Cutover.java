@@ -4,53 +4,101 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.remote.OldStore;
 
 /**
  * Decides whether buckets' records can take the place of the old store's index. They can only if
- * they equal an inventory from after the writers were paused, each has its data and its headers,
- * and the bucket has nothing that would then be lost or no longer enforced.
+ * they equal an inventory from after the writers were paused, each has its headers, the new store
+ * finds its data, and the bucket has nothing that would then be lost or no longer enforced. For one
+ * use, by one thread.
  */
 public final class Cutover {
-  private final QuarryClient client;
-  private final Function<String, Set<OldStore.Feature>> features;
-  private final Instant pausedAt;
+  /** The store that takes over. Thread-safe. */
+  public interface NewStore {
+    /** Checks that it answers from the bucket's records. Returns the problem, if any. */
+    Optional<String> prove(String bucket);
 
-  /** Takes the features of each bucket in the old store, and when its last write ended. */
-  public Cutover(
-      QuarryClient client, Function<String, Set<OldStore.Feature>> features, Instant pausedAt) {
-    this.client = client;
-    this.features = features;
-    this.pausedAt = pausedAt;
+    /** Reads one byte of the object that has this etag. Returns the problem, if any. */
+    Optional<String> probe(String bucket, String key, String etag, long offset);
   }
 
-  /** Returns every bucket of the inventories with its obstacles. Changes nothing. */
-  public SortedMap<String, List<String>> check(
-      List<Path> files, ImportOptions options, Observer observer, Path scratch) throws IOException {
+  private final QuarryClient client;
+  private final OldStore oldStore;
+  private final NewStore newStore;
+  private final Instant pausedAt;
+  private final ObjectChecks objects;
+
+  /** The obstacles of each bucket that the walk has reached, apart from its keys'. */
+  private final Map<String, List<String>> ofBuckets = new HashMap<>();
+
+  private final Map<String, ObjectChecks.Failures> ofObjects = new HashMap<>();
+
+  /**
+   * Prepares a check.
+   *
+   * @param pausedAt when the old store's last write ended
+   * @param rate the most requests a second to each store
+   */
+  public Cutover(
+      QuarryClient client,
+      OldStore oldStore,
+      NewStore newStore,
+      Instant pausedAt,
+      int rate,
+      Observer observer) {
+    this.client = client;
+    this.oldStore = oldStore;
+    this.newStore = newStore;
+    this.pausedAt = pausedAt;
+    this.objects = new ObjectChecks(client, oldStore, newStore, rate, observer);
+  }
+
+  /** Returns every bucket of the inventories with its obstacles. Changes no object. */
+  public SortedMap<String, List<String>> check(Comparer comparer, Path scratch) throws IOException {
+    List<BucketComparison> buckets = comparer.compare(scratch, new Walk());
+    objects.awaitAll();
     SortedMap<String, List<String>> obstacles = new TreeMap<>();
-    for (BucketComparison bucket :
-        new Comparer(client, files, options, observer, _ -> {}).compare(scratch)) {
-      obstacles.put(bucket.bucket(), obstaclesOf(bucket));
-    }
+    buckets.forEach(bucket -> obstacles.put(bucket.bucket(), obstaclesOf(bucket)));
     return obstacles;
   }
 
+  private final class Walk implements Comparer.Visitor {
+    /** Is null in a bucket that is refused already, whose writers need not wait for the checks. */
+    private ObjectChecks.@Nullable Failures current;
+
+    @Override
+    public void onBucket(BucketComparison bucket) {
+      List<String> found = obstaclesBeforeKeys(bucket);
+      ObjectChecks.Failures failures = new ObjectChecks.Failures(bucket.bucket());
+      ofBuckets.put(bucket.bucket(), found);
+      ofObjects.put(bucket.bucket(), failures);
+      current = found.isEmpty() ? failures : null;
+    }
+
+    @Override
+    public void onSame(String key, ObjectRecord listed, ObjectRecord recorded) {
+      if (current != null) {
+        objects.start(current, key, listed, recorded);
+      }
+    }
+  }
+
   private List<String> obstaclesOf(BucketComparison bucket) {
-    List<String> found = new ArrayList<>();
-    if (client.statBucket(bucket.bucket()).isEmpty()) {
+    List<String> found = ofBuckets.get(bucket.bucket());
+    ObjectChecks.Failures failures = ofObjects.get(bucket.bucket());
+    if (found == null || failures == null) {
       return List.of("the cluster has no such bucket; import it");
-    } else if (bucket.asOfMs < pausedAt.toEpochMilli()) {
-      found.add(
-          "the inventory was begun at "
-              + Instant.ofEpochMilli(bucket.asOfMs)
-              + ", before the writers were paused");
     }
     add(found, bucket.different + bucket.undecided, "keys that are not as the inventory has them");
     add(
@@ -66,10 +114,27 @@ public final class Cutover {
         found,
         bucket.withoutHeaders,
         "records that lack their headers; run 'quarry-meta migration headers'");
+    add(found, failures.unread().get(), "records whose data the new store does not give");
+    add(found, failures.tagged().get(), "objects whose tags would be lost");
+    // An inventory that failed can be empty too.
+    if (found.isEmpty() && bucket.same == 0 && !oldStore.isEmpty(bucket.bucket())) {
+      found.add("the inventory lists no object, but the old store does");
+    }
+    return found;
+  }
+
+  private List<String> obstaclesBeforeKeys(BucketComparison bucket) {
+    List<String> found = new ArrayList<>();
+    if (bucket.asOfMs < pausedAt.toEpochMilli()) {
+      found.add(
+          "the inventory was begun at "
+              + Instant.ofEpochMilli(bucket.asOfMs)
+              + ", before the writers were paused");
+    }
     add(found, bucket.oldVersions, "old versions in the inventories, which would be lost");
     Set<String> settings =
         client.describeBucket(bucket.bucket()).value().toRecord().getSettingsMap().keySet();
-    for (OldStore.Feature feature : features.apply(bucket.bucket())) {
+    for (OldStore.Feature feature : oldStore.featuresOf(bucket.bucket())) {
       String obstacle =
           switch (feature) {
             case VERSIONING ->
@@ -90,6 +155,9 @@ public final class Cutover {
         found.add(obstacle);
       }
     }
+    newStore
+        .prove(bucket.bucket())
+        .ifPresent(problem -> found.add("the new store is not proved: " + problem));
     return found;
   }
 

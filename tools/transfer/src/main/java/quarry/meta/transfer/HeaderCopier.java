@@ -8,10 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import quarry.meta.client.ListPage;
@@ -34,9 +31,6 @@ import quarry.meta.protocol.wire.Tombstones;
  * position. For one thread.
  */
 public final class HeaderCopier {
-  /** How many HEADs may be under way. */
-  public static final int CONNECTIONS = 256;
-
   private static final int PAGES_IN_FLIGHT = 4;
 
   /** What a kill can cost, in seconds of HEADs for each page. */
@@ -57,8 +51,7 @@ public final class HeaderCopier {
   private final BiFunction<String, String, Optional<Map<String, String>>> heads;
   private final Observer observer;
   private final int rate;
-  private final Semaphore connections = new Semaphore(CONNECTIONS);
-  private final AtomicLong nextHeadNanos = new AtomicLong(System.nanoTime());
+  private final Throttle throttle;
 
   private volatile boolean hasWritten;
 
@@ -73,9 +66,7 @@ public final class HeaderCopier {
       BiFunction<String, String, Optional<Map<String, String>>> heads,
       int rate,
       Observer observer) {
-    if (rate < 1) {
-      throw new IllegalArgumentException("the rate must be at least 1");
-    }
+    this.throttle = new Throttle(rate);
     this.client = client.forImport();
     this.heads = heads;
     this.rate = rate;
@@ -162,7 +153,8 @@ public final class HeaderCopier {
     private Optional<PutOp> withHeaders(String key, ObjectRecord record) {
       try {
         Map<String, String> headers =
-            head(bucket, key)
+            throttle
+                .send(() -> heads.apply(bucket, key))
                 .orElseThrow(
                     () -> new BadRow("the store has no such object; import its delete marker"));
         ObjectRecord whole =
@@ -213,21 +205,4 @@ public final class HeaderCopier {
   }
 
   private record Update(String key, PutOp put) {}
-
-  /** Time in which no HEAD was sent earns no later burst. */
-  private Optional<Map<String, String>> head(String bucket, String key) {
-    connections.acquireUninterruptibly();
-    try {
-      long gapNanos = TimeUnit.SECONDS.toNanos(1) / rate;
-      long now = System.nanoTime();
-      long turn =
-          nextHeadNanos.updateAndGet(next -> (next - now > 0 ? next : now) + gapNanos) - gapNanos;
-      while (turn - System.nanoTime() > 0) {
-        LockSupport.parkNanos(turn - System.nanoTime());
-      }
-      return heads.apply(bucket, key);
-    } finally {
-      connections.release();
-    }
-  }
 }

@@ -68,7 +68,8 @@ final class JsonRows implements RowReader {
       if (text == null) {
         requireNoOpenExport();
         if (empty) {
-          throw new IOException("the file is empty");
+          throw new IOException(
+              "the file is empty. List an empty bucket as {\"bucket\":\"NAME\",\"createdMs\":0}");
         }
         return null;
       }

@@ -32,6 +32,14 @@ final class StoreHeaders {
     return record.getUserMetadataList().contains(WHOLE);
   }
 
+  /** Whether the record's headers say that its object has tags. */
+  static boolean showTags(ObjectRecord record) {
+    return record.getUserMetadataList().stream()
+        .anyMatch(
+            header ->
+                header.getName().equals(":x-amz-tagging-count") && !header.getValue().equals("0"));
+  }
+
   /**
    * Returns the record with these headers. Throws if they are not its object's, or cannot be kept.
    */
