@@ -12,14 +12,24 @@ The proof now takes only the files and the cluster's eras, so any cursor gets wh
 | Source of a spool's membership | Verdict |
 |---|---|
 | The node's own old store | It may be stale. Voters that return to an earlier branch could then match it falsely |
-| A new field in the parent's messages | It would work only from level 4 |
-| The state that refusals and manifests already carry | Chosen, in `SpoolMembership`. It counts only at a position that the spool holds with the same hash |
+| A new field in the parent's messages | First rejected, in the wrong belief that it needs level 4: nodes ignore unknown fields of each other's messages. Now `Feed.membership` |
+| The state that refusals and manifests already carry | Chosen first, in `SpoolMembership`, and kept for parents of 0.5.0. It counts only at a position that the spool holds with the same hash |
 
 A refusal usually gives the membership at the spool's first entry. A manifest gives it only at the checkpoint, and earlier files are then proved through the hash chain.
 A wrong guess was that this would do as well: 16 of the model's 30 spooling seeds left some sound entries unserved. By reading, a fork or a damaged sector had cut them off from the file that names the membership. The model was then eased not to require those entries, which a second reader rejected: 0.5.0 served some of them, to a cursor with an era.
-So the first of those seeds also runs with the whole requirement, as `DetachedProofTest.evenThoseSpooledBeforeTheirMembershipWasKnown`, which is expected to fail. Every seed requires that nothing false is served.
 
-**Cost.** Logs that 0.4.0 kept, and the spools of copies that 0.5.0 never finished, are served only if they hold a membership or lead to a file that names one. Readers get `CursorCompacted`, and an archive reports a gap.
+Two changes closed that, and every seed has the whole requirement again.
+
+- **The first entries of each feed come with the membership before them.** A spool's files then all name one, whether a refusal or the leader restarted the log, and wherever the node is killed. The simulator's log refuses any entry whose membership it was not told.
+- **Eras that are learnt later are stored by hash**, in `log-cold/eras`. A state lists the eras of its whole log, so once a spool reaches it, each nameless file's base and terms have a known era. This alone mends the 16 seeds, but not a node that dies before it reaches a state. It also covers a log of 0.4.0 that is still in use at the upgrade.
+
+| Rejected | Why |
+|---|---|
+| Restart the log only where a heard state's membership is in force | A crowd could no longer share a checkpoint after a voter's reboot, and the leader's word to a voter carries no state |
+| Write a heard state's eras into each segment at once | Until the spool reaches that state's hash, they may be another branch's |
+| Put the learnt eras into the next segment | A fork or damage removes that segment, which was the bug |
+
+**Cost.** Logs that 0.4.0 kept, and the spools of unfinished copies that 0.5.0 made or fed, are served only if they hold a membership or lead to a file that names one. Readers get `CursorCompacted`, and an archive reports a gap.
 
 ## One judge
 

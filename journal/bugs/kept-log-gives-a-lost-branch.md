@@ -58,9 +58,9 @@ After a rollback, 0.4.0 neither serves nor deletes the files that this release h
 
 ## What remains
 
-[A kept segment now proves itself](../kept-segments-prove-themselves.md): cursors have no part in the proof, and a spool records its parent's membership. `DetachedProofTest.theSpoolOfACopyThatNeverFinishedIsGivenThoughAVoterHasRebootedSince` shows that.
+[A kept segment now proves itself](../kept-segments-prove-themselves.md): cursors have no part in the proof, and a parent names the membership before the first entry that a child spools. `DetachedProofTest.theSpoolOfACopyThatNeverFinishedIsGivenThoughAVoterHasRebootedSince` shows that.
 
-- Files that name no membership are withheld unless the hash chain leads from them to one that does. They are those of 0.4.0, the spools of 0.5.0, and what a node spooled before it reached any state that it had heard of.
+- Only an earlier release leaves a file that cannot be proved: a log that 0.4.0 kept, a spool of 0.5.0, or a spool whose parent ran 0.5.0 or still had that part of its log from 0.4.0. It is withheld if the node dropped it before reaching any state, and no hash chain leads from it to a membership. Nothing in it tells it from a lost branch of the same term.
 - Entries whose eras were forgotten below format level 3 cannot be proved.
 - Voters that were cloned with their memory share an era on both branches.
 - `LastCopyGuard` still does not see a salvaged log, so such a listener rejoins. Its lost branch stays in `damaged/log`.

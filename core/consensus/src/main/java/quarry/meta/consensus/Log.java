@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.protocol.LogPosition;
 
 /**
  * A replica's entries in {@code (base().index, last().index]}. Changes are visible at once, and
@@ -49,7 +50,17 @@ public interface Log {
   }
 
   /** Tells the membership in force at an index, from the base to the last entry. */
-  default void noteMembership(long index, Membership membership) {}
+  default void noteMembership(long index, Membership membership) {
+    noteMembership(index, membership, _ -> LogPosition.UNKNOWN);
+  }
+
+  /** Also tells this log's eras up to that index, for the entries of earlier memberships. */
+  default void noteMembership(long index, Membership membership, LongUnaryOperator eraAt) {}
+
+  /** The membership in force at an index, from the base to the last entry, if the log knows it. */
+  default @Nullable Membership membershipAt(long index) {
+    return null;
+  }
 
   /** Allows entries up to an index to be dropped, while keeping at least the newest given bytes. */
   void compact(long upToIndex, long keepBytes);

@@ -134,7 +134,8 @@ public final class EraRecorder {
     return all.subList(Math.max(0, all.size() - LIST_LENGTH), all.size());
   }
 
-  static long fingerprint(long term, Membership membership) {
+  /** Names the era of a term and a membership. */
+  public static long fingerprint(long term, Membership membership) {
     HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(term).putLong(membership.getIndex());
     membership.getMembersList().forEach(each -> hash.putByteArray(each.getStartId().toByteArray()));
     return hash.getAsLong();

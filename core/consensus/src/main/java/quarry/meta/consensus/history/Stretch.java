@@ -60,10 +60,14 @@ public record Stretch(
     return membership != null || eraStarts.stream().anyMatch(Stretch::isMembership);
   }
 
-  /** The last of its entries that the log with these eras is proved to have, or 0. */
-  public long provenThrough(LongUnaryOperator eraAt) {
+  /**
+   * The last of its entries that the log with these eras is proved to have, or 0.
+   *
+   * @param eraOfHash the era of its base or of an entry, if that was learnt without a membership
+   */
+  public long provenThrough(LongUnaryOperator eraAt, LongUnaryOperator eraOfHash) {
     long proven = 0;
-    for (Era era : eras()) {
+    for (Era era : eras(eraOfHash)) {
       long shared = lastSharedIndex(era, eraAt);
       if (shared == 0) {
         continue;
@@ -81,8 +85,8 @@ public record Stretch(
   }
 
   /** Whether that log is known to lack its last entry, and so all that may follow. */
-  public boolean endsOutside(LongUnaryOperator eraAt) {
-    long own = eras().getLast().fingerprint;
+  public boolean endsOutside(LongUnaryOperator eraAt, LongUnaryOperator eraOfHash) {
+    long own = eras(eraOfHash).getLast().fingerprint;
     long theirs = eraAt.applyAsLong(last.getIndex());
     return own != UNKNOWN && theirs != UNKNOWN && own != theirs;
   }
@@ -108,23 +112,31 @@ public record Stretch(
     return shared;
   }
 
-  private List<Era> eras() {
+  private List<Era> eras(LongUnaryOperator eraOfHash) {
     List<Era> eras = new ArrayList<>();
     Membership inForce = membership;
     // The base's kind is unknown. As a write it proves nothing by itself.
-    Entry first = Entry.newBuilder().setIndex(base.getIndex()).setTerm(base.getTerm()).build();
+    Entry first =
+        Entry.newBuilder()
+            .setIndex(base.getIndex())
+            .setTerm(base.getTerm())
+            .setHash(base.getHash())
+            .build();
     for (Entry next : eraStarts) {
-      eras.add(era(first, inForce, next.getIndex() - 1));
+      eras.add(era(first, inForce, next.getIndex() - 1, eraOfHash));
       inForce = isMembership(next) ? HashChain.membershipOf(next) : inForce;
       first = next;
     }
-    eras.add(era(first, inForce, last.getIndex()));
+    eras.add(era(first, inForce, last.getIndex(), eraOfHash));
     return eras;
   }
 
-  private static Era era(Entry first, @Nullable Membership inForce, long lastIndex) {
+  private static Era era(
+      Entry first, @Nullable Membership inForce, long lastIndex, LongUnaryOperator eraOfHash) {
     long fingerprint =
-        inForce == null ? UNKNOWN : EraRecorder.fingerprint(first.getTerm(), inForce);
+        inForce == null
+            ? eraOfHash.applyAsLong(first.getHash())
+            : EraRecorder.fingerprint(first.getTerm(), inForce);
     return new Era(fingerprint, first.getIndex(), first.getKind(), lastIndex);
   }
 

@@ -12,6 +12,7 @@ import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Feed;
 import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.Follow;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RelayMessage;
 
@@ -48,6 +49,7 @@ final class ChildFeed {
   private long sentBytes;
   private long receivedBytes;
   private boolean fetching;
+  private boolean hasSentEntries;
 
   /** Whether its last attempt to send ended in the line of {@link HeavyFeeds}. */
   private boolean awaitsTurn;
@@ -235,7 +237,9 @@ final class ChildFeed {
     for (Entry entry : entries) {
       bytes += entry.getSerializedSize();
     }
+    Membership inForce = hasSentEntries ? null : node.log().membershipAt(sent.getIndex());
     if (!entries.isEmpty()) {
+      hasSentEntries = true;
       sent = HashChain.positionOf(entries.getLast());
       pay(bytes - MESSAGE_OVERHEAD_BYTES);
     }
@@ -244,6 +248,9 @@ final class ChildFeed {
             .addAllEntries(entries)
             .setSentBytesBefore(sentBytes)
             .setSentBytes(sentBytes + bytes);
+    if (inForce != null) {
+      feed.setMembership(inForce);
+    }
     long committed = Math.min(node.progress().commitIndex(), sent.getIndex());
     if (committed > anchor.getIndex() && committed >= node.log().base().getIndex()) {
       anchor = node.log().positionAt(committed);

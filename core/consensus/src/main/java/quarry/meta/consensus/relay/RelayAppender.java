@@ -8,6 +8,7 @@ import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.LocalProgress;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Feed;
 import quarry.meta.consensus.wire.Position;
 
 /**
@@ -53,8 +54,16 @@ final class RelayAppender {
   }
 
   /** Returns false if an entry does not follow those before it, and so the feed must restart. */
-  boolean hold(List<Entry> entries) {
+  boolean hold(Feed feed) {
+    List<Entry> entries = feed.getEntriesList();
     long lastIndex = log.last().getIndex();
+    // Every file of a spool must name its membership, since the checkpoint may never arrive.
+    if (feed.hasMembership()
+        && progress.needsCheckpoint()
+        && !entries.isEmpty()
+        && HashChain.follows(log.last(), entries.getFirst())) {
+      log.noteMembership(lastIndex, feed.getMembership());
+    }
     for (Entry entry : entries) {
       long place = entry.getIndex() - lastIndex - 1;
       if (place > held.size() || (place >= 0 && !holdAt((int) place, entry))) {

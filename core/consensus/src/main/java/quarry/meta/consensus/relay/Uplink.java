@@ -145,7 +145,7 @@ final class Uplink {
   void onFeed(Peer from, long subscription, Feed feed) {
     ParentLink link = linkFor(from, subscription);
     if (link != null && link.onFeed(feed)) {
-      if (!appender.hold(feed.getEntriesList())) {
+      if (!appender.hold(feed)) {
         link.resubscribe();
       }
       appender.commit(feed.getCommit());

@@ -154,7 +154,7 @@ final class Applier {
     if (!HashChain.holds(log, state)) {
       log.resetKeeping(state);
     }
-    log.noteMembership(state.getIndex(), held().getMembership());
+    log.noteMembership(state.getIndex(), held().getMembership(), Lineage.of(held())::eraAt);
   }
 
   /** An entry can be larger than all the batches together, and is then held alone. */

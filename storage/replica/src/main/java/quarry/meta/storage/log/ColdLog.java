@@ -57,7 +57,8 @@ public final class ColdLog implements AutoCloseable {
   private final DiskWorker reader;
 
   private final FailedReads failedReads = new FailedReads();
-  private final DetachedProof proof = new DetachedProof(this::outline);
+  private final LearntEras eras;
+  private final DetachedProof proof;
 
   // Guarded by this.
   private final NavigableSet<ColdSegment> joined = new TreeSet<>(ColdSegment.BY_END);
@@ -83,6 +84,8 @@ public final class ColdLog implements AutoCloseable {
     this.disk = host.disk();
     this.logFolder = logFolder;
     this.folder = folderOf(logFolder);
+    this.eras = new LearntEras(disk, folder);
+    this.proof = new DetachedProof(this::outline, eras::eraOf);
     this.reader = new DiskWorker("log-cold", host.disk(), host.onFailure());
     List<Path> files = Presence.isDirectory(folder) ? Disk.list(folder) : List.of();
     files.stream()
@@ -103,6 +106,10 @@ public final class ColdLog implements AutoCloseable {
   /** Beside the log's folder, so that it is not set aside with a damaged log. */
   public static Path folderOf(Path logFolder) {
     return logFolder.resolveSibling(logFolder.getFileName() + "-cold");
+  }
+
+  LearntEras eras() {
+    return eras;
   }
 
   public synchronized long bytes() {

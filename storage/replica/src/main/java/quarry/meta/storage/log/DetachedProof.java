@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.history.Stretch;
+import quarry.meta.protocol.LogPosition;
 
 /**
  * Gathers the {@link Stretch} that proves a detached segment's entries: the segment itself, and as
@@ -20,9 +21,11 @@ final class DetachedProof {
   }
 
   private final Files files;
+  private final LongUnaryOperator eraOfHash;
   private final Map<ColdSegment, Stretch> outlines = new HashMap<>();
 
-  DetachedProof(Files files) {
+  DetachedProof(Files files, LongUnaryOperator eraOfHash) {
+    this.eraOfHash = eraOfHash;
     this.files = files;
   }
 
@@ -41,7 +44,7 @@ final class DetachedProof {
     }
     long end = stretch.last().getIndex();
     // A file that does not name its membership may follow one that does.
-    for (boolean isKnown = stretch.membership() != null; !isKnown; ) {
+    for (boolean isKnown = stretch.membership() != null; !isKnown && !hasKnownBase(stretch); ) {
       Stretch earlier = before(stretch, held);
       if (earlier == null) {
         break;
@@ -49,14 +52,19 @@ final class DetachedProof {
       isKnown = earlier.knowsLastEra();
       stretch = earlier.with(stretch);
     }
-    while (stretch.provenThrough(eraAt) < end && !stretch.endsOutside(eraAt)) {
+    while (stretch.provenThrough(eraAt, eraOfHash) < end
+        && !stretch.endsOutside(eraAt, eraOfHash)) {
       Stretch later = after(stretch, held);
       if (later == null) {
         break;
       }
       stretch = stretch.with(later);
     }
-    return Math.min(end, stretch.provenThrough(eraAt));
+    return Math.min(end, stretch.provenThrough(eraAt, eraOfHash));
+  }
+
+  private boolean hasKnownBase(Stretch stretch) {
+    return eraOfHash.applyAsLong(stretch.base().getHash()) != LogPosition.UNKNOWN;
   }
 
   private @Nullable Stretch before(Stretch stretch, Set<ColdSegment> held) throws IOException {

@@ -1,6 +1,7 @@
 package quarry.meta.storage.log;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Log;
+import quarry.meta.consensus.history.EraRecorder;
 import quarry.meta.consensus.raft.Recovery.LogPoint;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Membership;
@@ -225,10 +227,34 @@ public final class FileLog implements Log, AutoCloseable {
   }
 
   @Override
-  public synchronized void noteMembership(long entryIndex, Membership membership) {
-    index.noteMembership(entryIndex, membership.toByteString());
+  public synchronized void noteMembership(
+      long entryIndex, Membership membership, LongUnaryOperator eraAt) {
+    index.noteMembership(entryIndex, membership);
+    boolean hasLearnt = false;
+    for (Position start : index.namelessTermStarts()) {
+      Membership inForce = membershipAt(start.getIndex());
+      long era =
+          inForce == null
+              ? eraAt.applyAsLong(start.getIndex())
+              : EraRecorder.fingerprint(start.getTerm(), inForce);
+      hasLearnt |= cold.eras().learn(start.getHash(), era);
+    }
+    if (hasLearnt) {
+      writer.afterWrite(cold.eras()::store);
+    }
     if (!index.newestNamesMembership() && index.last().getIndex() > 0) {
       writer.begin(begin(index, index.last(), false));
+    }
+  }
+
+  @Override
+  public synchronized @Nullable Membership membershipAt(long entryIndex) {
+    ByteString encoded = index.membershipAt(entryIndex);
+    try {
+      return encoded == null ? null : Membership.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException _) {
+      // The log stores payloads unread. Judging them is the replica's job.
+      return null;
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.storage.format.SegmentStart;
 
@@ -58,9 +59,20 @@ final class LogIndex {
     return inForce.at(index);
   }
 
-  void noteMembership(long index, ByteString membership) {
-    inForce.set(index, membership);
-    membershipEntries.stream().filter(entry -> entry.getIndex() > index).forEach(inForce::add);
+  void noteMembership(long index, Membership membership) {
+    // It has been in force since its own entry, which may have been trimmed.
+    inForce.set(Math.min(index, membership.getIndex()), membership.toByteString());
+    membershipEntries.forEach(entry -> inForce.set(entry.getIndex(), entry.getPayload()));
+    inForce.set(index, membership.toByteString());
+  }
+
+  /** The positions whose eras a segment needs, and cannot tell since it names no membership. */
+  List<Position> namelessTermStarts() {
+    return segments.stream()
+        .filter(each -> each.sequence() <= namelessSequence)
+        .filter(each -> each.count() > 0 && each.base().getIndex() > 0)
+        .flatMap(each -> each.termStarts().stream())
+        .toList();
   }
 
   boolean newestNamesMembership() {

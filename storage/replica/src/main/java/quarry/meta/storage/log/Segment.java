@@ -1,8 +1,10 @@
 package quarry.meta.storage.log;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Position;
 
@@ -89,6 +91,15 @@ final class Segment {
   Position positionAt(long index) {
     long term = Objects.requireNonNull(termsByFirstIndex.floorEntry(index)).getValue();
     return position(index, term, hashes[slot(index)]);
+  }
+
+  /** Its base, and the first entry of each later term. */
+  List<Position> termStarts() {
+    Stream<Position> later =
+        termsByFirstIndex.headMap(last.getIndex(), true).keySet().stream()
+            .map(this::positionAt)
+            .filter(start -> start.getTerm() != base.getTerm());
+    return Stream.concat(Stream.of(base), later).toList();
   }
 
   /** The offset of an entry's record; one past the last entry gives the end of that one. */

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.history.SpoolMembership;
 import quarry.meta.consensus.wire.Entry;
@@ -47,9 +46,6 @@ class DetachedProofTest {
 
   /** Whether the log spools entries after it starts afresh, and the copy then never finishes. */
   private boolean spools;
-
-  /** Whether entries must be given though they were spooled before their membership was known. */
-  private boolean requiresWholeSpools;
 
   @BeforeEach
   void create() throws IOException {
@@ -104,16 +100,6 @@ class DetachedProofTest {
             .allMatch(Set.copyOf(served)::contains);
       }
     }
-  }
-
-  /** Sixteen of the seeds fail this way. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/kept-log-gives-a-lost-branch.md",
-      withExceptions = AssertionError.class)
-  void evenThoseSpooledBeforeTheirMembershipWasKnown() throws IOException {
-    requiresWholeSpools = true;
-    throughForksElectionsResetsAndDamage(0);
   }
 
   @Test
@@ -200,6 +186,37 @@ class DetachedProofTest {
     copyACheckpoint();
 
     assertThat(served()).isEqualTo(cluster.between(10, 103));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10, 11, 30, 61, 62, 63, 64, 80, 103})
+  void erasThatWereLearntLaterProveASpoolUpToAForkAndNoFurther(int fork) throws IOException {
+    startNameless();
+    cluster.nameAStart().write(10);
+    follow();
+    new SpoolMembership(log).onMessage(manifest(110));
+    List<Entry> held = Logs.readAll(log);
+    cluster = cluster.forkAfter(fork).elect().nameAStart().write(200);
+    log.resetKeeping(cluster.at(105));
+    log.close();
+    open();
+
+    assertThat(served())
+        .isEqualTo(
+            held.stream().filter(entry -> cluster.has(HashChain.positionOf(entry))).toList());
+  }
+
+  @Test
+  void aRestartedLogCanTellAChildTheMembershipAtEachEntry() throws IOException {
+    cluster.write(3).nameAStart().write(40).nameAStart().write(40);
+    follow();
+    log.close();
+    open();
+    log.noteMembership(80, cluster.stateAt(80).getMembership());
+
+    for (long index = 2; index <= cluster.size(); index++) {
+      assertThat(log.membershipAt(index)).isEqualTo(cluster.stateAt(index).getMembership());
+    }
   }
 
   @Test
@@ -297,12 +314,6 @@ class DetachedProofTest {
     boolean isRefusal = random.nextBoolean();
     spool.onMessage(isRefusal ? refusal(base, theirs) : manifest(theirs));
     follow();
-    if (!requiresWholeSpools
-        && theirs > base
-        && !(isRefusal && cluster.stateAt(theirs).getMembership().getIndex() <= base)) {
-      // Only later files name a membership, and a fork or damage may cut these off from them.
-      cluster.between(base, cluster.size()).forEach(sound::remove);
-    }
     spool.poll();
     follow();
   }

@@ -2,9 +2,11 @@ package quarry.meta.simulation.disk;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.raft.Recovery;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 
 /** A run of entries after a base, in memory or on a disk. */
@@ -16,12 +18,16 @@ final class LogContents {
   /** A running total of bytes, at the base and after each entry. */
   private final List<Long> totals = new ArrayList<>(List.of(0L));
 
+  /** Null from a reset until the log is told. */
+  private @Nullable Membership atBase = Membership.getDefaultInstance();
+
   private long resetIndex;
   private long trimmedIndex;
 
   LogContents copy() {
     LogContents copy = new LogContents();
     copy.base = base;
+    copy.atBase = atBase;
     copy.resetIndex = resetIndex;
     copy.trimmedIndex = trimmedIndex;
     copy.entries.addAll(entries);
@@ -45,6 +51,19 @@ final class LogContents {
 
   List<Entry> membershipEntries() {
     return List.copyOf(memberships);
+  }
+
+  @Nullable Membership membershipAt(long index) {
+    for (Entry entry : memberships.reversed()) {
+      if (entry.getIndex() <= index) {
+        return HashChain.membershipOf(entry);
+      }
+    }
+    return atBase;
+  }
+
+  void noteMembership(Membership membership) {
+    atBase = atBase == null ? membership : atBase;
   }
 
   Entry get(long index) {
@@ -77,6 +96,7 @@ final class LogContents {
   }
 
   void dropUpTo(long index) {
+    atBase = membershipAt(index);
     memberships.removeIf(entry -> entry.getIndex() <= index);
     Position newBase = positionAt(index);
     entries.subList(0, countUpTo(index)).clear();
@@ -95,6 +115,7 @@ final class LogContents {
 
   void reset(Position newBase) {
     resetIndex = newBase.getIndex();
+    atBase = null;
     entries.clear();
     memberships.clear();
     totals.subList(1, totals.size()).clear();

@@ -3,12 +3,15 @@ package quarry.meta.simulation.disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.HashChain;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.WorkQueue;
@@ -97,18 +100,37 @@ public final class SimLog implements Log {
   }
 
   @Override
+  public @Nullable Membership membershipAt(long index) {
+    return log.membershipAt(index);
+  }
+
+  @Override
+  public void noteMembership(long index, Membership membership, LongUnaryOperator eraAt) {
+    log.noteMembership(membership);
+    if (!Objects.equals(membership, log.membershipAt(index))) {
+      throw new IllegalStateException("two memberships are said to be in force at " + index);
+    }
+  }
+
+  @Override
   public boolean isBackedUp() {
     return drive.world().now() < stalledUntil && appendedInStall > MAX_BACKLOG_ENTRIES;
   }
 
   @Override
   public void append(Entry entry) {
+    Membership atBase = log.membershipAt(log.base().getIndex());
+    if (atBase == null) {
+      throw new IllegalStateException(
+          "entry " + entry.getIndex() + " could not be proved, since its membership is unknown");
+    }
     appendedInStall++;
     log.append(entry);
     last = HashChain.positionOf(entry);
     onAppend.accept(entry);
     unsynced.add(
         disk -> {
+          disk.noteMembership(atBase);
           disk.append(entry);
           onDurable.accept(entry);
         });
