@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.storage.Disk;
@@ -47,7 +46,7 @@ final class SpareManifest implements AutoCloseable {
       if (manifest.isWhole()) {
         disk.createFolder(spare);
         manifest.copyUpTo(manifest.lastRecordEnds().getFirst(), spare, disk);
-        deleteAllBut(RocksManifest.fileIn(spare));
+        deleteOthers(spare, RocksManifest.fileIn(spare));
       }
     } catch (IOException e) {
       // RocksDB has just replaced the manifest, or the disk has a fault that the store will report.
@@ -55,12 +54,10 @@ final class SpareManifest implements AutoCloseable {
     }
   }
 
-  private static void deleteAllBut(Path manifest) throws IOException {
-    try (Stream<Path> files = Files.list(manifest.getParent())) {
-      for (Path file : files.toList()) {
-        if (!file.equals(manifest) && !file.endsWith(RocksManifest.CURRENT)) {
-          Files.delete(file);
-        }
+  private static void deleteOthers(Path spare, Path manifest) throws IOException {
+    for (Path file : Disk.list(spare)) {
+      if (!file.equals(manifest) && !file.endsWith(RocksManifest.CURRENT)) {
+        Files.delete(file);
       }
     }
   }
