@@ -108,9 +108,10 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kJ11 | A bulk load outruns the archiver, and leaves a gap | refuted | It held twice, with 4 million rows and logs of 64 and 16 MiB. The import was slow, so this is weak |
 | kJ12, kT10 | A log that is kept for the change stream lacks its last write | fixed | [Its entry](bugs/kept-log-lacks-its-last-write.md) |
 | kT11, kT12 | The archive gives up a base that a gap spans, or cannot take its first entries from a kept log | narrowed | The second showed, and [is fixed](kept-segments-prove-themselves.md). The first is [a lead](leads.md#kept-logs-pins-and-the-archive) that nobody has tried |
-| kT2, kT4 | A power cut during an operator's command, or between linking a kept log and resetting it, loses data | not tried | Cuts under `backup`, `restore` and the archiver lost nothing on 0.4.0. The rest was not run |
+| kT2 | A power cut during an operator's command loses data | not tried | Cuts under `backup`, `restore` and the archiver lost nothing on 0.4.0. The other commands were not run |
+| kT4 | A power cut between linking a kept log and resetting it loses data | refuted | `KeptLogPowerCutTest` cuts before every sync, with eight seeds |
 | fleet | An empty page drops a JSON cursor's hash, so a kept log refuses it | fixed | [Its entry](bugs/kept-log-lacks-its-last-write.md) |
-| kJ25 | A `watch` cursor of 0.3.0 repeats a line under `--object-model` | not tried | [Only reasoned](review-of-the-last-wrong-answers.md). Cursors of 0.4.0 and 0.5.0 were exact in 567 resumptions |
+| kJ25 | A `watch` cursor of 0.3.0 repeats a line under `--object-model` | refuted | Such a cursor is refused. `BucketSettingsTest.onlyReadersThatAskAreToldOfUpdates` makes one by removing a cursor's scope |
 | | **Clocks, bills and views** | | |
 | kW1, kJ20 | Clocks come up wrong after every voter restarts, and a wrong bill is exact | narrowed | [Its entry](bugs/clocks-that-nobody-watched.md), `TrueBillsTest`. It remains if the machines restart, and error and outage add up to under 3 minutes |
 | kW2, kW3 | A jump under a leader of 0.3.0 leaves wrong bills and archived times | narrowed | [Its entry](bugs/clocks-that-nobody-watched.md). It remains if 0.4.0 raised the format level |

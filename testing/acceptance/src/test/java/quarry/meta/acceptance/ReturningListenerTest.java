@@ -105,14 +105,14 @@ class ReturningListenerTest {
 
       assertThatCode(() -> client.fullEntriesAfter(cursor).nextPage(Duration.ZERO))
           .doesNotThrowAnyException();
-      assertServedWithoutAHash(client, cursor);
+      assertServedWithoutAHash(client, cursor, isOutrun);
     } finally {
       cluster.discard();
     }
   }
 
   /** A reader that has no hash can ask for them, and gets hashes with which to go on. */
-  private static void assertServedWithoutAHash(QuarryClient client, Cursor cursor)
+  private static void assertServedWithoutAHash(QuarryClient client, Cursor cursor, boolean isOutrun)
       throws Exception {
     ReadChanges.Builder read =
         ReadChanges.newBuilder()
@@ -125,6 +125,7 @@ class ReturningListenerTest {
               .send(Request.newBuilder().setMaxStalenessMs(2000).setReadChanges(read).build())
               .join();
       assertThat(reply.getError()).isEqualTo(ErrorCode.OK);
+      assertThat(reply.getDetached() || !isOutrun).as("a kept log marks its pages").isTrue();
       ChangePage page = ChangePage.parseFrom(reply.getBody());
       assertThat(page.getLastIndex()).isGreaterThan(read.getAfterIndex());
       assertThat(page.getCursor().getHash()).isNotZero();
