@@ -16,11 +16,13 @@ import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
@@ -76,7 +78,7 @@ class BlobGuardTest {
   @ValueSource(ints = {0, 14, 15, 29})
   void aTokenLastsAQuarterOfAnHourWheneverItIsRead(int minutes) {
     ok(asNew(put("starts the clock", "L")));
-    ok(asNew(put("starts the clock", "M")));
+    ok(asNew(put("starts the clock", "M")).setObjectModel(true));
     passMinutes(minutes);
     Write.Builder late = asNew(put("a", "N"));
     passMinutes(15);
@@ -101,7 +103,8 @@ class BlobGuardTest {
   void onlyAnImportMayNameAFreedLocationWhateverFormItsWriteHas(WriteSource source) {
     Write.Builder dated = put("a", "L");
     dated.getPutBuilder().setIfAbsent(true).setKeepModified(true);
-    List.of("L", "M", "N", "last").forEach(location -> ok(asNew(put("old", location))));
+    List.of("L", "M", "N", "last")
+        .forEach(location -> ok(asNew(put("old", location)).setObjectModel(true)));
 
     for (Write.Builder write : List.of(dated, inParts("b", "M"), part(begin("a"), "N"))) {
       Reply reply = node.write(request(write).toBuilder().setWriteSource(source).build());
@@ -175,6 +178,96 @@ class BlobGuardTest {
   }
 
   @Test
+  void aTokenDeclaresNothingForWhatItsWriteDrops() {
+    ok(asNew(inParts("a", "L")));
+    ok(asNew(put("held", "H")));
+    ok(Requests.put("moved", "e").setBucket(PLAIN));
+
+    for (Write.Builder drop :
+        List.of(
+            batch(asNew(put("manifest", "M")), delete("a")),
+            batch(asNew(put("manifest", "H")), delete("a")),
+            asNew(put("a", "M")))) {
+      assertThat(node.write(drop).getCause()).isEqualTo(Cause.NEEDS_OBJECT_MODEL);
+    }
+    node.drain();
+    assertThat(freed()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNRECOGNIZED")
+  void noPutGivesACountedLocationToAPlainBucket(WriteSource source) {
+    long upload = begin(Requests.write().setBucket(PLAIN), "a");
+    ok(asNew(put("a", "L")));
+    ok(asNew(inParts("b", "M")));
+
+    // A new leader must refuse both before and after it has searched the store for counts.
+    for (Runnable step : List.<Runnable>of(() -> {}, node::flushAndRestart, node::drain)) {
+      step.run();
+      for (String location : List.of("L", "M")) {
+        for (Write.Builder write :
+            List.of(
+                put("c", location),
+                asNew(put("c", location)),
+                inParts("c", location),
+                part(upload, location),
+                batch(put("d", "other"), put("c", location)))) {
+          Request request =
+              request(write.setBucket(PLAIN)).toBuilder().setWriteSource(source).build();
+          assertThat(node.write(request).getMessage()).contains("has no countBlobs");
+        }
+      }
+    }
+    ok(put("c", "other").setBucket(PLAIN));
+  }
+
+  @Test
+  void theFirstCountOfAClusterIsSeenByItsOwnBatchAndWhileItIsPending() {
+    node.flushAndRestart();
+    ok(put("searches for counts", "other").setBucket(PLAIN));
+    node.drain();
+    Write.Builder both = batch(asNew(put("b", "L")), asNew(put("a", "L")));
+    both.getBatchBuilder().getOpsBuilder(0).setBucket(PLAIN);
+    assertThat(node.write(both).getMessage()).contains("has no countBlobs");
+
+    node.submit(request(asNew(put("a", "L"))));
+    node.finishReads();
+    assertThat(node.write(put("b", "L").setBucket(PLAIN)).getMessage())
+        .contains("has no countBlobs");
+  }
+
+  @Test
+  void aSearchThatFoundNoCountDoesNotHideALaterOne() {
+    node.flushAndRestart();
+    ok(put("searches for counts", "other").setBucket(PLAIN));
+    while (!node.scans.isEmpty()) {
+      node.scans.removeFirst().run();
+    }
+    List<Runnable> found = node.readAndHold();
+    ok(asNew(put("a", "L")));
+    found.forEach(Runnable::run);
+
+    assertThat(node.write(put("b", "L").setBucket(PLAIN)).getMessage())
+        .contains("has no countBlobs");
+  }
+
+  @Test
+  void anImportedBlobIsAnnouncedOnlyIfNoPlainBucketHoldsIt() {
+    ok(put("earlier", "L").setBucket(PLAIN));
+    for (String location : List.of("L", "M", "own")) {
+      node.write(
+          request(put(location, location)).toBuilder()
+              .setWriteSource(WriteSource.FROM_IMPORT)
+              .build());
+    }
+    ok(put("later", "M").setBucket(PLAIN));
+    List.of("L", "M", "own").forEach(key -> ok(delete(key).setObjectModel(true)));
+    node.drain();
+
+    assertThat(freed()).containsExactly("own");
+  }
+
+  @Test
   void belowLevelFourTheLeaderOnlyNamesWhomItWouldRefuse() {
     node.formatLevel = FormatLevel.THIRD;
     Write.Builder ofOldNode = put("a", "L");
@@ -226,8 +319,19 @@ class BlobGuardTest {
         .clearObjectModel();
   }
 
+  private static Write.Builder batch(Write.Builder... writes) {
+    Write.Builder batch = Requests.write();
+    for (Write.Builder write : writes) {
+      batch.getBatchBuilder().addAllOps(Writes.operations(write.build()));
+    }
+    return batch;
+  }
+
   private long begin(String key) {
-    Write.Builder begin = Requests.write();
+    return begin(Requests.write(), key);
+  }
+
+  private long begin(Write.Builder begin, String key) {
     begin.getBeginUploadBuilder().getRecordBuilder().setKey(utf8(key));
     return Requests.body(node.write(begin), WriteResult.parser()).getVersion();
   }

@@ -29,9 +29,11 @@ import quarry.meta.namespace.codec.RowScope;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
@@ -91,7 +93,7 @@ class BlobLivesTest {
 
   private void act() {
     Write.Builder write = Requests.write().setObjectModel(true);
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(17)) {
       case 0, 1 -> sendAsNew(put(key(), newBlob()));
       case 2 -> send(put(key(), anyHeldBlob()).setObjectModel(true)); // A copy by stat and put.
       case 3, 4 -> send(Requests.delete(key()).setObjectModel(true));
@@ -104,6 +106,7 @@ class BlobLivesTest {
         send(write);
       }
       case 7 -> moveKnowingNoBlobs();
+      case 16 -> copyToThePlainBucket();
       case 8, 9, 10, 11 -> goOnWithAnUpload();
       default -> {
         if (!sent.isEmpty()) {
@@ -126,10 +129,24 @@ class BlobLivesTest {
       node.write(put("moved", Records.location(stored)).setBucket(PLAIN));
       Write.Builder delete = Requests.write();
       delete.getDeleteBuilder().setKey(keyOf(source));
+      if (random.nextBoolean()) {
+        Put other = put("other", newBlob()).getPutBuilder().setBirth(node.birthToken()).build();
+        BatchOp drop = BatchOp.newBuilder().setDelete(delete.getDelete()).build();
+        delete.getBatchBuilder().addOps(drop).addOpsBuilder().setPut(other);
+      }
       refusals.merge(node.write(delete).getCause(), 1, Integer::sum);
       follow();
       assertThat(rows).containsKey(source);
       node.write(Requests.delete("moved").setBucket(PLAIN));
+    }
+  }
+
+  /** A plain bucket takes any location that has no count, so the blob must be live at the put. */
+  private void copyToThePlainBucket() {
+    node.drain();
+    follow();
+    if (!held().isEmpty()) {
+      node.write(put("copied", anyHeldBlob()).setBucket(PLAIN));
     }
   }
 

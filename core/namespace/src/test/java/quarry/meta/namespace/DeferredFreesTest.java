@@ -148,6 +148,7 @@ class DeferredFreesTest {
   void aClientsOverwriteOutsideAMigrationFreesNoBlobThatARowNames() {
     ok(put("a", "shared", false), WriteSource.FROM_IMPORT);
     ok(put("a", "own", false));
+    drain();
     ok(put("b", "shared", false), WriteSource.FROM_IMPORT);
 
     assertThat(freed()).isEmpty();

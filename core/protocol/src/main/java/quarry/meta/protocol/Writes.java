@@ -79,14 +79,14 @@ public final class Writes {
   }
 
   /**
-   * A call on an upload, or a birth token, shows as well as the flag that its caller knows blobs.
+   * A call on an upload shows as well as the flag that its caller knows blobs. A birth token does
+   * not, since a program that knows nothing of parts must send one too.
    */
   public static boolean declaresObjectModel(Write write) {
     return write.getObjectModel()
         || write.hasPutPart()
         || write.hasCompleteUpload()
-        || write.hasAbortUpload()
-        || operations(write).stream().anyMatch(op -> op.getPut().hasBirth());
+        || write.hasAbortUpload();
   }
 
   /** Returns the locations that a write gives to records and parts. */

@@ -54,7 +54,7 @@ class BlobsInAnUpgradeTest {
 
   /** Replaces the last blob, which is then freed. */
   private static void putNew(QuarryClient client, String location) {
-    client.put(
+    client.withObjectModel().put(
         "ready", PutOp.of("k", 1, "e").newLocation(copyFromUtf8(location), client.birthToken()));
   }
 }

@@ -136,17 +136,20 @@ class CopyInterfacesTest {
     assertThat(late.code()).isEqualTo(2);
   }
 
-  /** Release 0.4.0 stored a tenant's location as it stores an operator's, which this test uses. */
+  /** The test calls a held location new, which leaves the rows that earlier releases could. */
   @Test
   void checkBlobsFindsEachUncountedHolderOfACountedBlob() {
     String plain = "plain-" + start;
-    ByteString planted = ByteString.copyFromUtf8(from);
+    ByteString planted = ByteString.copyFromUtf8("planted-" + start);
     client.createBucket(plain);
     client.put(plain, PutOp.of("safe", 1, "e").location(ByteString.copyFromUtf8(plain)));
     assertThat(cli.ok("check-blobs").out()).contains("Found 0");
     client.put(plain, PutOp.of("victim", 1, "e").location(planted));
     Upload upload = client.uploads().begin(plain, PutOp.of("open", 0, ""));
     client.uploads().putPart(upload, Part.newBuilder().setNumber(3).setLocation(planted).build());
+    client.put(from, PutOp.of("planted", 1, "e").newLocation(planted, client.birthToken()));
+    assertThat(cli.run("put", plain + "/late", "--size", 1, "--etag", "e", "--location", from).err())
+        .contains("has no countBlobs");
 
     Cli.Run run = cli.run("check-blobs");
 

@@ -43,6 +43,10 @@ import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Snapshot;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.RowKind;
+import java.util.stream.StreamSupport;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.wire.Part;
@@ -462,22 +466,24 @@ class ImportModelTest {
     return records;
   }
 
-  /** Finishes the migrations. Their blobs are then freed in order, so a last key shows the end. */
+  /** Finishes the migrations, and waits until the leader holds back no blob of theirs. */
   private List<String> freedByTheEnd(ChangeStream stream) {
     List<String> freed = new ArrayList<>(freed(stream));
-    client.updateBucket(bucketOfA, BucketUpdate.of().quotaObjects(Integer.MAX_VALUE));
-    client.put(
-        bucketOfA,
-        PutOp.of("~", 1, "e")
-            .newLocation(ByteString.copyFromUtf8(bucket + "~"), client.birthToken()));
-    client.withObjectModel().delete(bucketOfA, "~");
     buckets().forEach(client.migrations()::finish);
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> freed.addAll(freed(stream)) && freed.remove("~"));
+    await().atMost(Duration.ofMinutes(1)).until(() -> !hasRemovals());
     freed.addAll(freed(stream));
     assertThat(freed).as("some blobs were dropped").isNotEmpty();
     return freed;
+  }
+
+  private boolean hasRemovals() {
+    try (Snapshot snapshot = client.withObjectModel().snapshot()) {
+      return StreamSupport.stream(snapshot.scanOtherRows().spliterator(), false)
+          .flatMap(page -> page.getOtherRowsList().stream())
+          .map(row -> row.getKey().toByteArray())
+          .filter(key -> RowKind.of(key).isRemoval())
+          .anyMatch(key -> buckets().contains(Keys.bucketOf(key).toStringUtf8()));
+    }
   }
 
   private List<String> freed(ChangeStream stream) {

@@ -119,7 +119,7 @@ class ObjectModelCopiesTest {
         1,
         "--base-port",
         LoopbackPorts.findFree(9));
-    run("loaded", (client, _) -> checkCounts(client));
+    run("loaded", (client, _) -> checkCounts(client, /* wasImported= */ true));
   }
 
   @Test
@@ -189,7 +189,7 @@ class ObjectModelCopiesTest {
 
           cli.ok("export", dir.resolve("after.jsonl"));
           assertThat(rowsOf("after.jsonl")).isEqualTo(rowsOf("before.jsonl"));
-          checkCounts(client);
+          checkCounts(client, /* wasImported= */ true);
         });
   }
 
@@ -572,22 +572,29 @@ class ObjectModelCopiesTest {
         .isTrue();
   }
 
-  private static void checkCounts(QuarryClient client) {
+  private static void checkCounts(QuarryClient client, boolean wasImported) {
     client.readIndex();
     ChangeStream stream = client.withObjectModel().changesAfter(client.cursor());
     client.withObjectModel().delete("counted-2", "c");
     client.withObjectModel().delete("counted-1", "a");
     long last = client.withObjectModel().delete("counted-2", "b").index();
     List<Change> changes = new ArrayList<>();
-    while (stream.cursor().index() < last) {
-      stream.next(Duration.ZERO).forEach(entry -> changes.addAll(entry.getChangesList()));
-    }
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .until(
+            () -> {
+              stream.next(Duration.ZERO).forEach(entry -> changes.addAll(entry.getChangesList()));
+              return stream.cursor().index() >= last
+                  && changes.stream().anyMatch(change -> change.getFreesCount() > 0);
+            });
     // The end of a migration removes the deleted objects' old parts meanwhile, and must free none.
     changes.removeIf(
         step -> step.getKind() == Change.Kind.PARTS_FREED && step.getFreesCount() == 0);
-    assertThat(changes)
-        .extracting(Change::getFreesList)
-        .containsExactly(List.of(), List.of(), List.of(BLOB));
+    // An imported blob is announced after its last delete, if the leader must search for holders.
+    boolean isLate = wasImported && changes.getLast().getKind() == Change.Kind.PARTS_FREED;
+    assertThat(changes).hasSize(isLate ? 4 : 3);
+    assertThat(changes.removeLast().getFreesList()).containsExactly(BLOB);
+    assertThat(changes).allMatch(change -> change.getFreesCount() == 0);
     assertThat(client.describeBucket("uncounted").value().usesObjectModel()).isTrue();
   }
 
@@ -608,7 +615,7 @@ class ObjectModelCopiesTest {
           checkParts(client);
           assertThat(client.uploads().list("parts", "").iterator().next().getUploads(0).getSize())
               .isOne();
-          checkCounts(client);
+          checkCounts(client, /* wasImported= */ false);
         });
   }
 
@@ -630,7 +637,7 @@ class ObjectModelCopiesTest {
         .isEqualTo("later");
     assertThat(client.describeBucket("over-quota").value().quotaBytes()).isEmpty();
     cli.ok("migration", "finish", "--all");
-    checkCounts(client);
+    checkCounts(client, /* wasImported= */ true);
   }
 
   /** A bucket that was never updated may get a new id from a restore. */

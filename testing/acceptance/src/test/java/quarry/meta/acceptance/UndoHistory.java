@@ -171,8 +171,15 @@ final class UndoHistory {
       passedOn.add(blob);
       store(to, blob);
     } else if (live.values().stream().filter(blob::equals).count() == 1) {
+      try {
+        write(to, blob, random.nextInt(4) == 0);
+      } catch (QuarryException e) {
+        if (String.valueOf(e.getMessage()).contains("has no countBlobs")) {
+          return; // Only a blob that an import brought can leave the buckets that count.
+        }
+        throw e;
+      }
       passedOn.add(blob);
-      write(to, blob, random.nextInt(4) == 0);
       delete(from);
     }
   }
@@ -184,11 +191,16 @@ final class UndoHistory {
       Part part =
           Part.newBuilder().setNumber(1).setSize(1).setEtag("e").setLocation(location).build();
       Upload upload = client.uploads().begin(key.bucket, PutOp.of(key.name, 0, ""));
-      client.forImport().uploads().putPart(upload, part);
+      try {
+        client.forImport().uploads().putPart(upload, part);
+      } catch (QuarryException e) {
+        client.uploads().abort(upload);
+        throw e;
+      }
       client.uploads().complete(upload, CompleteOp.of(blob, List.of(part)));
     } else {
       try {
-        client.put(
+        client.withObjectModel().put(
             key.bucket, PutOp.of(key.name, 1, blob).newLocation(location, client.birthToken()));
       } catch (QuarryException e) {
         if (!String.valueOf(e.getMessage()).contains("announced as free")) {

@@ -11,7 +11,7 @@ import quarry.meta.sort.RowSorter;
 
 /** Counts each blob's holders for a load, which has no leader to do that. Thread-safe. */
 final class BlobCounter implements Closeable {
-  private static final byte[] ONE = BlobRows.encodeCount(1);
+  private static final byte[] ONE = count(1);
 
   private final RowSorter counts;
 
@@ -20,7 +20,7 @@ final class BlobCounter implements Closeable {
         new RowSorter(
             scratch,
             RowSorter.BUFFER_BYTES,
-            (a, b) -> BlobRows.encodeCount(BlobRows.decodeCount(a) + BlobRows.decodeCount(b)));
+            (a, b) -> count(BlobRows.decodeCount(a) + BlobRows.decodeCount(b)));
   }
 
   synchronized void addHolder(ByteString location) throws IOException {
@@ -39,5 +39,10 @@ final class BlobCounter implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     counts.close();
+  }
+
+  /** The files may give the same location to a bucket without counts. */
+  private static byte[] count(long holders) {
+    return BlobRows.encodeCount(holders, /* needsProof= */ true);
   }
 }

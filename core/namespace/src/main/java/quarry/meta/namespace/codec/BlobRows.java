@@ -32,18 +32,16 @@ public final class BlobRows {
     return new RowKey(RowKind.BLOB_COUNT.key(location));
   }
 
-  public static byte[] encodeCount(long holders) {
-    return new ByteWriter(Long.BYTES).varint(holders).toArray();
+  /**
+   * A last byte says that a tenant or an import brought the location, so that a bucket without
+   * counts may hold it too.
+   */
+  public static byte[] encodeCount(long holders, boolean needsProof) {
+    ByteWriter out = new ByteWriter(Long.BYTES).varint(holders);
+    return (needsProof ? out.u8(1) : out).toArray();
   }
 
-  /** A last byte says that a tenant brought the location. */
-  public static byte[] encodeCount(long holders, boolean isFromTenant) {
-    return isFromTenant
-        ? new ByteWriter(Long.BYTES).varint(holders).u8(1).toArray()
-        : encodeCount(holders);
-  }
-
-  public static boolean isFromTenant(byte[] count) {
+  public static boolean needsProof(byte[] count) {
     ByteReader in = new ByteReader(count);
     in.varint();
     return in.remaining() > 0;

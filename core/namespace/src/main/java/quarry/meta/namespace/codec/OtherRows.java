@@ -82,11 +82,11 @@ public final class OtherRows {
   }
 
   /**
-   * Returns the location that a row counts, unless the leader knows that a tenant brought it. Empty
-   * for any other row.
+   * Returns the location that a row counts, unless the leader will search for other holders before
+   * it announces the blob. Empty for any other row.
    */
   public static ByteString trustedLocation(StoredRow row) {
-    return kindOf(row) == RowKind.BLOB_COUNT && !BlobRows.isFromTenant(row.getValue().toByteArray())
+    return kindOf(row) == RowKind.BLOB_COUNT && !BlobRows.needsProof(row.getValue().toByteArray())
         ? row.getKey().substring(1)
         : ByteString.EMPTY;
   }

@@ -201,20 +201,20 @@ final class BlobCounts {
     byte[] count = txn.get(row);
     long holders = BlobRows.decodeCount(count) + tally.gained;
     tally.holders = holders;
-    boolean isFromTenant = count == null ? isByTenant : BlobRows.isFromTenant(count);
+    boolean needsProof = count == null ? isByTenant || isByImport : BlobRows.needsProof(count);
     if (holders > 0) {
-      txn.put(row, BlobRows.encodeCount(holders, isFromTenant));
+      txn.put(row, BlobRows.encodeCount(holders, needsProof));
     } else if (holders == 0
         && isByImport
         && changes.get(tally.lastDrop).key().kind() == RowKind.PART) {
       // An import empties its own parts to give up an object, whose blobs the old store still has.
       txn.delete(row);
     } else if (holders == 0 && deferral.defer(droppedFrom(tally), txn)) {
-      txn.put(row, BlobRows.encodeCount(1, isFromTenant || isByTenant));
+      txn.put(row, BlobRows.encodeCount(1, needsProof || isByTenant));
       deferred.computeIfAbsent(announcer(tally.lastDrop), _ -> new ArrayList<>()).add(location);
     } else if (holders == 0) {
       // A stored count from before 0.5.0 does not say who brought the location.
-      Verdict verdict = isFromTenant || isByTenant ? withheld.verdictOn(location) : Verdict.FREE;
+      Verdict verdict = needsProof || isByTenant ? withheld.verdictOn(location) : Verdict.FREE;
       if (verdict == Verdict.UNKNOWN) {
         txn.put(row, BlobRows.encodeCount(1, true));
       } else {

@@ -15,6 +15,7 @@ import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
@@ -92,6 +93,18 @@ final class BucketAccounts {
   /** Returns the account of a row's bucket, which {@link #admit} has just read. */
   BucketAccount of(RowKey key) {
     return requireNonNull(find(key));
+  }
+
+  /** Returns the location that an admitted row holds without a count, or an empty one. */
+  ByteString uncountedLocation(RowKey key, byte @Nullable [] value) {
+    if (value == null) {
+      return ByteString.EMPTY;
+    } else if (key.kind() == RowKind.PART) {
+      return PartRows.uncountedLocation(value);
+    }
+    return key.kind().codec() instanceof RowCodec.Holder codec && !of(key).countsBlobs
+        ? codec.location(value)
+        : ByteString.EMPTY;
   }
 
   /** Must see every effect that is decided, after {@link #admit} has seen its write. */

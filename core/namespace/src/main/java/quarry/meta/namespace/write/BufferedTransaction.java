@@ -45,6 +45,7 @@ final class BufferedTransaction implements Transaction {
   private final LeaderSessions sessions;
   private final BucketAccounts accounts;
   private final WithheldBlobs withheld;
+  private final UncountedHolders uncounted;
 
   /** Their old values are whole, unlike those in the log. */
   private final List<Effect> changes = new ArrayList<>(2);
@@ -74,6 +75,7 @@ final class BufferedTransaction implements Transaction {
     this.sessions = decided.sessions();
     this.accounts = decided.accounts();
     this.withheld = decided.withheld();
+    this.uncounted = decided.uncounted();
     this.reads = reads;
     for (RowRead row : reads.rows()) {
       row.current = pending.current(row.key, row.stored);
@@ -91,9 +93,13 @@ final class BufferedTransaction implements Transaction {
 
   /** Counts the blobs that the changes take and drop. Call it after {@link #isWithinQuotas}. */
   void countBlobs(Request request) throws WriteRefusal {
-    if (!footprint.mayShareBlobs()) {
-      return;
+    if (footprint.mayShareBlobs()) {
+      countSharedBlobs(request);
     }
+    uncounted.check(changes, footprint.mayShareBlobs(), this);
+  }
+
+  private void countSharedBlobs(Request request) throws WriteRefusal {
     blobs = new BlobCounts(changes, accounts, request, withheld);
     SplitMoves splitMoves = new SplitMoves(request, changes, blobs);
     BlobGuard guard = new BlobGuard(request, blobs, host);

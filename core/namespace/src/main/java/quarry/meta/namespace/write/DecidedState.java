@@ -8,4 +8,5 @@ record DecidedState(
     LeaderSessions sessions,
     LeaderAnswers answers,
     BucketAccounts accounts,
-    WithheldBlobs withheld) {}
+    WithheldBlobs withheld,
+    UncountedHolders uncounted) {}

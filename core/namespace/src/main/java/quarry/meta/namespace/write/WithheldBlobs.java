@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.PartRows;
-import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AppliedState;
@@ -20,8 +18,8 @@ import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.StoreView;
 
 /**
- * A tenant can name any location, and counts cover only the buckets with {@code countBlobs}. So a
- * tenant's blob is announced as free only on proof that no other bucket holds it.
+ * A tenant or an import can name any location, and counts cover only the buckets with {@code
+ * countBlobs}. So their blobs are announced as free only on proof that no other bucket holds them.
  *
  * <p>One pass over the uncounted holders builds a filter, which proves that at once for most blobs.
  * {@link BlobCounts} keeps each of the others in a part, until a later pass has looked for it. A
@@ -114,11 +112,11 @@ final class WithheldBlobs {
     if (value == null) {
       return;
     } else if (running == null && ended == null) {
-      // So that the filter is ready when the first tenant's blob goes.
-      isPassWanted |= effect.key().kind() == RowKind.BLOB_COUNT && BlobRows.isFromTenant(value);
+      // So that the filter is ready when the first such blob goes.
+      isPassWanted |= effect.key().kind() == RowKind.BLOB_COUNT && BlobRows.needsProof(value);
       return;
     }
-    ByteString location = uncountedLocation(effect.key(), value);
+    ByteString location = accounts.uncountedLocation(effect.key(), value);
     if (!location.isEmpty()) {
       long hash = LocationFilter.hash(location);
       if (running != null) {
@@ -199,14 +197,5 @@ final class WithheldBlobs {
                 });
           }
         });
-  }
-
-  private ByteString uncountedLocation(RowKey key, byte[] value) {
-    if (key.kind() == RowKind.PART) {
-      return PartRows.uncountedLocation(value);
-    }
-    return key.kind().codec() instanceof RowCodec.Holder codec && !accounts.of(key).countsBlobs
-        ? codec.location(value)
-        : ByteString.EMPTY;
   }
 }
