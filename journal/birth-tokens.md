@@ -34,11 +34,11 @@ The Java client could have taken the token by itself, when a put is first sent. 
 | Match sizes and etags of recent puts, as `SplitMoves` does | Misses a delete that comes first, another credential, a plain bucket, or a wait of 15 minutes |
 | Refuse a stat of such a record | Breaks the main job for every job that embeds an old client |
 | Refuse a put that names no data | Plain buckets allow those |
-| Look up the count for each put into a plain bucket | A second read on the default write path, and it misses parts |
+| Look up the count for each put into a plain bucket | It misses parts. Added later [for a put that keeps the location](bugs/plain-bucket-holds-a-counted-blob.md) |
 | Require `objectModel` to drop the *last* holder | Built first. But a moved multipart object has lost its data even if a copy keeps the parts, and whether a delete worked would depend on other keys |
 | **Require `objectModel` to drop any holder** | Chosen |
 
-`rm` used to declare the object model for its user whenever it printed no record. It no longer does.
+A birth token first counted as a declaration, which [was wrong](bugs/batch-moves-lose-parts.md#the-third-fix). `rm` used to declare the object model for its user whenever it printed no record. It no longer does.
 
 `SplitMoves` keeps its guess, which only ever refuses. It is all that guards a JSON put followed by an S3 delete, and a cluster at level 3. Its check of freed locations moved to `BlobGuard`, and the leader no longer takes a put for an import's by its form.
 
@@ -46,10 +46,13 @@ The Java client could have taken the token by itself, when a put is first sent. 
 
 A program of 0.5.0 sends no token, and its Java client declares the object model only when it asks for the displaced record. Refusing at once would fail calls during a rolling upgrade. So at level 3 the leader notes each credential and bucket that it would refuse, and `upgrade` lists them.
 
+A token that was read at level 3 is as good as a later one. A leader of 0.5.0 logs the same row for each blob that it announces, and runs the same clock. No older leader can follow a token, since only 0.6.0 gives one.
+`BlobsInAnUpgradeTest` has a real leader of 0.5.0 free a blob, and sends its put again after the raise.
+
 ## What cannot be closed
 
 - A caller that calls an old location new, or takes a new token for a retry, has only the 15 minutes.
-- A plain bucket's put may name a counted location. Proving otherwise for every blob would [search all plain buckets](tenants-locations.md) after each election. `check-blobs` finds such records. This one could be closed at a price, so it is [an open bug](bugs/plain-bucket-holds-a-counted-blob.md).
+- A plain bucket takes any location that has no count, so it may name a blob that is already free, as it may in a cluster that counts nothing.
 - An S3 delete cannot declare anything. After another program's put without data, it frees parts that no record names.
 
 ## Tests

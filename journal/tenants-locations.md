@@ -36,5 +36,5 @@ Far beyond that, tenants can delete faster than passes announce, and the space i
 ## Limits
 
 - A node of 0.4.0 does not say that a write is a tenant's, and a leader of 0.4.0 announces withheld blobs unchecked.
-- A location that a tenant planted under 0.4.0, or that an operator has exported and imported, is checked only if a tenant's own write drops it.
+- A location that a tenant planted under 0.4.0, or that was exported and imported before 0.6.0, is checked only if a tenant's own write drops it.
 - A collector that frees `before.location` in a bucket without counts trusts whoever writes there. The leader announces nothing for such a bucket.

@@ -46,8 +46,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An advised Delta setting lets VACUUM delete the log](advised-delta-setting-deletes-the-log.md) |
 | fixed | [A backup reports success although one of its writes failed](backup-reports-success-after-a-failed-write.md) |
 | fixed | [A batch that swapped two keys by copies lost one of them](batch-copies-a-changed-source.md) |
-| narrowed | [A batch that moved a multipart object had its blobs freed](batch-moves-lose-parts.md) |
-| open | [A blob is freed while a bucket without `countBlobs` holds it](plain-bucket-holds-a-counted-blob.md) |
+| fixed | [A batch that moved a multipart object had its blobs freed](batch-moves-lose-parts.md) |
+| fixed | [A blob was freed while a bucket without `countBlobs` held it](plain-bucket-holds-a-counted-blob.md) |
 | fixed | [Some tools take one disk result for proof](disk-results-taken-for-proof.md) |
 | fixed | [The example's sweep deleted blobs that it had not named](example-sweeps-other-blobs.md) |
 | fixed | [A flipped bit in `identity` or `state/live` defeats a rescue](flipped-bit-in-a-small-file-defeats-the-rescue.md) |

@@ -1,7 +1,7 @@
 # A batch that moved a multipart object had its blobs freed
 
 - **Kind:** lost data
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of upgrades, and of untried leads
 
 ## How it showed
@@ -34,12 +34,14 @@ A batch that puts locations into one bucket may drop at most 10,000 parts in oth
 A move in two calls still lost the parts if it deleted first, took over 15 minutes, changed credentials, or went to a bucket that was not marked. That needed no old release, since no node can tell a JSON caller's age.
 From format level 4 [the delete needs `objectModel`](../birth-tokens.md#freeing-a-live-blob). The S3 port cannot declare it, so `SplitMoves` stays for a delete that comes that way.
 
-## What remains
+## The third fix
 
-`Writes.declaresObjectModel` takes one put's birth token for a declaration by the whole write. Every writer of a counting bucket must send tokens, also one that knows nothing of parts.
-If such a program puts an object elsewhere without its parts, and then deletes the source in a batch with any new location, or overwrites it with one, the parts are freed.
-A token could vouch only for the record that its own put replaces, which would close the batch's case. This was found by reading. [A test of it](blob-guard-tests.patch) has not been run.
+One put's birth token counted as a declaration by the whole write. But every writer of a counting bucket must send tokens, also one that knows nothing of parts, and the leader does not look at the token of a location that is held.
+So such a program freed the parts if it deleted the source in a batch with any token, or overwrote it with one.
+
+A token now declares nothing. Letting it vouch for the record that its own put replaces was rejected: a program that moves an object aside and then overwrites its key would still lose the parts.
+The cost is that a writer which overwrites counted records must declare `objectModel` too.
 
 ## Tests
 
-`BlobMovesTest` tries every pair of kinds of bucket, of record and of dropping. `BlobGuardTest.onlyACallerThatKnowsBlobsDropsARecordThatHoldsOne` and `BlobLivesTest` have the move in two calls, and `SplitMovesTest` the older guard.
+`BlobMovesTest` tries every pair of kinds of bucket, of record and of dropping. `BlobGuardTest.onlyACallerThatKnowsBlobsDropsARecordThatHoldsOne` and `BlobLivesTest` have the move in two calls, `BlobGuardTest.aTokenDeclaresNothingForWhatItsWriteDrops` the token, and `SplitMovesTest` the older guard.

@@ -68,8 +68,9 @@ public final class PutOp implements Op {
   }
 
   /**
-   * A location that no write had named when {@link QuarryClient#birthToken} gave the token. This
-   * operation may be sent again at any time: it is refused if the blob may have been freed since.
+   * A location that no write had named when {@link QuarryClient#birthToken} gave the token, and
+   * that no bucket without {@code countBlobs} holds. This operation may be sent again at any time:
+   * it is refused if the blob may have been freed since.
    */
   public PutOp newLocation(ByteString location, BirthToken birth) {
     return new PutOp(location(location).wire.toBuilder().setBirth(birth));

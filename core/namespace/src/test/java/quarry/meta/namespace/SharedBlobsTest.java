@@ -231,7 +231,8 @@ class SharedBlobsTest {
         records.andThen(
             loader ->
                 loader.add(
-                    new Row(BlobRows.countKey(utf8("L")).bytes(), BlobRows.encodeCount(2, false)))));
+                    new Row(
+                        BlobRows.countKey(utf8("L")).bytes(), BlobRows.encodeCount(2, false)))));
     node.write(delete("a"));
     node.write(delete("b"));
     assertThat(freed()).containsExactly("bucket/b:L");

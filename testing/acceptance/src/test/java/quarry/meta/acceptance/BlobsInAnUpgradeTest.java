@@ -26,6 +26,7 @@ class BlobsInAnUpgradeTest {
       QuarryClient client = cluster.client;
       client.createBucket("ready", BucketUpdate.of().countBlobs(true));
       client.createBucket("behind", BucketUpdate.of().countBlobs(true));
+      putNew(client, "freed-by-0.5.0");
       putNew(client, "under-0.5.0");
       cluster.restart("voter-1", Build.NEW);
       cluster.awaitReady("voter-1");
@@ -45,6 +46,8 @@ class BlobsInAnUpgradeTest {
           .until(() -> cluster.status("voter-1").getFormatLevel() == FormatLevel.FOURTH);
 
       putNew(client, "at-level-4");
+      assertThatThrownBy(() -> putNew(client, "freed-by-0.5.0"))
+          .hasMessageContaining("announced as free");
       PutOp untold = PutOp.of("k", 1, "e").location(copyFromUtf8("later"));
       assertThatThrownBy(() -> client.put("behind", untold))
           .isInstanceOfSatisfying(
@@ -54,7 +57,10 @@ class BlobsInAnUpgradeTest {
 
   /** Replaces the last blob, which is then freed. */
   private static void putNew(QuarryClient client, String location) {
-    client.withObjectModel().put(
-        "ready", PutOp.of("k", 1, "e").newLocation(copyFromUtf8(location), client.birthToken()));
+    client
+        .withObjectModel()
+        .put(
+            "ready",
+            PutOp.of("k", 1, "e").newLocation(copyFromUtf8(location), client.birthToken()));
   }
 }

@@ -148,7 +148,8 @@ class CopyInterfacesTest {
     Upload upload = client.uploads().begin(plain, PutOp.of("open", 0, ""));
     client.uploads().putPart(upload, Part.newBuilder().setNumber(3).setLocation(planted).build());
     client.put(from, PutOp.of("planted", 1, "e").newLocation(planted, client.birthToken()));
-    assertThat(cli.run("put", plain + "/late", "--size", 1, "--etag", "e", "--location", from).err())
+    assertThat(
+            cli.run("put", plain + "/late", "--size", 1, "--etag", "e", "--location", from).err())
         .contains("has no countBlobs");
 
     Cli.Run run = cli.run("check-blobs");

@@ -27,6 +27,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -44,11 +45,10 @@ import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
-import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.RowKind;
-import java.util.stream.StreamSupport;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.protocol.wire.Part;
 
 /**

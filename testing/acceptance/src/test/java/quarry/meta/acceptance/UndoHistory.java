@@ -200,8 +200,10 @@ final class UndoHistory {
       client.uploads().complete(upload, CompleteOp.of(blob, List.of(part)));
     } else {
       try {
-        client.withObjectModel().put(
-            key.bucket, PutOp.of(key.name, 1, blob).newLocation(location, client.birthToken()));
+        client
+            .withObjectModel()
+            .put(
+                key.bucket, PutOp.of(key.name, 1, blob).newLocation(location, client.birthToken()));
       } catch (QuarryException e) {
         if (!String.valueOf(e.getMessage()).contains("announced as free")) {
           throw e;

@@ -79,7 +79,15 @@ public final class Epoch {
         new Decider(
             host,
             deadlines,
-            new DecidedState(drafts, pending, settings, sessions, answers, accounts, withheld, new UncountedHolders(state, host, accounts)),
+            new DecidedState(
+                drafts,
+                pending,
+                settings,
+                sessions,
+                answers,
+                accounts,
+                withheld,
+                new UncountedHolders(state, host, accounts)),
             old,
             effect -> {
               buckets.onChanged(effect.key());
