@@ -1,5 +1,6 @@
 package quarry.meta.storage.log;
 
+import quarry.meta.files.Presence;
 import static quarry.meta.protocol.LogPosition.UNKNOWN;
 
 import java.io.IOException;
@@ -34,7 +35,7 @@ final class LearntEras {
     this.folder = coldFolder;
     this.file = coldFolder.resolve("eras");
     try {
-      if (Files.exists(file)) {
+      if (Presence.exists(file)) {
         byHash.putAll(FORMAT.readForRescue(file).getErasMap());
       }
     } catch (IOException e) {
