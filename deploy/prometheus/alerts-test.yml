@@ -17,7 +17,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: listener-1}
             exp_annotations:
-              summary: listener-1 could not finish an audit of its records. Look at its free disk and its pins.
+              summary: listener-1 could not finish an audit of its records. Its log says why.
       - {alertname: QuarryMetaAuditUnfinished, eval_time: 26h, exp_alerts: []}
 
   - name: An archiver stalls after five minutes, and goes on after a gap at half an hour

@@ -144,7 +144,7 @@ groups:
         expr: increase(quarry_meta_unfinished_audits_total[1d]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} could not finish an audit of its records. Look at its free disk and its pins."
+          summary: "{{ $labels.instance }} could not finish an audit of its records. Its log says why."
 
       - alert: QuarryMetaRepeatedCatchUp
         expr: increase(quarry_meta_snapshots_installed_total[1h]) > 2

@@ -10,9 +10,9 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.RowScope;
 import quarry.meta.namespace.codec.Totals;
-import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
+import quarry.meta.namespace.state.RunningDigest;
 import quarry.meta.namespace.state.StorePosition;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.StoreCursor;
@@ -20,8 +20,9 @@ import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 
 /**
- * Checks one replica against the log: reads every row of data at one index, and compares their
- * digest with the one that the leader logged. The caller sets the pace. One thread at a time.
+ * Checks one replica against the log: reads every row of data into a {@link RunningDigest}, and
+ * compares that with the digest that the leader logged. It holds no view between its steps. The
+ * caller sets the pace. One thread at a time.
  */
 public final class Audit implements AutoCloseable {
   /** How an audit stands. */
@@ -30,27 +31,22 @@ public final class Audit implements AutoCloseable {
     MATCHES,
     /** The replica must stop serving and fetch a fresh copy. */
     DIFFERS,
-    /** The view was refused, or lost to a close or to one of the limits of {@link Pins}. */
+    /** The namespace was closed, a later audit began, or the log lacked an old row's digest. */
     UNCHECKED
   }
 
   /** A stat also relies on indexes and filters that a cursor passes by, so some rows get one. */
   private static final int ROWS_PER_LOOKUP = 256;
 
-  private final Pins pins;
-  private final long pinId;
-  private final StorePosition position;
-  private byte[] from = RowScope.DATA.first();
-  private long digest;
+  private final AppliedState state;
+  private final RunningDigest running;
+  private long index;
   private long rows;
   private Verdict verdict = Verdict.RUNNING;
 
-  Audit(AppliedState state, Pins pins) {
-    this.pins = pins;
-    try (NamespaceView view = state.views().acquireLasting()) {
-      this.position = view == null ? state.views().position() : view.position();
-      this.pinId = view == null ? 0 : pins.open(view, Pins.MAX_LEASE.toMillis());
-    }
+  Audit(AppliedState state) {
+    this.state = state;
+    this.running = state.startDigest();
   }
 
   /**
@@ -105,24 +101,21 @@ public final class Audit implements AutoCloseable {
     return RowKey.digest(keyHash, row.valueBuffer(), row.valueLength());
   }
 
+  /** Returns the index at which it last read, or gave its verdict. */
   public long index() {
-    return position.index();
+    return index;
   }
 
   public long rowsRead() {
     return rows;
   }
 
-  /** Returns about how much of its work is done, from 0 to 1. */
-  public double progress() {
-    return Math.min(1, (rows + 1.0) / (position.totals().objects() + 1));
-  }
-
   /** Reads up to {@code maxRows} more rows. May wait for the disk. */
   public Verdict step(int maxRows) {
     if (verdict == Verdict.RUNNING) {
-      try (NamespaceView view = pins.acquire(pinId)) {
-        verdict = view == null ? Verdict.UNCHECKED : read(view, maxRows);
+      byte[] from = running.end();
+      try (NamespaceView view = state.views().acquire()) {
+        verdict = view == null || from == null ? Verdict.UNCHECKED : read(view, from, maxRows);
       }
     }
     if (verdict != Verdict.RUNNING) {
@@ -133,7 +126,7 @@ public final class Audit implements AutoCloseable {
 
   @Override
   public void close() {
-    pins.release(pinId);
+    running.finish();
   }
 
   private static boolean isFoundByKey(NamespaceView view, StoreCursor row) {
@@ -142,11 +135,14 @@ public final class Audit implements AutoCloseable {
         && Arrays.equals(value, 0, value.length, row.valueBuffer(), 0, row.valueLength());
   }
 
-  private Verdict read(NamespaceView view, int maxRows) {
+  private Verdict read(NamespaceView view, byte[] from, int maxRows) {
+    index = view.index();
+    long digest = 0;
     try (StoreCursor cursor = view.rows().cursor(from, RowScope.DATA.end())) {
       for (int count = 0; cursor.next(); count++) {
         if (count == maxRows) {
-          from = cursor.copyKey();
+          // If the range is refused, the next step reads it again.
+          running.extend(cursor.copyKey(), digest, index);
           return Verdict.RUNNING;
         }
         digest += digestOf(cursor);
@@ -155,6 +151,15 @@ public final class Audit implements AutoCloseable {
         }
       }
     }
-    return digest == position.totals().digest() ? Verdict.MATCHES : Verdict.DIFFERS;
+    return running.extend(RowScope.DATA.end(), digest, index) ? finish() : Verdict.RUNNING;
+  }
+
+  private Verdict finish() {
+    RunningDigest.Result result = running.finish();
+    if (result == null) {
+      return Verdict.UNCHECKED;
+    }
+    index = result.index();
+    return result.matches() ? Verdict.MATCHES : Verdict.DIFFERS;
   }
 }

@@ -201,9 +201,9 @@ public final class Namespace implements AutoCloseable {
     return reads;
   }
 
-  /** Starts an audit at {@link #appliedIndex}. */
+  /** Starts an audit, and ends any other. */
   public Audit startAudit() {
-    return new Audit(state, pins);
+    return new Audit(state);
   }
 
   /**

@@ -15,6 +15,9 @@ public enum Feature {
 
   /** The leader checks the birth token with which an idempotency key may begin. */
   DATED_KEYS(FormatLevel.FOURTH),
+
+  /** The log has the digest of each replaced record whose inline body it leaves out. */
+  OLD_DIGESTS(FormatLevel.FOURTH),
   ;
 
   private final int level;

@@ -334,7 +334,8 @@ class ChangeFeedTest extends ReadFixture {
     }
     List<PayloadExtension.Author> authors = List.of(new PayloadExtension.Author(0, author));
     PayloadExtension extension =
-        new PayloadExtension(List.of(), authors, List.of(), List.of(), List.of(), List.of());
+        new PayloadExtension(
+            List.of(), authors, List.of(), List.of(), List.of(), List.of(), Map.of());
     log.add(Entry.Kind.DATA, new Payload(Totals.EMPTY, effects, List.of(), extension).encode());
     check(log.last().getIndex());
   }

@@ -247,7 +247,8 @@ public final class Node {
       Sizing sizing = new Sizing(config);
       Auditor auditor =
           openParts.keep(
-              new Auditor(host.state, sizing.auditInterval(), sizing.auditPace(), host::fail));
+              new Auditor(
+                  host.state, sizing.auditInterval(), sizing.auditRowsPerStep(), host::fail));
       if (sizing.isVoter()) {
         openParts.keep(new CommitRecorder(host.state, host.storage));
       }

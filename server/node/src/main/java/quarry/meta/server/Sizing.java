@@ -16,7 +16,6 @@ import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.read.Pins;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.budget.BudgetLimits;
-import quarry.meta.server.state.AuditPace;
 import quarry.meta.storage.StorageOptions;
 import quarry.meta.storage.log.LogOptions;
 import quarry.meta.storage.rocks.RocksStore;
@@ -198,8 +197,12 @@ final class Sizing {
         Math.min(Runtime.getRuntime().availableProcessors() / 2, 2 * requestLoops()));
   }
 
-  AuditPace auditPace() {
-    return isVoter() ? AuditPace.VOTER : AuditPace.LISTENER;
+  /**
+   * A listener's step is a fraction of a millisecond, so that no read waits long for the core. A
+   * voter's is long enough to repay its seek into every table.
+   */
+  int auditRowsPerStep() {
+    return isVoter() ? 10_000 : 500;
   }
 
   Duration auditInterval() {

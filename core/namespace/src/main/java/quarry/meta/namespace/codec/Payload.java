@@ -58,20 +58,23 @@ public record Payload(
   }
 
   public static Payload decode(ByteString encoded, Wanted wanted) {
-    return Compression.unpack(encoded, plain -> read(plain, wanted, 0));
+    return Compression.unpack(encoded, plain -> read(plain, wanted, Integer.MAX_VALUE));
   }
 
-  /** Cuts old values to {@link #OLD_HEAD_BYTES}. Applying needs only their versions and sizes. */
+  /**
+   * Cuts old values to {@link #OLD_HEAD_BYTES}. Applying needs only their versions and sizes, and
+   * {@link #oldDigest}.
+   */
   public static Payload decodeToApply(ByteString encoded) {
-    return Compression.unpack(
-        encoded, plain -> read(plain, (_, isOldValue, _) -> !isOldValue, OLD_HEAD_BYTES));
+    return Compression.unpack(encoded, plain -> read(plain, (_, _, _) -> true, OLD_HEAD_BYTES));
   }
 
-  private static Payload read(PlainBytes plain, Wanted wanted, int headBytes) {
+  private static Payload read(PlainBytes plain, Wanted wanted, int maxOldBytes) {
     int format = plain.reader().expectFormat("a log entry", FORMAT, EXTENDED_FORMAT);
     Totals totals = Totals.read(plain.reader());
     int count = plain.count();
     List<Effect> effects = new ArrayList<>(count);
+    PayloadExtension extension = PayloadExtension.mutable();
     byte[] previous = {};
     for (int i = 0; i < count; i++) {
       int rest = plain.count();
@@ -83,20 +86,30 @@ public record Payload(
       byte[] key = Arrays.copyOf(previous, (int) shared + rest);
       in.fill(key, (int) shared);
       RowKey row = new RowKey(key);
-      effects.add(
-          new Effect(
-              row,
-              readValue(plain, row, true, wanted, headBytes),
-              readValue(plain, row, false, wanted, headBytes)));
+      byte[] before = readValue(plain, row, true, wanted);
+      if (before != null && before.length > maxOldBytes) {
+        extension.oldDigests().put(i, row.digestWith(before));
+        before = Arrays.copyOf(before, maxOldBytes);
+      }
+      effects.add(new Effect(row, before, readValue(plain, row, false, wanted)));
       previous = key;
     }
     ByteReader in = plain.reader(Integer.MAX_VALUE);
     List<SessionEvent> events = SessionEvent.readAll(in, totals.timeMs());
-    return new Payload(
-        totals,
-        effects,
-        events,
-        format == FORMAT ? PayloadExtension.EMPTY : PayloadExtension.read(in, totals.timeMs()));
+    if (format == EXTENDED_FORMAT) {
+      PayloadExtension.read(in, totals.timeMs(), extension);
+    }
+    return new Payload(totals, effects, events, extension);
+  }
+
+  /**
+   * Returns what an effect's row added to the digest before the effect. Below format level 4, that
+   * is wrong for a record that had an inline body.
+   */
+  public long oldDigest(int position) {
+    Long whole = extension.oldDigests().get(position);
+    Effect effect = effects.get(position);
+    return whole != null ? whole : effect.key().digestWith(effect.before());
   }
 
   /** Decodes nothing else. */
@@ -150,16 +163,14 @@ public record Payload(
   }
 
   private static byte @Nullable [] readValue(
-      PlainBytes plain, RowKey key, boolean isOldValue, Wanted wanted, int headBytes) {
+      PlainBytes plain, RowKey key, boolean isOldValue, Wanted wanted) {
     int length = plain.count();
     if (length == 0) {
       return null;
     } else if (wanted.includes(key, isOldValue, length)) {
       return plain.reader(length).raw(length);
     }
-    ByteReader in = plain.reader(length);
-    byte[] head = headBytes == 0 ? UNREAD : in.raw(Math.min(length, headBytes));
-    in.skip(length - head.length);
-    return head;
+    plain.reader(length).skip(length);
+    return UNREAD;
   }
 }

@@ -2,7 +2,10 @@ package quarry.meta.namespace.codec;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param spans of the writes whose retries must learn what they displaced
  * @param answers from format level 3
  * @param shares from format level 3, ascending by their effects
+ * @param oldDigests by an effect's position, its old row's term in the digest, where the effect has
+ *     only a part of that row. Logged from format level 4
  */
 public record PayloadExtension(
     List<Setting> settings,
@@ -23,9 +28,11 @@ public record PayloadExtension(
     List<Integer> moves,
     List<Span> spans,
     List<RememberedAnswer> answers,
-    List<Share> shares) {
+    List<Share> shares,
+    Map<Integer, Long> oldDigests) {
   public static final PayloadExtension EMPTY =
-      new PayloadExtension(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+      new PayloadExtension(
+          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
 
   private static final int SETTINGS = 1;
   private static final int AUTHORS = 2;
@@ -33,6 +40,7 @@ public record PayloadExtension(
   private static final int SPANS = 4;
   private static final int ANSWERS = 5;
   private static final int SHARES = 6;
+  private static final int OLD_DIGESTS = 7;
 
   /** A cluster-wide setting gets a value, or with null is removed. */
   public record Setting(String name, @Nullable ByteString value) {}
@@ -60,7 +68,8 @@ public record PayloadExtension(
         new ArrayList<>(0),
         new ArrayList<>(0),
         new ArrayList<>(0),
-        new ArrayList<>(0));
+        new ArrayList<>(0),
+        new TreeMap<>());
   }
 
   boolean isEmpty() {
@@ -69,7 +78,8 @@ public record PayloadExtension(
         && moves.isEmpty()
         && spans.isEmpty()
         && answers.isEmpty()
-        && shares.isEmpty();
+        && shares.isEmpty()
+        && oldDigests.isEmpty();
   }
 
   void write(ByteWriter out, long timeMs) {
@@ -87,11 +97,15 @@ public record PayloadExtension(
                 .varint(span.effects));
     section(ANSWERS, answers, out, answer -> answer.write(out, timeMs));
     section(SHARES, shares, out, share -> writeShare(share, out));
+    section(
+        OLD_DIGESTS,
+        oldDigests.entrySet(),
+        out,
+        old -> out.varint(old.getKey()).fixed64(old.getValue()));
   }
 
-  /** Reads to the end. */
-  static PayloadExtension read(ByteReader in, long timeMs) {
-    PayloadExtension extension = mutable();
+  /** Reads to the end, and adds to a {@link #mutable} extension. */
+  static void read(ByteReader in, long timeMs, PayloadExtension extension) {
     while (in.remaining() > 0) {
       int tag = in.u8();
       for (int left = in.count(); left > 0; left--) {
@@ -104,14 +118,15 @@ public record PayloadExtension(
                   new Span(in.varint(), in.varint(), (int) in.varint(), (int) in.varint()));
           case ANSWERS -> extension.answers.add(RememberedAnswer.read(in, timeMs));
           case SHARES -> extension.shares.add(readShare(in));
+          case OLD_DIGESTS -> extension.oldDigests.put((int) in.varint(), in.fixed64());
           default -> throw new MalformedException("a log entry has the unknown section " + tag);
         }
       }
     }
-    return extension;
   }
 
-  private static <T> void section(int tag, List<T> items, ByteWriter out, Consumer<T> writer) {
+  private static <T> void section(
+      int tag, Collection<T> items, ByteWriter out, Consumer<T> writer) {
     if (!items.isEmpty()) {
       out.u8(tag).varint(items.size());
       items.forEach(writer);

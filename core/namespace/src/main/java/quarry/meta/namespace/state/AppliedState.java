@@ -3,6 +3,7 @@ package quarry.meta.namespace.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Payload;
@@ -29,6 +30,9 @@ public final class AppliedState {
 
   /** Held to change or publish state. Reads never take it; pins and a new leader do. */
   private final Object applyLock = new Object();
+
+  /** That of the latest audit. Guarded by {@link #applyLock}. */
+  private @Nullable RunningDigest runningDigest;
 
   public AppliedState(OrderedStore store, long cacheBytes) {
     this.store = store;
@@ -93,6 +97,9 @@ public final class AppliedState {
     synchronized (applyLock) {
       Settings before = control.settings();
       StorePosition position = control.addRows(payloads, lastIndex, metadata.current(), batch);
+      if (runningDigest != null) {
+        runningDigest.onApplying(payloads, position);
+      }
       usage.addRows(effects, position.totals().payloads(), batch);
       if (cachesRows || weight <= HEAVY_BYTES) {
         store.write(batch);
@@ -117,6 +124,18 @@ public final class AppliedState {
       weight += effect.weight();
     }
     return weight;
+  }
+
+  /** Starts a digest of no rows, ends the one before, and publishes the files as they are now. */
+  public RunningDigest startDigest() {
+    synchronized (applyLock) {
+      if (runningDigest != null) {
+        runningDigest.finish();
+      }
+      views.refresh();
+      runningDigest = new RunningDigest(views.position());
+      return runningDigest;
+    }
   }
 
   public EpochStart epochStart() {

@@ -11,6 +11,7 @@ import quarry.meta.namespace.codec.RememberedAnswer;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.SessionEvent;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.Reply;
 
@@ -27,6 +28,7 @@ final class Draft {
 
   private final long number;
   private final long timeMs;
+  private final boolean logsOldDigests;
   private final List<Effect> effects = new ArrayList<>();
   private final List<SessionEvent> events = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
@@ -42,7 +44,8 @@ final class Draft {
   private long oldBytes;
   private long index;
 
-  Draft(Totals previous, long timeMs) {
+  Draft(Totals previous, long timeMs, int formatLevel) {
+    logsOldDigests = Feature.OLD_DIGESTS.isOnAt(formatLevel);
     number = previous.payloads() + 1;
     this.timeMs = timeMs;
     serial = previous.serial();
@@ -111,10 +114,16 @@ final class Draft {
   /** Takes a change with its whole old value, and returns it as it is logged. */
   Effect add(Effect change) {
     RowKey key = change.key();
-    digest += key.digestWith(change.after()) - key.digestWith(change.before());
+    long oldDigest = key.digestWith(change.before());
+    digest += key.digestWith(change.after()) - oldDigest;
     objects += key.objectsWith(change.after()) - key.objectsWith(change.before());
     bytes += key.bytes().length + Effect.length(change.before()) + Effect.length(change.after());
     Effect effect = Effect.of(key, change.before(), change.after());
+    if (logsOldDigests
+        && oldDigest != 0
+        && Effect.length(effect.before()) < Effect.length(change.before())) {
+      extension.oldDigests().put(effects.size(), oldDigest);
+    }
     effects.add(effect);
     weight += effect.weight();
     return effect;

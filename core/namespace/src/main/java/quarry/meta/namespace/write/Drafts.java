@@ -95,7 +95,7 @@ final class Drafts {
   }
 
   private Draft begin(long timeMs) {
-    Draft draft = new Draft(totals, timeMs);
+    Draft draft = new Draft(totals, timeMs, host.formatLevel());
     open = draft;
     begunNanos = host.nanoTime();
     onBegun.accept(draft);

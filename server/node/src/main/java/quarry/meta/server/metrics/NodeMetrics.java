@@ -73,7 +73,7 @@ public final class NodeMetrics {
         requests.refusedWrites::sum);
     counter("peer_sent_bytes", "Bytes sent to other nodes", peerBytes::getAsLong);
     gauge("audited_index", "Index of the last clean audit, or 0", auditor::auditedIndex);
-    counter("unfinished_audits", "Audits that lost their pin or got none", auditor::unfinished);
+    counter("unfinished_audits", "Audits that ended without a verdict", auditor::unfinished);
   }
 
   public void register(ReplicaStorage storage) {

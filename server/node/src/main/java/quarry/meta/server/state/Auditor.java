@@ -15,19 +15,25 @@ import quarry.meta.namespace.store.StoreException;
 public final class Auditor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
 
+  /** An audit rests this many times as long as it works. */
+  private static final int REST_FACTOR = 19;
+
+  /** A longer step has waited for the disk or the core, and so has rested already. */
+  private static final long MAX_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final CurrentNamespace state;
   private final Duration interval;
-  private final AuditPace pace;
+  private final int rowsPerStep;
   private final Consumer<Throwable> onFailure;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicLong auditedIndex = new AtomicLong();
   private final AtomicLong unfinished = new AtomicLong();
 
   public Auditor(
-      CurrentNamespace state, Duration interval, AuditPace pace, Consumer<Throwable> onFailure) {
+      CurrentNamespace state, Duration interval, int rowsPerStep, Consumer<Throwable> onFailure) {
     this.state = state;
     this.interval = interval;
-    this.pace = pace;
+    this.rowsPerStep = rowsPerStep;
     this.onFailure = onFailure;
     Thread.ofPlatform().name("audit").daemon().start(this::run);
   }
@@ -37,7 +43,7 @@ public final class Auditor implements AutoCloseable {
     return auditedIndex.get();
   }
 
-  /** How many audits have been refused a pin, or lost theirs. */
+  /** How many audits have ended without a verdict. */
   public long unfinished() {
     return unfinished.get();
   }
@@ -57,13 +63,11 @@ public final class Auditor implements AutoCloseable {
   private void audit() throws InterruptedException {
     try (Audit audit = state.namespace().startAudit()) {
       Audit.Verdict verdict;
-      long begun = System.nanoTime();
       long restNanos;
       do {
         long start = System.nanoTime();
-        verdict = audit.step(pace.rowsPerStep);
-        long now = System.nanoTime();
-        restNanos = pace.restNanos(now - start, now - begun, audit.rowsRead(), audit.progress());
+        verdict = audit.step(rowsPerStep);
+        restNanos = Math.min(System.nanoTime() - start, MAX_WORK_NANOS) * REST_FACTOR;
       } while (verdict == Audit.Verdict.RUNNING && rest(restNanos));
       if (verdict == Audit.Verdict.DIFFERS) {
         throw new StoreException(
@@ -72,7 +76,8 @@ public final class Auditor implements AutoCloseable {
       if (verdict == Audit.Verdict.UNCHECKED) {
         unfinished.incrementAndGet();
         LOG.warn(
-            "The audit at index {} was refused a pin, or lost it, after {} rows",
+            "The audit ended without a verdict at index {}, after {} rows. Its store was replaced,"
+                + " or an inline object was removed below format level 4",
             audit.index(),
             audit.rowsRead());
       }

@@ -383,7 +383,8 @@ class StoppedNodeSourceTest {
             : List.of();
     Totals totals = new Totals(index, 1000 * index, index, tally.objects(), tally.digest());
     PayloadExtension extension =
-        new PayloadExtension(settings, List.of(), List.of(), List.of(), List.of(), List.of());
+        new PayloadExtension(
+            settings, List.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
     Entry entry =
         HashChain.next(
             last, 1, Entry.Kind.DATA, new Payload(totals, effects, List.of(), extension).encode());

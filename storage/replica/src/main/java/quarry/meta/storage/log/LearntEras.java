@@ -1,6 +1,5 @@
 package quarry.meta.storage.log;
 
-import quarry.meta.files.Presence;
 import static quarry.meta.protocol.LogPosition.UNKNOWN;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.files.Presence;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.StoredFile;
 import quarry.meta.storage.format.ErasByHash;
