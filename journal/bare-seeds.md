@@ -31,11 +31,12 @@ The same holds if c answers from a history without a leader: a leftover node and
 
 Three attempts to refute this failed. X's directory need not list c, since a seed may be a retired node. A later restore is not always the one that is meant, so no date decides. And two restores can share every credential.
 
-A DNS name counts as one seed. It may stand for a thousand listeners, and no new client can greet them all.
+A DNS name first counted as one seed, which hid two restores behind one name. Now a name with up to ten addresses is asked at each, and holds what most of its nodes hold. A name with more is asked at one.
+That limit is a choice and not a proof: a name may stand for a thousand listeners, and every new client would greet them all.
 
 ## Cost
 
-A new reader with TLS and three bare seeds shakes hands with the third too, which may be the leader. Seeds that name their history avoid that.
+A new reader with TLS and three bare seeds shakes hands with the third too, which may be the leader. A name costs a handshake for each of its addresses, up to ten. Seeds that name their history avoid both.
 An empty listener opens one short connection to each seed, and a paused seed delays it by a second.
 
 ## Tests

@@ -42,6 +42,15 @@ So a history that was never met is given up once every seed was tried, and most 
 `up` starts Ledgerview after the nodes, with named seeds, and writes the name into each listener's `node.json`. Holding the listeners back too was rejected on paper, since voters can need a listener's evidence to start.
 The chart cannot know the name at its install. Leaving out listeners and billing until then would delete them from existing releases, so `helm upgrade` fails without a name instead.
 
+## On the real programs
+
+A run with TLS, two clusters and two restores from one set of files found no write or read in the wrong history, and four other faults. `TwoHistoriesAmongSeedsTest` now has each.
+
+- A named listener that greeted the other restore's `voter-1` first refused its own as a second process, and stayed down. A voter of another history now gives up its place.
+- That voter could also raise an empty listener's format level.
+- `status` with a bare seed of each restore showed one sound cluster, since it told nodes apart by id. It now refuses.
+- `seeds` ignored the name among two histories, and asked for one.
+
 ## Tests
 
 `NamedHistoryTest` has 200 seeds of clients among an earlier restore, another cluster and an empty node. `NamedListenerTest` and `SeedVoteTest` are seeded too, and every second listener of the simulator names its history.

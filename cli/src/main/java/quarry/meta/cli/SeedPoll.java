@@ -2,6 +2,7 @@ package quarry.meta.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,18 +31,19 @@ final class SeedPoll implements AutoCloseable {
   private static final Duration ROUND_GAP = Duration.ofMillis(200);
   private static final Duration REPORT_GAP = Duration.ofMinutes(1);
 
-  /** One for each seed, since a client keeps to the first cluster that it meets. */
+  /** One for each address, since a client keeps to the first cluster that it meets. */
   private final Map<String, QuarryClient> clients = new LinkedHashMap<>();
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ClientOptions cluster;
+  private final List<String> seeds;
   private final SeedVote vote;
   private String silence = "";
 
   private SeedPoll(ClientOptions cluster) throws IOException {
-    for (String seed : cluster.votingSeeds()) {
-      clients.put(seed, cluster.builder(new Seeds(List.of(seed), 0)).timeout(ASK_TIMEOUT).build());
-    }
-    vote = new SeedVote(clients.size());
+    this.cluster = cluster;
+    this.seeds = cluster.votingSeeds();
+    this.vote = new SeedVote(seeds.size());
   }
 
   /** The voters and history of the cluster at the seeds. Throws if that is still open in time. */
@@ -102,18 +104,30 @@ final class SeedPoll implements AutoCloseable {
         Seeds.parseHistory(node.getHistoryId()));
   }
 
-  private Optional<Seeds> round() throws InterruptedException {
-    Map<String, Future<NodeStatus>> asked = new LinkedHashMap<>();
-    clients.forEach(
-        (seed, client) -> {
-          Callable<NodeStatus> ask = () -> client.withoutRetries().admin().status(seed);
-          asked.put(seed, threads.submit(ask));
-        });
-    Map<String, NodeStatus> answers = new LinkedHashMap<>();
+  private QuarryClient clientOf(String address) throws IOException {
+    QuarryClient client = clients.get(address);
+    if (client == null) {
+      client = cluster.builder(new Seeds(List.of(address), 0)).timeout(ASK_TIMEOUT).build();
+      clients.put(address, client);
+    }
+    return client;
+  }
+
+  private Optional<Seeds> round() throws IOException, InterruptedException {
+    List<Map.Entry<String, Future<NodeStatus>>> asked = new ArrayList<>();
+    for (String seed : seeds) {
+      for (String address : Seeds.comparedAddresses(seed)) {
+        QuarryClient client = clientOf(address);
+        Callable<NodeStatus> ask = () -> client.withoutRetries().admin().status(address);
+        asked.add(Map.entry(seed, threads.submit(ask)));
+      }
+    }
+    Map<String, List<NodeStatus>> answers = new LinkedHashMap<>();
     silence = "";
-    for (Map.Entry<String, Future<NodeStatus>> each : asked.entrySet()) {
+    for (Map.Entry<String, Future<NodeStatus>> each : asked) {
       try {
-        answers.put(each.getKey(), each.getValue().get());
+        NodeStatus status = each.getValue().get();
+        answers.computeIfAbsent(each.getKey(), _ -> new ArrayList<>()).add(status);
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof UnavailableException silent)) {
           throw e.getCause() instanceof RuntimeException refusal
@@ -123,7 +137,15 @@ final class SeedPoll implements AutoCloseable {
         silence = "; " + silent.getMessage();
       }
     }
-    return vote.count(answers).map(SeedPoll::seedsOf);
+    long named = cluster.seedsWithHistory().historyId();
+    Optional<Seeds> ofNamed =
+        answers.values().stream()
+            .flatMap(List::stream)
+            .filter(SeedVote::serves)
+            .map(SeedPoll::seedsOf)
+            .filter(found -> found.historyId() == named)
+            .findFirst();
+    return ofNamed.isPresent() ? ofNamed : vote.count(answers).map(SeedPoll::seedsOf);
   }
 
   private String problem() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ClusterAdmin;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.SeedVote;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.VoterStatus;
@@ -60,6 +61,7 @@ final class Survey {
       throw QuarryException.of(
           Replies.unavailable("No node answered. " + String.join("; ", failures.values())));
     }
+    requireOneServedHistory();
     // Twice, since the leader may know of voters that a lagging seed does not.
     for (int round = 0; round < 2; round++) {
       askAll(authority().getVotersList().stream().map(VoterStatus::getAddress).toList(), true);
@@ -75,6 +77,22 @@ final class Survey {
     authority().getVotersList().forEach(v -> nodes.add(node(v.getId(), v.getAddress(), true)));
     listeners.forEach((id, address) -> nodes.add(node(id, address, false)));
     return new ClusterReport(authority(), nodes);
+  }
+
+  /** Two restores have the same ids, so a report would show a mixture as one sound cluster. */
+  private void requireOneServedHistory() {
+    Map<String, List<NodeStatus>> bySeed = new LinkedHashMap<>();
+    asked.forEach(
+        (seed, result) -> {
+          if (!result.isCompletedExceptionally()) {
+            bySeed.put(seed, List.of(result.join()));
+          }
+        });
+    SeedVote vote = new SeedVote(asked.size());
+    var _ = vote.count(bySeed);
+    if (vote.isSplit()) {
+      throw new IllegalArgumentException(vote.problem());
+    }
   }
 
   private void askAll(Collection<String> addresses, boolean tree) {

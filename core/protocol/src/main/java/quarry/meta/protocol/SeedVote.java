@@ -2,7 +2,9 @@ package quarry.meta.protocol;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import quarry.meta.protocol.wire.NodeStatus;
@@ -24,15 +26,18 @@ public final class SeedVote {
     this.seeds = seeds;
   }
 
-  /** Takes the answers of one round, by seed. Returns that of a serving node once it is decided. */
-  public Optional<NodeStatus> count(Map<String, NodeStatus> answers) {
+  /**
+   * Takes the answers of one round, by seed, from each of its {@link Seeds#comparedAddresses}.
+   * Returns that of a serving node once it is decided.
+   */
+  public Optional<NodeStatus> count(Map<String, List<NodeStatus>> answers) {
     answers.forEach(
-        (seed, status) -> {
-          if (serves(status)) {
-            servedAt.putIfAbsent(status.getHistoryId(), seed);
-          }
-        });
+        (seed, statuses) ->
+            statuses.stream()
+                .filter(SeedVote::serves)
+                .forEach(status -> servedAt.putIfAbsent(status.getHistoryId(), seed)));
     return answers.values().stream()
+        .flatMap(List::stream)
         .filter(status -> serves(status) && !isSplit())
         .filter(status -> 2 * holders(status.getHistoryId(), answers) > seeds)
         .findFirst();
@@ -59,12 +64,19 @@ public final class SeedVote {
         : "most of the seeds must answer for one history, unless you add history=ID to them";
   }
 
-  private static boolean serves(NodeStatus status) {
+  public static boolean serves(NodeStatus status) {
     return !status.getHistoryId().isEmpty()
         && (status.getReady() || status.getRole().equals("leader"));
   }
 
-  private static long holders(String history, Map<String, NodeStatus> answers) {
-    return answers.values().stream().filter(each -> each.getHistoryId().equals(history)).count();
+  private static long holders(String history, Map<String, List<NodeStatus>> answers) {
+    return answers.values().stream().filter(statuses -> holds(history, statuses)).count();
+  }
+
+  /** A name holds what most of its nodes do, but for the empty ones. */
+  private static boolean holds(String history, List<NodeStatus> statuses) {
+    List<String> held =
+        statuses.stream().map(NodeStatus::getHistoryId).filter(id -> !id.isEmpty()).toList();
+    return 2 * Collections.frequency(held, history) > held.size();
   }
 }

@@ -1,5 +1,7 @@
 package quarry.meta.protocol;
 
+import io.netty.util.NetUtil;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,6 +14,12 @@ import java.util.regex.Pattern;
  * @param historyId 0 if the seeds name no history
  */
 public record Seeds(List<String> addresses, long historyId) {
+  /**
+   * The most addresses of one name that are compared with each other: enough for two restores of
+   * five voters. A name with more stands for a fleet, which no new program can greet whole.
+   */
+  private static final int MAX_COMPARED_ADDRESSES = 10;
+
   private static final String HISTORY = "history=";
   private static final Pattern HISTORY_ID = Pattern.compile("(?!0{16})\\p{XDigit}{16}");
 
@@ -49,6 +57,21 @@ public record Seeds(List<String> addresses, long historyId) {
           Texts.quote(id) + " is not a history's id; 'quarry-meta seeds' prints the cluster's");
     }
     return HexFormat.fromHexDigitsToLong(id);
+  }
+
+  /** The addresses at which to ask a seed for its history. Blocks for the resolver. */
+  public static List<String> comparedAddresses(String seed) {
+    try {
+      return compared(
+          seed, Dialing.lookUp(seed).stream().map(NetUtil::toSocketAddressString).toList());
+    } catch (UnknownHostException e) {
+      return List.of(seed); // Dialling it reports this.
+    }
+  }
+
+  /** The same, from the addresses that the seed's name was found to have. */
+  public static List<String> compared(String seed, List<String> found) {
+    return found.size() > 1 && found.size() <= MAX_COMPARED_ADDRESSES ? found : List.of(seed);
   }
 
   public static String formatHistory(long historyId) {

@@ -3,7 +3,9 @@ package quarry.meta.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +33,7 @@ class SeedVoteTest {
           answers.put("n" + node, status(node < count / 2 ? "old" : "new", random.nextBoolean()));
         }
       }
-      assertThat(vote.count(answers).map(NodeStatus::getHistoryId).orElse("new")).isEqualTo("new");
+      assertThat(count(vote, answers).map(NodeStatus::getHistoryId).orElse("new")).isEqualTo("new");
     }
   }
 
@@ -44,8 +46,8 @@ class SeedVoteTest {
             "c", status("new", false),
             "d", status("old", false));
 
-    assertThat(new SeedVote(5).count(answers)).contains(status("new", true));
-    assertThat(new SeedVote(6).count(answers)).isEmpty();
+    assertThat(count(new SeedVote(5), answers)).contains(status("new", true));
+    assertThat(count(new SeedVote(6), answers)).isEmpty();
   }
 
   @Test
@@ -53,8 +55,8 @@ class SeedVoteTest {
     Map<String, NodeStatus> answers =
         Map.of("a", status("old", false), "b", status("old", false), "c", status("new", true));
 
-    assertThat(new SeedVote(3).count(answers)).isEmpty();
-    assertThat(new SeedVote(1).count(Map.of("a", status("", true)))).isEmpty();
+    assertThat(count(new SeedVote(3), answers)).isEmpty();
+    assertThat(count(new SeedVote(1), Map.of("a", status("", true)))).isEmpty();
   }
 
   @Test
@@ -62,9 +64,27 @@ class SeedVoteTest {
     SeedVote vote = new SeedVote(3);
     NodeStatus old = status("old", true);
 
-    assertThat(vote.count(Map.of("a", old, "b", old, "c", status("new", true)))).isEmpty();
-    assertThat(vote.count(Map.of("a", old, "b", old))).isEmpty();
+    assertThat(count(vote, Map.of("a", old, "b", old, "c", status("new", true)))).isEmpty();
+    assertThat(count(vote, Map.of("a", old, "b", old))).isEmpty();
     assertThat(vote.problem()).contains("two histories", "c serves new");
+  }
+
+  @Test
+  void theAddressesOfOneNameAreComparedToo() {
+    SeedVote split = new SeedVote(1);
+    NodeStatus old = status("old", true);
+    NodeStatus waiting = status("new", false);
+
+    assertThat(split.count(Map.of("all", List.of(old, old, status("new", true))))).isEmpty();
+    assertThat(split.isSplit()).isTrue();
+    assertThat(new SeedVote(1).count(Map.of("all", List.of(old, waiting)))).isEmpty();
+    assertThat(new SeedVote(1).count(Map.of("all", List.of(old, status("", false))))).contains(old);
+  }
+
+  private static Optional<NodeStatus> count(SeedVote vote, Map<String, NodeStatus> answers) {
+    Map<String, List<NodeStatus>> bySeed = new HashMap<>();
+    answers.forEach((seed, status) -> bySeed.put(seed, List.of(status)));
+    return vote.count(bySeed);
   }
 
   private static NodeStatus status(String history, boolean ready) {

@@ -1,6 +1,8 @@
 package quarry.meta.server;
 
+import io.netty.util.NetUtil;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -10,12 +12,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.replica.ListenerReplica;
+import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.SeedVote;
 import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.wire.NodeStatus;
@@ -61,11 +65,16 @@ final class SeedCheck implements AutoCloseable {
     this.listener = listener;
   }
 
-  /** Called before the listener starts. One seed has no other to disagree with. */
+  /** Called before the listener starts. One address has no other to disagree with. */
   void install() {
-    if (seeds.size() > 1) {
+    if (seeds.size() > 1 || seeds.stream().anyMatch(SeedCheck::isName)) {
       listener.checkFirstHistory(met -> thread.execute(() -> check(met)));
     }
+  }
+
+  private static boolean isName(String seed) {
+    return NetUtil.createByteArrayFromIpAddressString(Addresses.parse(seed).getHostString())
+        == null;
   }
 
   private void check(long met) {
@@ -75,9 +84,11 @@ final class SeedCheck implements AutoCloseable {
             .ioThreads(1)
             .timeout(ASK_TIMEOUT)
             .build()) {
-      Map<String, NodeStatus> answers = ask(client);
+      Map<String, List<NodeStatus>> answers = ask(client);
       String id = Seeds.formatHistory(met);
-      if (answers.values().stream().allMatch(status -> status.getHistoryId().equals(id))) {
+      if (answers.values().stream()
+          .flatMap(List::stream)
+          .allMatch(status -> status.getHistoryId().equals(id))) {
         core.execute(() -> listener.keepTo(met));
       } else {
         vote(client, answers);
@@ -87,11 +98,11 @@ final class SeedCheck implements AutoCloseable {
     }
   }
 
-  private void vote(QuarryClient client, Map<String, NodeStatus> first)
+  private void vote(QuarryClient client, Map<String, List<NodeStatus>> first)
       throws InterruptedException {
     SeedVote vote = new SeedVote(seeds.size());
     String reported = "";
-    for (Map<String, NodeStatus> answers = first; ; answers = ask(client)) {
+    for (Map<String, List<NodeStatus>> answers = first; ; answers = ask(client)) {
       NodeStatus chosen = vote.count(answers).orElse(null);
       if (chosen != null) {
         core.execute(() -> listener.keepTo(Seeds.parseHistory(chosen.getHistoryId())));
@@ -114,27 +125,37 @@ final class SeedCheck implements AutoCloseable {
   }
 
   /** The answers that name a history, by seed. */
-  private Map<String, NodeStatus> ask(QuarryClient client) throws InterruptedException {
-    Map<String, NodeStatus> answers = new ConcurrentHashMap<>();
+  private Map<String, List<NodeStatus>> ask(QuarryClient client) throws InterruptedException {
+    Map<String, List<NodeStatus>> answers = new ConcurrentHashMap<>();
     CountDownLatch over = new CountDownLatch(1);
-    CompletableFuture<?>[] asked =
-        seeds.stream()
-            .map(
-                seed ->
-                    client
-                        .admin()
-                        .statusAsync(seed, false)
-                        .thenAccept(
-                            status -> {
-                              if (!status.getHistoryId().isEmpty()) {
-                                answers.put(seed, status);
-                                AFTER_PATIENCE.execute(over::countDown);
-                              }
-                            }))
-            .toArray(CompletableFuture<?>[]::new);
-    var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> over.countDown());
+    List<CompletableFuture<?>> asked = new ArrayList<>();
+    // Before the first question, so that a slow resolver uses up none of the patience.
+    List<List<String>> addresses = seeds.stream().map(Seeds::comparedAddresses).toList();
+    for (int i = 0; i < seeds.size(); i++) {
+      String seed = seeds.get(i);
+      for (String address : addresses.get(i)) {
+        asked.add(
+            client
+                .admin()
+                .statusAsync(address, false)
+                .thenAccept(
+                    status -> {
+                      if (!status.getHistoryId().isEmpty()) {
+                        answers.merge(seed, List.of(status), SeedCheck::join);
+                        AFTER_PATIENCE.execute(over::countDown);
+                      }
+                    }));
+      }
+    }
+    var _ =
+        CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+            .whenComplete((_, _) -> over.countDown());
     over.await();
     return Map.copyOf(answers);
+  }
+
+  private static List<NodeStatus> join(List<NodeStatus> some, List<NodeStatus> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
   }
 
   @Override

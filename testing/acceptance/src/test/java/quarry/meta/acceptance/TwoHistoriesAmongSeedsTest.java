@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.protocol.wire.NodeStatus;
+import quarry.meta.storage.StorageOptions;
 
 /** A cluster is created again under its id, and the old voter runs on. */
 @Tag("slow")
@@ -31,6 +33,8 @@ class TwoHistoriesAmongSeedsTest {
 
   private final List<Process> processes = new ArrayList<>();
   private final String clusterId = UUID.randomUUID().toString();
+  private @Nullable Path hosts;
+  private @Nullable String history;
 
   @AfterEach
   void stop() {
@@ -111,7 +115,10 @@ class TwoHistoriesAmongSeedsTest {
         .until(() -> status(address), now -> now.getReady() || isSplit(now));
 
     assertThat(status(address)).matches(now -> isSplit(now) && now.getHistoryId().isEmpty());
-    assertThat(dir.resolve("listener.log")).content().contains("two histories");
+    assertThat(dir.resolve("listener.log"))
+        .content()
+        .contains("two histories")
+        .doesNotContain("format level to 4");
   }
 
   @Test
@@ -123,6 +130,58 @@ class TwoHistoriesAmongSeedsTest {
     startListener(dir, address, "127.0.0.1:" + port, own, address);
 
     await().atMost(PATIENCE).ignoreExceptions().until(() -> status(address).getReady());
+  }
+
+  @Test
+  void noProgramTakesEitherOfTwoHistoriesBehindOneName(@TempDir Path dir) throws IOException {
+    int port = LoopbackPorts.findFree(6);
+    startVoter(dir, "old", "127.0.0.2:" + port);
+    startVoter(dir, "new", "127.0.0.3:" + port);
+    hosts = Files.writeString(dir.resolve("hosts"), "127.0.0.2 both\n127.0.0.3 both\n");
+    String seed = "both:" + port;
+    String address = "127.0.0.1:" + (port + 3);
+
+    startListener(dir, address, seed);
+    for (String command : List.of("ls", "seeds")) {
+      Path log = dir.resolve(command + ".log");
+      start(log, command, "--seeds", seed, "--timeout=120").onExit().join();
+      assertThat(log).content().contains("two histories");
+    }
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(() -> status(address), now -> now.getReady() || isSplit(now));
+    assertThat(status(address)).matches(now -> isSplit(now) && now.getHistoryId().isEmpty());
+  }
+
+  /** Two restores from one set of files have voters of the same ids. */
+  @Test
+  void namedSeedsFindTheirVoterAfterItsNamesake(@TempDir Path dir) throws IOException {
+    int port = LoopbackPorts.findFree(9);
+    String old = startVoter(Files.createDirectory(dir.resolve("old")), "voter", port);
+    // As on another machine, which has no record of the first.
+    Files.delete(
+        StorageOptions.defaultMarkFolder().resolve(StorageOptions.markName(clusterId, "voter")));
+    Path ownFolder = Files.createDirectory(dir.resolve("new"));
+    String own = startVoter(ownFolder, "voter", port + 3);
+    String both = old + "," + own;
+    String named = Cli.PLAIN.ok("seeds", "--seeds", own, "--timeout=120").out().strip();
+    assertThat(Cli.PLAIN.ok("seeds", "--seeds", old + "," + named, "--timeout=120").out())
+        .contains(named);
+    assertThat(Cli.PLAIN.run("status", "--seeds", both, "--timeout=120").err())
+        .contains("two histories");
+
+    String address = "127.0.0.1:" + (port + 6);
+    history = status(own).getHistoryId();
+    processes.getLast().destroy();
+    processes.getLast().onExit().join();
+    startListener(dir, address, old, own);
+    await().atMost(PATIENCE).until(() -> says(dir.resolve("listener.log"), "another history"));
+    String config = ownFolder.resolve("voter/node.json").toString();
+    start(ownFolder.resolve("again.log"), "node", "--config", config);
+
+    await().atMost(PATIENCE).ignoreExceptions().until(() -> status(address).getReady());
+    assertThat(status(address).getHistoryId()).isEqualTo(history);
   }
 
   private static boolean isSplit(NodeStatus status) {
@@ -145,9 +204,13 @@ class TwoHistoriesAmongSeedsTest {
         config,
         """
         {"version": 1, "id": "listener", "role": "LISTENER", "clusterId": "%s", "dataDir": "data",
-         "listen": "%2$s", "advertise": "%2$s", "voters": [%3$s]}
+         "listen": "%2$s", "advertise": "%2$s", "voters": [%3$s]%4$s}
         """
-            .formatted(clusterId, address, peers));
+            .formatted(
+                clusterId,
+                address,
+                peers,
+                history == null ? "" : ", \"history\": \"" + history + "\""));
     start(dir.resolve("listener.log"), "node", "--config", config.toString());
   }
 
@@ -156,7 +219,10 @@ class TwoHistoriesAmongSeedsTest {
   }
 
   private String startVoter(Path dir, String id, int port) throws IOException {
-    String address = "127.0.0.1:" + port;
+    return startVoter(dir, id, "127.0.0.1:" + port);
+  }
+
+  private String startVoter(Path dir, String id, String address) throws IOException {
     Path config = Files.createDirectory(dir.resolve(id)).resolve("node.json");
     Files.writeString(
         config,
@@ -173,11 +239,11 @@ class TwoHistoriesAmongSeedsTest {
   }
 
   private Process start(Path log, String... words) throws IOException {
-    processes.add(
-        Commands.process(Commands.small(words))
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start());
+    ProcessBuilder process = Commands.process(Commands.small(words));
+    if (hosts != null) {
+      process.environment().put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + hosts);
+    }
+    processes.add(process.redirectErrorStream(true).redirectOutput(log.toFile()).start());
     return processes.getLast();
   }
 }

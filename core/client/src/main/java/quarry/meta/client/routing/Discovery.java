@@ -77,6 +77,7 @@ final class Discovery {
   /** Chooses the nodes to refresh at besides those that serve reads. A failure changes it. */
   private int spare;
 
+  private List<String> compared = List.of();
   private long refreshes;
   private long answers;
   private boolean searching;
@@ -94,13 +95,17 @@ final class Discovery {
     this.seeds = seeds;
     this.sweep = new SeedSweep(seeds, remotes, random);
     this.remotes = remotes;
-    this.topologies = new Topologies(seeds, sweep::includes, boundHistory, remotes::hint);
+    this.topologies = new Topologies(seeds, this::isBehindSeed, boundHistory, remotes::hint);
     this.random = random;
     this.order = random.nextInt();
     this.submit = submit;
     this.spare = random.nextInt();
     seeds.forEach(seed -> seedQueue.add(random.nextInt(seedQueue.size() + 1), seed));
     this.problem = "no answer from " + String.join(", ", seeds);
+  }
+
+  private boolean isBehindSeed(String address) {
+    return sweep.includes(address) || compared.contains(address);
   }
 
   @Nullable String leader() {
@@ -157,9 +162,15 @@ final class Discovery {
     return topologies.liveLeaders();
   }
 
-  /** How many seeds last answered from a history. */
-  long seedsIn(long history) {
-    return topologies.countIn(history, seeds);
+  /** Whether most of those addresses that last answered with a history named this one. */
+  boolean areMostIn(long history, List<String> addresses) {
+    long withHistory = addresses.size() - topologies.countIn(0, addresses);
+    return 2 * topologies.countIn(history, addresses) > withHistory;
+  }
+
+  /** Has searches ask these addresses of the seeds' names too. */
+  void alsoAsk(List<String> addresses) {
+    compared = addresses;
   }
 
   /** Whether even an idle client should {@link #refresh}. */
@@ -219,6 +230,7 @@ final class Discovery {
     }
     Set<String> targets = seedsAndVoters();
     targets.addAll(topologies.leaders());
+    targets.addAll(compared);
     if (mayBeOverload && now - searchingSince < SPARING_NANOS) {
       targets.removeIf(address -> address.equals(leader()) && !remotes.isReached(address));
     } else if (!listeners().isEmpty()) {

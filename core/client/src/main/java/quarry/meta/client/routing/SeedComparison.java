@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
@@ -29,6 +30,11 @@ final class SeedComparison {
   private static final long SHORT_PATIENCE_NANOS = MILLISECONDS.toNanos(100);
 
   private final List<String> seeds;
+
+  /** For each seed, its {@link Seeds#compared} addresses. Names are resolved by the first dials. */
+  private List<List<String>> bySeed;
+
+  private List<String> addresses;
   private final ClusterIdentity identity;
   private final Remotes remotes;
   private final Discovery discovery;
@@ -43,13 +49,15 @@ final class SeedComparison {
       List<String> seeds, ClusterIdentity identity, Remotes remotes, Discovery discovery) {
     this.discovery = discovery;
     this.seeds = seeds;
+    this.bySeed = seeds.stream().map(List::of).toList();
+    this.addresses = seeds;
     this.identity = identity;
     this.remotes = remotes;
   }
 
   /** Takes the greeting of a cluster that is not the first one met. */
   void onForeign(String address, String clusterId) {
-    if (seeds.contains(address) && !identity.id().isEmpty()) {
+    if ((seeds.contains(address) || addresses.contains(address)) && !identity.id().isEmpty()) {
       disagreement =
           "The seeds belong to two clusters: %s to %s, and another to %s. Correct the seeds, or add history=ID to them, and connect again"
               .formatted(address, clusterId, identity.id());
@@ -61,13 +69,24 @@ final class SeedComparison {
     if (historyId != 0 && identity.isHistoryInDoubt()) {
       histories.add(historyId);
     }
+    if (!identity.isConfirmed() || identity.isHistoryInDoubt()) {
+      bySeed =
+          seeds.stream().map(seed -> Seeds.compared(seed, remotes.addressesBehind(seed))).toList();
+      addresses = bySeed.stream().flatMap(List::stream).toList();
+      if (addresses.size() == 1) {
+        identity.confirm();
+        identity.onHistoriesCompared();
+      } else if (histories.size() > 1) {
+        discovery.alsoAsk(addresses);
+      }
+    }
   }
 
   /** Returns false if the call must wait, or has been refused. */
   boolean admits(Call call, long now) {
     boolean comparesClusters = !identity.isConfirmed() && call.request.getClusterId().isEmpty();
     boolean comparesHistories = call.request.getHistoryId() == 0 && identity.isHistoryInDoubt();
-    if (seeds.size() == 1 || call.node != null) {
+    if (addresses.size() == 1 || call.node != null) {
       return true;
     } else if (comparesClusters && disagreement != null) {
       return refuse(call, disagreement);
@@ -105,7 +124,8 @@ final class SeedComparison {
       return call.request.hasDiscover();
     }
     long led = leaders.keySet().iterator().next();
-    if (2 * discovery.seedsIn(led) <= seeds.size()) {
+    if (2 * bySeed.stream().filter(seed -> discovery.areMostIn(led, seed)).count()
+        <= seeds.size()) {
       return refuse(
           call,
           "The seeds belong to two histories of this cluster, and most are not of the one that %s leads. Correct the seeds, or add history=ID to them"
@@ -124,7 +144,7 @@ final class SeedComparison {
   private boolean haveSeedsGreeted(Call call, long now) {
     int agreeing = 0;
     int silent = 0;
-    for (String address : seeds) {
+    for (String address : addresses) {
       Remote seed = remotes.get(address, now);
       seed.connectToAsk(now);
       agreeing += seed.hasBeenOpen() ? 1 : 0;
@@ -135,7 +155,7 @@ final class SeedComparison {
       return false;
     }
     firstGreetingAt = OptionalLong.of(firstGreetingAt.orElse(now));
-    long patience = 2 * agreeing > seeds.size() ? SHORT_PATIENCE_NANOS : PATIENCE_NANOS;
+    long patience = 2 * agreeing > addresses.size() ? SHORT_PATIENCE_NANOS : PATIENCE_NANOS;
     return silent == 0 || hasWaited(patience, call, now);
   }
 

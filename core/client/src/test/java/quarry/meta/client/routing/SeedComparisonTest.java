@@ -66,6 +66,30 @@ class SeedComparisonTest {
         .isEqualTo(INVALID_ARGUMENT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "v2"})
+  void theAddressesOfOneNameAreComparedToo(String reachedFirst) {
+    for (Request first : List.of(WRITE, READ)) {
+      assertThat(behindOneName(reachedFirst).call(first).code()).isEqualTo(INVALID_ARGUMENT);
+
+      ScriptedCluster foreign = behindOneName(reachedFirst);
+      foreign.node("old").clusterId = "two";
+      assertThat(foreign.call(first).code()).isEqualTo(INVALID_ARGUMENT);
+
+      ScriptedCluster leftOver = behindOneName(reachedFirst);
+      leftOver.node("old").staleDirectory = Directory.newBuilder().setHistoryId(7).build();
+      assertThat(leftOver.call(first).code()).isEqualTo(OK);
+      assertThat(leftOver.node("old").reads).isEmpty();
+    }
+  }
+
+  private static ScriptedCluster behindOneName(String reachedFirst) {
+    ScriptedCluster restored = besideOldCluster(false, "all");
+    restored.reached.put("all", reachedFirst);
+    restored.nodes.keySet().forEach(name -> restored.reached.put("all/" + name, name));
+    return restored;
+  }
+
   @Test
   void anOperatorGetsADirectoryWhileNeitherHistoryHasALeader() {
     ScriptedCluster restored = besideOldCluster(true, "old", "v2");

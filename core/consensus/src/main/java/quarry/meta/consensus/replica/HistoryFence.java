@@ -60,6 +60,10 @@ final class HistoryFence implements Transport {
     return (message.hasHistory() ? message.getHistory() : copied.getHistory()).getId();
   }
 
+  boolean namesOther(PeerMessage message) {
+    return message.hasHistory() && isOther(message.getHistory());
+  }
+
   /** Whether the latest word from a voter was that it has another history. */
   boolean isFencedOut() {
     return fencedOut;

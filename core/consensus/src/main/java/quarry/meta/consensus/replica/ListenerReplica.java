@@ -69,6 +69,18 @@ public final class ListenerReplica extends AbstractReplica {
     historyDoubt = why;
   }
 
+  /** Whether the sender of a message holds another history than this listener keeps to. */
+  public boolean isOfOtherHistory(PeerMessage message) {
+    return parts.fence().namesOther(message);
+  }
+
+  /** Whether it would drop a message for its history, or for a doubt of that. */
+  public boolean ignores(PeerMessage message) {
+    return historyDoubt != null
+        || isOfOtherHistory(message)
+        || (onFirstHistory != null && parts.fence().offeredBy(message) != 0);
+  }
+
   /** Null unless it waits for {@link #keepTo}. */
   public @Nullable String historyDoubt() {
     return historyDoubt;

@@ -67,6 +67,10 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     this.lane = lane;
   }
 
+  @Nullable Channel channel() {
+    return channel;
+  }
+
   /** Sets the socket options of a channel that will carry a link. */
   static void configure(Channel channel) {
     channel.config().setWriteBufferWaterMark(BACKLOG);

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.Transport;
 import quarry.meta.consensus.Transport.Lane;
+import quarry.meta.consensus.replica.ListenerReplica;
 import quarry.meta.consensus.replica.Replica;
 import quarry.meta.consensus.voters.AddressBook;
 import quarry.meta.consensus.wire.FeedRefusal;
@@ -202,6 +203,11 @@ public final class PeerNetwork implements Transport {
             if (link.noticedLevel() > storedLevel && bringsData(replica, fromVoter, message)) {
               requireLevel(link.noticedLevel());
             }
+            if (fromVoter
+                && replica instanceof ListenerReplica own
+                && own.isOfOtherHistory(message)) {
+              processes.dismiss(from, link.channel());
+            }
             follow(link);
             replica.onMessage(from, fromVoter, message);
           }
@@ -212,6 +218,8 @@ public final class PeerNetwork implements Transport {
   private boolean bringsData(Replica receiver, boolean fromVoter, PeerMessage message) {
     long own = message.hasHistory() ? receiver.gate().historyId() : 0;
     if (own != 0 && message.getHistory().getId() != own) {
+      return false;
+    } else if (receiver instanceof ListenerReplica picky && picky.ignores(message)) {
       return false;
     }
     boolean feeds = message.getRelay().hasFeed() || message.getCatchUp().hasChunk();

@@ -38,6 +38,14 @@ final class VoterProcesses {
     return null;
   }
 
+  /** Frees the place of a process of another history, whose voters may have the same ids. */
+  synchronized void dismiss(Peer voter, @Nullable Channel channel) {
+    Admitted present = byVoter.get(voter.id());
+    if (present != null && present.channels().contains(channel)) {
+      byVoter.remove(voter.id());
+    }
+  }
+
   private synchronized void forget(String voterId, Channel channel) {
     Admitted present = byVoter.get(voterId);
     if (present != null && present.channels().remove(channel) && present.channels().isEmpty()) {
