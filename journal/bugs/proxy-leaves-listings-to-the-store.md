@@ -1,7 +1,7 @@
 # The proxy leaves Trino's listings to the store, and times out the store's slow ones
 
 - **Kind:** availability
-- **State:** open
+- **State:** fixed
 - **Found by:** model-run trials of the proxy
 - **Cases:** none in this repository
 
@@ -14,6 +14,16 @@
 
 Any `x-amz-` header that the proxy does not know sends a request to the store. A listing that listeners refuse reaches the store through a backend with the common limit of 60 s, and not the store's 15 minutes.
 
+## Fix
+
+Listeners now judge a request's headers, and fill `RestoreStatus` from the record's `:x-amz-restore`. A page is read a second time, with whole records, only if it has an object of a class that can be restored.
+The backend for two passes waits 15 minutes, as the store's does. HAProxy 3.5's default `chroot`, which hid the socket files, is turned off.
+
+## Cost
+
+If an archived object's headers are not whole, its status is unknown. The store then answers a first page. A later page has a listener's token, and gets 503, where the store used to answer the whole listing.
+Leaving the element out would make a restored object look archived, and Trino can be set to skip those without a word.
+
 ## Tests
 
-`StoreContractTest.trinosListingsReachAListener` and `aSlowListingOfABucketThatIsNotMarkedSucceeds` are expected to fail.
+`StoreContractTest.trinosListingsReachAListener` and `aSlowListingOfABucketThatIsNotMarkedSucceeds`, and `ProxiedReadTest.aRestoreStatusComesFromTheRecordOrIsLeftToTheStore`.

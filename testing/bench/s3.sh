@@ -44,6 +44,8 @@ send() {
 prepare() {
   ulimit -Sn "$(ulimit -Hn)"
   work=$(mktemp -d)
+  PROXY_SECRET=$(openssl rand -hex 16)
+  export PROXY_SECRET
   trap '{ kill -9 $(jobs -p); wait; } 2>/dev/null || true; rm -rf "$work"' EXIT
   gcc -O2 -o "$work/s3-load" "$bench/s3-load.c" -lssl -lcrypto -lm -pthread
   openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout "$work/s3.pem.key" -out "$work/s3.pem" \
@@ -69,6 +71,8 @@ start_build() {
   first_port[$name]=$port
   "$quarry" init "$dir" --voters "127.0.0.1:$port" --host s3.test --log-retention 128MiB --snapshot-rate 200MiB >/dev/null
   "$quarry" credentials add "$dir" jobs --role read --bucket 'tenant-*' >/dev/null
+  # With this file, the proxy takes one pass. Releases before 0.6.0 ignore it.
+  (umask 077 && echo "{\"store\": \"https://127.0.0.1:$quarry_port\", \"proxySecrets\": [\"$PROXY_SECRET\"]}" >"$dir/listener/forwarding.json")
   QUARRY_META_JAVA_OPTS='-Xmx1g -Xms1g' start "$name-voter" "$VOTER_CORES" "$quarry" node --config "$dir/voter-1/node.json" --create
   QUARRY_META_JAVA_OPTS="-Xmx1g -Xms1g ${QUARRY_META_JAVA_OPTS:-}" start "$name-listener" "$LISTENER_CORES" "$quarry" listener \
     --credentials "$dir/listener" --seeds "127.0.0.1:$port" --listen "127.0.0.1:$((port + listener_native))" \
@@ -130,12 +134,18 @@ row() {
   done
   for name in "$@"; do cat "$work/$name.rounds"; done >&2
   for name in "$@"; do
-    printf '%s, %s: %s us, %s of the first\n' "$title" "$name" "$(median "$name")" \
-      "$(awk "BEGIN { printf \"%.2f\", $(median "$name") / $(median "$1") }")"
+    report "$title" cpu "$name" "$1"
+    [[ $port != "$proxied" ]] || report "$title, the proxy's share" proxy "$name" "$1"
   done
 }
 
-median() { sed -E 's/.* cpu=([0-9.]+)us.*/\1/' "$work/$1.rounds" | sort -g | sed -n "$(((ROUNDS + 1) / 2))p"; }
+# Arguments: a title, whose CPU, a name, and the name to compare it with.
+report() {
+  printf '%s, %s: %s us, %s of the first\n' "$1" "$3" "$(median "$2" "$3")" \
+    "$(awk "BEGIN { printf \"%.2f\", $(median "$2" "$3") / $(median "$2" "$4") }")"
+}
+
+median() { sed -E "s/.* $1=([0-9.]+)us.*/\\1/" "$work/$2.rounds" | sort -g | sed -n "$(((ROUNDS + 1) / 2))p"; }
 
 cpu() {
   local name writers=()

@@ -123,8 +123,8 @@ def put(*names, **fields):
 
 
 def first_page_of_the_store(**query):
-    """Asking for owners sends it there, as an outage of the listeners would."""
-    return TENANT.list_objects_v2(Bucket=BUCKET, MaxKeys=1, FetchOwner=True, **query)
+    """Naming a payer sends it there, as an outage of the listeners would."""
+    return TENANT.list_objects_v2(Bucket=BUCKET, MaxKeys=1, RequestPayer="requester", **query)
 
 
 def class_of_a_cold_object():

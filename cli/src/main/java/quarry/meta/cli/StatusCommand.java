@@ -58,6 +58,7 @@ final class StatusCommand extends ClientCommand {
     addRates(
         json.putArray("busiestCredentials"), report.busiest(NodeStatus::getBusiestCredentialsList));
     addRates(json.putArray("busiestBuckets"), report.busiest(NodeStatus::getBusiestBucketsList));
+    addRates(json.putArray("proxiedReads"), report.busiest(NodeStatus::getProxiedReadsList));
     report.advice().forEach(json.putArray("advice")::add);
     return json;
   }

@@ -36,6 +36,7 @@ final class StatusText {
     StringBuilder text = new StringBuilder(summary()).append("\n\n").append(table);
     text.append(busiest("credentials", report.busiest(NodeStatus::getBusiestCredentialsList)));
     text.append(busiest("buckets", report.busiest(NodeStatus::getBusiestBucketsList)));
+    text.append(busiest("reads from the proxy", report.busiest(NodeStatus::getProxiedReadsList)));
     List<String> advice = new ArrayList<>(report.advice());
     if (!unprovedMarks.isEmpty()) {
       advice.add(adviceOnMarks(unprovedMarks));

@@ -275,7 +275,9 @@ public final class ObjectStore implements DataLayer {
             .getCreateBucketBuilder()
             .getInitialBuilder()
             .setComplete(true)
-            .setCountBlobs(true);
+            .setCountBlobs(true)
+            // The owner that this store's listings name, so that listeners can name it too.
+            .putSettings("s3-owner", ByteString.copyFromUtf8("quarry-meta quarry-meta"));
         return forward(create.build());
       } else if (write.hasBeginUpload()) {
         requireCounts(write.getBucket());

@@ -4,18 +4,24 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.client.CredentialFolder;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.replica.Replica;
+import quarry.meta.files.Presence;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.JsonApi;
 import quarry.meta.gateway.S3Api;
+import quarry.meta.gateway.forward.ForwardingConfig;
+import quarry.meta.gateway.forward.StoreClient;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.budget.Budget;
@@ -33,9 +39,11 @@ import quarry.meta.server.admin.LoggedAdmin;
 import quarry.meta.server.loop.ThreadPlacement;
 import quarry.meta.server.metrics.BusiestNames;
 import quarry.meta.server.metrics.NodeMetrics;
+import quarry.meta.server.metrics.ProxyMetrics;
 import quarry.meta.server.net.Handshakes;
 import quarry.meta.server.net.NativePort;
 import quarry.meta.server.net.Ports;
+import quarry.meta.server.net.Sockets;
 import quarry.meta.server.request.AdminFence;
 import quarry.meta.server.request.LeadersView;
 import quarry.meta.server.request.ReadWorkers;
@@ -57,6 +65,7 @@ final class FrontEnds {
   private final RangeOwnership ranges;
   private final DiscoveryReplies discovery;
   private final NodeMetrics metrics;
+  private final ProxyMetrics proxied;
   private final ChangeFeed changes;
   private final EventLoopGroup loops;
   private final ClusterLevel level;
@@ -98,6 +107,7 @@ final class FrontEnds {
     metrics.register(ranges);
     host.latencies.register(metrics.registry());
     metrics.register(host.storage);
+    proxied = new ProxyMetrics(metrics.registry());
     changes =
         new ChangeFeed(
             config.clusterId(),
@@ -128,7 +138,7 @@ final class FrontEnds {
                 discovery,
                 level,
                 new LoggedAdmin(host.writes, host.state, host.voter),
-                new NodeUsage(host.space, host.state, buckets, host.outdatedCallers),
+                new NodeUsage(host.space, host.state, buckets, proxied, host.outdatedCallers),
                 host.voter),
             bootstrap,
             level,
@@ -144,6 +154,7 @@ final class FrontEnds {
 
   /** Binds the ports, and starts the replica. */
   void start(Access access) throws IOException {
+    StoreClient store = storeClient();
     QuarryClient cluster = openParts.keep(clientOfLeader(access));
     RequestHandler requests =
         new AdminFence(
@@ -181,11 +192,9 @@ final class FrontEnds {
             host.outdatedCallers);
     ports.open(
         Ports.HTTP, http(access, new JsonApi(forwarder, credentials, metrics.registry())::install));
-    ports.open(
-        Ports.S3,
-        http(
-            access,
-            new S3Api(s3Node(access), forwarder, credentials, InstantSource.system())::install));
+    S3Api s3 =
+        new S3Api(s3Node(access), forwarder, credentials, InstantSource.system(), store, proxied);
+    ports.open(Ports.S3, http(access, s3::install));
     EventLoopGroup greeting = openParts.loops("handshake", new Sizing(config).handshakeLoops());
     Handshakes handshakes = new Handshakes(greeting, loops, access);
     ports.open(
@@ -221,6 +230,17 @@ final class FrontEnds {
     if (host.voter != null) {
       AutomaticHandover.awaitBeforeStop(host.core, host.voter);
     }
+  }
+
+  /** Returns null unless the node's credentials say where to forward the proxy's reads. */
+  private @Nullable StoreClient storeClient() throws IOException {
+    Path folder = config.credentials() == null ? null : Path.of(config.credentials());
+    if (folder == null || !Presence.exists(folder.resolve(ForwardingConfig.FILE))) {
+      return null;
+    }
+    String json = new CredentialFolder(folder).readSecret(ForwardingConfig.FILE);
+    return new StoreClient(
+        ForwardingConfig.parse(json), folder, Sockets.dialer(openParts.loops("store", 1).next()));
   }
 
   private S3Api.Node s3Node(Access access) {

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class ProxySite implements AutoCloseable {
   static final String ACCESS_KEY = "AKIAQUARRYTENANT0001";
   static final String SECRET = "issued/by+Quarry";
   private static final String LIMITED_KEY = "AKIAQUARRYLIMITED001";
+  static final String PROXY_SECRET = "0123456789abcdef0123456789abcdef";
   private static final Path DEPLOY = Path.of("../../deploy/haproxy").toAbsolutePath();
 
   // Offsets from the first port. A node takes three, and SeaweedFS eight.
@@ -59,6 +61,18 @@ final class ProxySite implements AutoCloseable {
     Cli.PLAIN.ok(
         "credentials", "add", folder(""), "tenant", "--role=write", "--bucket=" + BUCKET + "*");
     Cli.PLAIN.ok("credentials", "add", folder(""), "other", "--role=read", "--bucket=" + BUCKET);
+  }
+
+  /** Has listeners that start from now on forward to a port, so that reads take one pass. */
+  void forwardTo(int storePort) throws IOException {
+    Files.writeString(
+        folder("listener/forwarding.json"),
+        """
+        {"store": "https://127.0.0.1:%d", "storeCa": "ca.pem", "proxySecrets": ["%s"]}
+        """
+            .formatted(storePort, PROXY_SECRET));
+    Files.setPosixFilePermissions(
+        folder("listener/forwarding.json"), PosixFilePermissions.fromString("rw-------"));
   }
 
   /** Starts with the example store, which makes one complete bucket. */
@@ -278,10 +292,10 @@ final class ProxySite implements AutoCloseable {
     run(Stream.of("sh", "-c", "! haproxy -db " + files + " -sf " + pid("proxy")));
   }
 
-  /** Runs a command of quarry-meta as the administrator. */
-  void admin(Object... arguments) {
+  /** Runs a command of quarry-meta as the administrator, and returns what it printed. */
+  String admin(Object... arguments) {
     Stream<Object> access = Stream.of("--seeds", address(0), "--credentials", folder("admin"));
-    Cli.PLAIN.ok(Stream.concat(Stream.of(arguments), access).toArray());
+    return Cli.PLAIN.ok(Stream.concat(Stream.of(arguments), access).toArray()).out();
   }
 
   /** Runs a function of proxy_jobs.py, and returns what it printed. */
@@ -308,7 +322,7 @@ final class ProxySite implements AutoCloseable {
     return run(pythonCommand(name, arguments).stream());
   }
 
-  private static List<String> pythonCommand(String name, Object... arguments) {
+  static List<String> pythonCommand(String name, Object... arguments) {
     Path script = Path.of("src/test/resources/programs", name).toAbsolutePath();
     return Stream.concat(Stream.of(SeaweedFs.program("python"), "-B", script), Stream.of(arguments))
         .map(String::valueOf)
@@ -385,6 +399,7 @@ final class ProxySite implements AutoCloseable {
     Map<String, String> environment = builder.environment();
     environment.keySet().removeIf(name -> name.matches("(?i)AWS_.*|.*_proxy"));
     environment.put("PROXY_NAME", "proxy-" + port);
+    environment.put("PROXY_SECRET", PROXY_SECRET);
     environment.put("NAME_SERVER_PORT", String.valueOf(port + NAME_SERVER));
     environment.putAll(
         Map.of(

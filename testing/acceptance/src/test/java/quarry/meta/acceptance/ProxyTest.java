@@ -38,11 +38,15 @@ class ProxyTest {
   @BeforeAll
   void writeTable(@TempDir Path dir) throws IOException {
     site = new ProxySite(dir);
+    prepare(site);
     site.start();
     site.python("write_table", ROWS.size());
     site.addRecords(IntStream.range(0, MANY).mapToObj("many/%05d"::formatted));
     record(ProxySite.BUCKET + "/whole");
   }
+
+  /** As it is, listeners forward nothing, and reads take two passes. */
+  void prepare(ProxySite fresh) throws IOException {}
 
   @AfterAll
   void stop() throws IOException {
@@ -79,8 +83,8 @@ class ProxyTest {
             head_object, which only the store can judge: store 404
             head_object, unknown key: store 403
             list_objects_v2: listener 200
-            list_objects_v2, with owners: store 200
-            list_objects: store 200
+            list_objects_v2, with owners: listener 200
+            list_objects: listener 200
             list_object_versions: store 200
             list_buckets: store 200
             head_object, limited key: store 200
@@ -88,7 +92,7 @@ class ProxyTest {
             head_object, hidden from that key: store 403
             list_objects_v2, hidden from that key: store 403
             list_objects_v2, that key with a listener's token: listener 403
-            list_objects_v2, that token and a payer: store 400
+            list_objects_v2, that token and a payer: listener 400
             get_object: store 200
             get_object, at the top: store 200
             get_object, presigned: store 200
@@ -97,7 +101,7 @@ class ProxyTest {
             head_object, unsigned: store 403
             list_objects_v2, temporary key: store 403
             list_objects_v2, expected owner: store 200
-            list_objects_v2, with restore status: store 200
+            list_objects_v2, with restore status: listener 200
             list_multipart_uploads: store 200
             get_bucket_acl: store 501
             delete_object: store 204

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What parts a store's own index from the records cannot part the example store from them. */
 @Tag("slow")
@@ -72,18 +71,12 @@ class StoreContractTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/proxy-leaves-listings-to-the-store.md",
-      withExceptions = AssertionError.class)
   void trinosListingsReachAListener() throws IOException {
     assertThat(python("list_as_trino")).isEqualTo("listener\n");
   }
 
   @Test
   @Order(Integer.MAX_VALUE)
-  @ExpectedToFail(
-      value = "journal/bugs/proxy-leaves-listings-to-the-store.md",
-      withExceptions = AssertionError.class)
   void aSlowListingOfABucketThatIsNotMarkedSucceeds() throws IOException {
     site.admin("mb", "lake-slow");
     int standIn = site.storePort() + 1;

@@ -11,6 +11,7 @@ import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ public final class Exchange implements Responder {
   private Request asked = Request.getDefaultInstance();
   private Reply current = Reply.getDefaultInstance();
   private @Nullable Upload upload;
+  private @Nullable Predicate<Response> interceptor;
   private boolean mayHaveWritten;
   private long charged;
   private boolean endsConnection;
@@ -119,6 +121,19 @@ public final class Exchange implements Responder {
     charge(held);
   }
 
+  /**
+   * Shows the next response to a front end first. If that returns true, it has released the
+   * response, and responds itself, now or later.
+   */
+  public void intercept(Predicate<Response> takesOver) {
+    interceptor = takesOver;
+  }
+
+  /** The connection's event loop. */
+  public Executor loop() {
+    return channel.eventLoop();
+  }
+
   /** Has the connection close once this request, and any beside it, has been answered. */
   public void endConnection() {
     endsConnection = true;
@@ -164,6 +179,12 @@ public final class Exchange implements Responder {
   /** A response for which there is no room gives way to a refusal, unless it tells of a write. */
   @Override
   public void respond(Response response) {
+    Predicate<Response> takesOver = interceptor;
+    interceptor = null;
+    upload = null;
+    if (takesOver != null && takesOver.test(response)) {
+      return;
+    }
     if (index != 0) {
       response.add(INDEX_HEADER, index);
     }

@@ -58,6 +58,29 @@ public final class Response {
     return new Response(status, Unpooled.EMPTY_BUFFER).describe(type, length);
   }
 
+  /** The caller adds every header, the length included. */
+  public static Response withoutHeaders(HttpResponseStatus status, byte[] body) {
+    return new Response(status, Unpooled.wrappedBuffer(body));
+  }
+
+  public HttpResponseStatus status() {
+    return status;
+  }
+
+  public boolean has(CharSequence name) {
+    for (int i = 0; i < fieldCount; i += 2) {
+      if (fields[i].contentEqualsIgnoreCase(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Frees a response that will not be sent. */
+  public void release() {
+    body.release();
+  }
+
   private Response describe(CharSequence type, long length) {
     return add(HttpHeaderNames.CONTENT_TYPE, type).add(HttpHeaderNames.CONTENT_LENGTH, length);
   }

@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.List;
+import java.util.function.Function;
 import quarry.meta.protocol.wire.CatchUpStatus;
 import quarry.meta.protocol.wire.DiskStatus;
 import quarry.meta.protocol.wire.NodeStatus;
@@ -53,8 +54,9 @@ final class StatusGauges {
     gauge("disk_reserve_bytes", "With less than this free, it is short", disk.getReserveBytes());
     flag("disk_short", "1 if the disk is short of space", disk.getShortOfSpace());
     gauge("keys", "Objects in all buckets", status.getKeys());
-    rates("credential", status.getBusiestCredentialsList());
-    rates("bucket", status.getBusiestBucketsList());
+    rates("credential", status.getBusiestCredentialsList(), name -> Labels.of("credential", name));
+    rates("bucket", status.getBusiestBucketsList(), name -> Labels.of("bucket", name));
+    rates("proxied", status.getProxiedReadsList(), StatusGauges::bucketAndOutcome);
     if (status.getCertificateExpiresMs() != 0) {
       gauge(
           "certificate_expiry_timestamp_seconds",
@@ -63,15 +65,20 @@ final class StatusGauges {
     }
   }
 
-  private void rates(String label, List<RequestRate> rates) {
+  private static Labels bucketAndOutcome(String name) {
+    int space = name.indexOf(' ');
+    return Labels.of("bucket", name.substring(0, space), "outcome", name.substring(space + 1));
+  }
+
+  private void rates(String kind, List<RequestRate> rates, Function<String, Labels> labels) {
     GaugeSnapshot.Builder gauge =
         GaugeSnapshot.builder()
-            .name("quarry_meta_" + label + "_requests_per_second")
+            .name("quarry_meta_" + kind + "_requests_per_second")
             .help("Of the busiest few, estimated from a sample");
     for (RequestRate rate : rates) {
       gauge.dataPoint(
           GaugeSnapshot.GaugeDataPointSnapshot.builder()
-              .labels(Labels.of(label, rate.getName()))
+              .labels(labels.apply(rate.getName()))
               .value(rate.getPerSecond())
               .build());
     }

@@ -3,18 +3,26 @@ package quarry.meta.gateway.s3;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.ByteBuilder;
 import quarry.meta.gateway.http.ListedPage;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.wire.ObjectRecord;
 
 /** A page's objects and common prefixes as XML. It lasts until its thread writes the next page. */
 final class ListedEntries {
   /** The parts of an object's markup that depend on the request. */
-  @SuppressWarnings("ImmutableEnumChecker") // Its arrays are never changed.
-  enum Template {
-    OBJECTS("Contents", "", ""),
-    OBJECTS_WITH_OWNER("Contents", "", Xml.OWNER),
-    VERSIONS("Version", "<VersionId>null</VersionId><IsLatest>true</IsLatest>", Xml.OWNER);
+  static final class Template {
+    static final Template OBJECTS = new Template("Contents", "", "");
+    static final Template OBJECTS_WITH_OWNER = new Template("Contents", "", Xml.OWNER);
+    static final Template VERSIONS =
+        new Template("Version", "<VersionId>null</VersionId><IsLatest>true</IsLatest>", Xml.OWNER);
+
+    /** An id, and perhaps a space and a display name. Neither needs escaping. */
+    private static final Pattern OWNER =
+        Pattern.compile("([\\w$:@.+-]{1,128})(?: ([\\w $:@.+-]{1,128}))?");
 
     private final byte[] opening;
     private final int timeAt;
@@ -27,7 +35,19 @@ final class ListedEntries {
     private final byte[] closing;
     private final byte[] standardClosing;
 
-    Template(String element, String version, String owner) {
+    /** Returns null unless the setting names an owner. */
+    static @Nullable Template ownedBy(String setting) {
+      Matcher owner = OWNER.matcher(setting.strip());
+      if (!owner.matches()) {
+        return null;
+      }
+      String name =
+          owner.group(2) == null ? "" : "<DisplayName>" + owner.group(2) + "</DisplayName>";
+      return new Template(
+          "Contents", "", "<Owner><ID>" + owner.group(1) + "</ID>" + name + "</Owner>");
+    }
+
+    private Template(String element, String version, String owner) {
       opening = ascii('<' + element + "><Key>");
       String beforeTime = "</Key>" + version + "<LastModified>";
       String beforeEtag = beforeTime + Dates.IsoWriter.FORM + "</LastModified><ETag>&quot;";
@@ -35,13 +55,15 @@ final class ListedEntries {
       keyToEtag = ascii(beforeEtag);
       keyToSizeWithoutEtag = ascii(beforeTime + Dates.IsoWriter.FORM + "</LastModified><Size>");
       keyToSize = ascii(beforeEtag + "0".repeat(ListedPage.MD5_DIGITS) + AFTER_ETAG);
-      String afterClass = "</StorageClass>" + owner + "</" + element + '>';
-      closing = ascii(afterClass);
-      standardClosing = ascii("</Size><StorageClass>" + StorageClasses.STANDARD + afterClass);
+      String end = owner + "</" + element + '>';
+      closing = ascii(end);
+      standardClosing =
+          ascii("</Size><StorageClass>" + StorageClasses.STANDARD + AFTER_CLASS + end);
     }
   }
 
   private static final String AFTER_ETAG = "&quot;</ETag><Size>";
+  private static final String AFTER_CLASS = "</StorageClass>";
   private static final byte[] AFTER_SIZE = ascii("</Size><StorageClass>");
   private static final byte[] BEFORE_PREFIX = ascii("<CommonPrefixes><Prefix>");
   private static final byte[] AFTER_PREFIX = ascii("</Prefix></CommonPrefixes>");
@@ -55,8 +77,16 @@ final class ListedEntries {
   private final Dates.IsoWriter times = new Dates.IsoWriter();
   private final Template template;
   private final boolean urlEncoded;
+  private final boolean showsRestores;
 
-  ListedEntries(Template template, boolean urlEncoded) {
+  /** Whether restores are shown, and an object is of a class that can be restored. */
+  boolean mayHaveRestores;
+
+  /** Whether the page does not tell the restore status of such an object. */
+  boolean lacksRestore;
+
+  ListedEntries(Template template, boolean urlEncoded, boolean showsRestores) {
+    this.showsRestores = showsRestores;
     this.template = template;
     this.urlEncoded = urlEncoded;
   }
@@ -95,6 +125,12 @@ final class ListedEntries {
       }
       out.addDecimal(page.size());
       writeText(page.storageClass(), out.add(AFTER_SIZE));
+      out.add(AFTER_CLASS);
+      if (showsRestores && RestoreStatus.mayHaveOne(page.storageClass().copy().toStringUtf8())) {
+        ObjectRecord record = page.record();
+        mayHaveRestores = true;
+        lacksRestore |= record == null || !RestoreStatus.write(record, out);
+      }
       out.add(template.closing);
     }
     times.fill(out.array(), keyEnd + template.timeAt, page.modifiedMs());

@@ -5,10 +5,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.ListedPage;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.PageForm;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.StatBucket;
 
 /**
  * One page of ListObjectsV2, ListObjects or ListObjectVersions. Each object has one version, so
@@ -19,16 +22,24 @@ final class ObjectListing {
   private static final Pattern NEEDS_CODING =
       Pattern.compile("[%+\\ufffe\\uffff[\\x00-\\x1f&&[^\\t\\n\\r]]]");
 
+  /** With this setting, a store says who owns every object of a bucket. */
+  private static final String OWNER_SETTING = "s3-owner";
+
   private final S3Call call;
   private final S3Request request;
   private final Operation operation;
   private final boolean urlEncoded;
   private final int maxKeys;
+  private ListedEntries.Template template;
+
+  /** Set once a page has had an object that may have been restored. */
+  private boolean needsRecords;
 
   ObjectListing(S3Call call) {
     this.call = call;
     request = call.request();
     operation = request.operation();
+    template = templateOf(request);
     requireIfSet(RequestField.LIST_TYPE, "2");
     requireIfSet(RequestField.ENCODING_TYPE, "url");
     urlEncoded = request.has(RequestField.ENCODING_TYPE);
@@ -48,7 +59,30 @@ final class ObjectListing {
   }
 
   void start() {
-    fetch(request.getOrEmpty(RequestField.CONTINUATION_TOKEN));
+    String token = request.getOrEmpty(RequestField.CONTINUATION_TOKEN);
+    if (!call.isProxied() || !template.equals(ListedEntries.Template.OBJECTS_WITH_OWNER)) {
+      fetch(token);
+      return;
+    }
+    StatBucket.Builder stat = StatBucket.newBuilder().setBucket(request.bucket()).setDetails(true);
+    call.ask(
+        Request.newBuilder().setStatBucket(stat),
+        body -> fetchWithStoresOwner(BucketRecord.parseFrom(body), token));
+  }
+
+  /**
+   * A marker of version 1 does not say which side gave it. Only in a proved bucket do both sides
+   * list the same records, so that either can go on from the other's.
+   */
+  private void fetchWithStoresOwner(BucketRecord bucket, String token) {
+    ByteString owner = bucket.getSettingsOrDefault(OWNER_SETTING, ByteString.EMPTY);
+    ListedEntries.Template owned = ListedEntries.Template.ownedBy(owner.toStringUtf8());
+    if (owned == null || !bucket.getProved()) {
+      call.respond(ProxiedHead.unknownOwner());
+    } else {
+      template = owned;
+      fetch(token);
+    }
   }
 
   private void fetch(String token) {
@@ -65,19 +99,30 @@ final class ObjectListing {
             .setDelimiter(utf8(RequestField.DELIMITER))
             .setStartAfter(utf8(startAfter))
             .setMaxKeys(maxKeys)
+            .setFullRecords(needsRecords)
             .setContinuationToken(token);
+    Request.Builder question = Request.newBuilder().setListObjects(list);
     call.ask(
-        Request.newBuilder().setListObjects(list).setPageForm(PageForm.GROUPED_PAGE),
-        body -> respond(ListedPage.of(body)));
+        needsRecords ? question : question.setPageForm(PageForm.GROUPED_PAGE),
+        body -> respond(ListedPage.of(body), token));
   }
 
   private ByteString utf8(RequestField parameter) {
     return ByteString.copyFromUtf8(request.getOrEmpty(parameter));
   }
 
-  private void respond(ListedPage page) {
-    ListedEntries listed = new ListedEntries(template(), urlEncoded);
+  private void respond(ListedPage page, String token) {
+    ListedEntries listed =
+        new ListedEntries(template, urlEncoded, request.has(RequestField.OPTIONAL_ATTRIBUTES));
     int entries = listed.write(page);
+    if (listed.mayHaveRestores && !needsRecords) {
+      needsRecords = true;
+      fetch(token);
+      return;
+    } else if (listed.lacksRestore && call.isProxied()) {
+      call.respond(ProxiedHead.unknownHeaders());
+      return;
+    }
     boolean truncated = !page.continuationToken().isEmpty();
     if (truncated && entries == 0) {
       // Version 1 resumes from the last entry, and Hadoop takes an empty probe for a missing
@@ -97,7 +142,10 @@ final class ObjectListing {
     xml.element("Delimiter", shownUnlessEmpty(RequestField.DELIMITER));
     xml.element("EncodingType", request.get(RequestField.ENCODING_TYPE));
     xml.element("IsTruncated", String.valueOf(truncated));
-    call.respond(xml.finish(listed).add(BucketReads.REGION_HEADER, BucketReads.REGION));
+    Response response = xml.finish(listed);
+    // Only the store knows a bucket's region.
+    call.respond(
+        call.isProxied() ? response : response.add(BucketReads.REGION_HEADER, BucketReads.REGION));
   }
 
   private void writeV2Position(Xml xml, ListedPage page, int entries) {
@@ -126,7 +174,8 @@ final class ObjectListing {
     }
   }
 
-  private ListedEntries.Template template() {
+  private static ListedEntries.Template templateOf(S3Request request) {
+    Operation operation = request.operation();
     if (operation == Operation.LIST_VERSIONS) {
       return ListedEntries.Template.VERSIONS;
     }

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import quarry.meta.gateway.ProxyCounter.Outcome;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -14,7 +15,7 @@ import quarry.meta.protocol.wire.ObjectRecord;
  * header that Quarry shows only to some callers must not reach the others.
  */
 final class ProxiedHead {
-  /** The proxy passes on no object's headers unless this says that they are whole. */
+  /** Says whether the object's headers are whole. A 421 without it is about the whole bucket. */
   private static final AsciiString HEADERS = AsciiString.cached("x-quarry-headers");
 
   /**
@@ -24,12 +25,29 @@ final class ProxiedHead {
   private static final Pattern DEPENDS_ON_CALLER =
       Pattern.compile(":x-amz-(object-lock-|tagging-count|server-side-encryption-customer-)");
 
+  /** Marks the refusal of a listing whose owners are not known. */
+  private static final AsciiString OWNER = AsciiString.cached("x-quarry-owner");
+
   private ProxiedHead() {}
 
+  static Response unknownHeaders() {
+    return Response.empty(HttpResponseStatus.MISDIRECTED_REQUEST).add(HEADERS, "unknown");
+  }
+
+  static Response unknownOwner() {
+    return unknownHeaders().add(OWNER, "unknown");
+  }
+
+  /** Reads a node's own 421. */
+  static Outcome whyLeftToStore(Response refusal) {
+    if (refusal.has(OWNER)) {
+      return Outcome.OWNER;
+    }
+    return refusal.has(HEADERS) ? Outcome.HEADERS : Outcome.INCOMPLETE;
+  }
+
   static Response answer(ObjectRecord record, Supplier<Response> fromRecord) {
-    return isWhole(record)
-        ? fromRecord.get().add(HEADERS, "whole")
-        : Response.empty(HttpResponseStatus.MISDIRECTED_REQUEST).add(HEADERS, "unknown");
+    return isWhole(record) ? fromRecord.get().add(HEADERS, "whole") : unknownHeaders();
   }
 
   private static boolean isWhole(ObjectRecord record) {

@@ -146,11 +146,13 @@ enum RequestField {
   REQUEST_PAYER(header("x-amz-request-payer", Operation.values()).only("requester")),
   SECURITY_TOKEN(header("x-amz-security-token", Operation.values()).only("")),
 
-  // These ask about what no object has: a stored checksum, a restore, a retention, a cached copy.
-  CHECKSUM_MODE(header("x-amz-checksum-mode", HEAD_OBJECT, GET_OBJECT).only("ENABLED")),
+  /** See {@link RestoreStatus}. */
   OPTIONAL_ATTRIBUTES(
       header("x-amz-optional-object-attributes", LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS)
           .only("RestoreStatus")),
+
+  // These ask about what no object has: a stored checksum, a retention, a cached copy.
+  CHECKSUM_MODE(header("x-amz-checksum-mode", HEAD_OBJECT, GET_OBJECT).only("ENABLED")),
   BYPASS_RETENTION(
       header("x-amz-bypass-governance-retention", DELETE_OBJECT, DELETE_OBJECTS)
           .only("true", "false")),

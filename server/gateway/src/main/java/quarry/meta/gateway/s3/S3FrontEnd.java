@@ -25,7 +25,7 @@ public final class S3FrontEnd implements FrontEnd {
       Map.of("Unavailable", "ServiceUnavailable", "BucketAlreadyExists", "BucketAlreadyOwnedByYou");
 
   /** By these, the Hadoop connector learns whether a job's endpoint leads to its own cluster. */
-  private static final AsciiString WHICH_CLUSTER = AsciiString.cached("x-quarry-which-cluster");
+  static final AsciiString WHICH_CLUSTER = AsciiString.cached("x-quarry-which-cluster");
 
   private static final AsciiString CLUSTER = AsciiString.cached("x-quarry-cluster");
 
@@ -61,9 +61,15 @@ public final class S3FrontEnd implements FrontEnd {
     }
   }
 
+  Target targetOf(HttpRequest head) {
+    return Target.parse(head.uri(), hosts.bucketIn(head.headers().get(HttpHeaderNames.HOST, "")));
+  }
+
   Signed authenticate(HttpRequest head) {
-    String hostBucket = hosts.bucketIn(head.headers().get(HttpHeaderNames.HOST, ""));
-    Target target = Target.parse(head.uri(), hostBucket);
+    return authenticate(head, targetOf(head));
+  }
+
+  Signed authenticate(HttpRequest head, Target target) {
     Signature signature = Signature.of(head.headers(), target);
     return new Signed(target, signature, checker.check(head, target, signature));
   }
@@ -85,7 +91,10 @@ public final class S3FrontEnd implements FrontEnd {
   public Admission admit(Exchange exchange) {
     Signed signed = authenticate(exchange.head());
     exchange.grant(signed.signer().rights());
-    S3Request request = requestOf(exchange.head(), signed, /* isInStore= */ false);
+    return admit(exchange, requestOf(exchange.head(), signed, /* isInStore= */ false), signed);
+  }
+
+  Admission admit(Exchange exchange, S3Request request, Signed signed) {
     return new Admission(
         request.operation().maxSentBytes(),
         request.operation()::tooLarge,

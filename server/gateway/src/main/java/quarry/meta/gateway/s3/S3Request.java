@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -152,6 +153,10 @@ final class S3Request {
 
   boolean has(RequestField field) {
     return get(field) != null;
+  }
+
+  boolean hasOnly(Set<RequestField> allowed) {
+    return families.isEmpty() && allowed.containsAll(values.keySet());
   }
 
   /** Whether a field that is usually a header was sent in the URL. */

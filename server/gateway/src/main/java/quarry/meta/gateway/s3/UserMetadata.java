@@ -67,9 +67,13 @@ final class UserMetadata {
     return entry.getNameBytes().size() + entry.getValueBytes().size();
   }
 
+  static boolean isDeclaredWhole(List<MetadataEntry> metadata) {
+    return metadata.contains(WHOLE);
+  }
+
   /** Whether the entries are declared whole, and {@link #write} sends each as it is stored. */
   static boolean isWhole(List<MetadataEntry> metadata) {
-    return metadata.contains(WHOLE)
+    return isDeclaredWhole(metadata)
         && metadata.stream()
             .allMatch(
                 entry ->

@@ -31,7 +31,7 @@ public final class Sockets {
         threads, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
   }
 
-  static Bootstrap dialer(EventLoop loop) {
+  public static Bootstrap dialer(EventLoop loop) {
     return new Bootstrap()
         .group(loop)
         .channel(EpollSocketChannel.class)

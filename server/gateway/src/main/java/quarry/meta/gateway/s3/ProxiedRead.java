@@ -1,0 +1,195 @@
+package quarry.meta.gateway.s3;
+
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.gateway.Credentials.Rights;
+import quarry.meta.gateway.ProxyCounter.Outcome;
+import quarry.meta.gateway.forward.HopHeaders;
+import quarry.meta.gateway.forward.StoreClient;
+import quarry.meta.gateway.http.Admission;
+import quarry.meta.gateway.http.Exchange;
+import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.Response;
+
+/**
+ * One request from the proxy. The node answers it only as the store would. Otherwise it forwards
+ * the request if the proxy has asked for that, and else answers 421, after which the proxy asks the
+ * store itself.
+ *
+ * <p>Nothing is forwarded for a proxy that has not shown its secret. A later page is never
+ * forwarded. Nor is a read for which the node is unavailable, since the store reads through nodes
+ * too. Event loop only.
+ */
+final class ProxiedRead {
+  /** The proxy's secret, a comma, and the caller's address if the node is to forward. */
+  static final AsciiString PROXY = AsciiString.cached("x-quarry-proxy");
+
+  /** How the proxy should send the bucket's next reads. No answer depends on its doing so. */
+  private static final AsciiString ROUTE = AsciiString.cached("x-quarry-route");
+
+  private static final AsciiString SAME = AsciiString.cached("same");
+  private static final AsciiString ONE_PASS = AsciiString.cached("one-pass");
+  private static final AsciiString TWO_PASSES = AsciiString.cached("two-passes");
+  private static final AsciiString TO_STORE = AsciiString.cached("quarry");
+
+  /** The proxy takes a listener that is silent for 5 s to have failed, and asks another. */
+  private static final Duration LIMIT = Duration.ofSeconds(4);
+
+  /** With less time than this left, the node is too slow to forward. */
+  private static final Duration LEAST_FOR_STORE = Duration.ofSeconds(1);
+
+  /** All callers whose keys the node does not know have one tenant's share. */
+  private static final String STRANGERS = "proxy";
+
+  private final ProxyFrontEnd port;
+  private final Exchange exchange;
+  private final HttpRequest head;
+  private final String secret;
+  private final String callerAddress;
+  private final long beganAt = System.nanoTime();
+  private @Nullable Target target;
+  private @Nullable String tenant;
+  private boolean isKnownToHaveNoBody;
+
+  ProxiedRead(ProxyFrontEnd port, Exchange exchange, String proxyHeader) {
+    this.port = port;
+    this.exchange = exchange;
+    this.head = exchange.head();
+    int comma = proxyHeader.indexOf(',');
+    this.secret = proxyHeader.substring(0, Math.max(comma, 0));
+    this.callerAddress = comma < 0 ? "" : proxyHeader.substring(comma + 1);
+  }
+
+  Admission admit() {
+    exchange.intercept(this::takesOver);
+    Consumer<byte[]> serve = judge();
+    return new Admission(
+        0,
+        () -> new Refusal(400, "UnexpectedContent", "a read takes no body"),
+        body -> {
+          isKnownToHaveNoBody = true;
+          serve.accept(body);
+        });
+  }
+
+  /** A refusal waits for the request's end, since only a whole request may be forwarded. */
+  private Consumer<byte[]> judge() {
+    S3FrontEnd direct = port.direct();
+    try {
+      target = direct.targetOf(head);
+      S3FrontEnd.Signed signed = direct.authenticate(head, target);
+      exchange.grant(signed.signer().rights());
+      tenant = signed.signer().rights().keyId();
+      S3Request request = S3FrontEnd.requestOf(head, signed, /* isInStore= */ false);
+      if (!ProxyPolicy.mayAnswer(head, request)) {
+        // Only the caller of a later page sees this.
+        throw Refusal.invalidArgument(
+            "the continuation token does not suit this request; send the same headers and"
+                + " parameters for every page");
+      }
+      return direct.admit(exchange, request, signed).serve();
+    } catch (Refusal refusal) {
+      if (tenant == null && provedStore() != null) {
+        exchange.grant(Rights.of(STRANGERS, _ -> false));
+      }
+      return _ -> {
+        throw refusal;
+      };
+    }
+  }
+
+  /** Sees the node's own response. Returns true if another will be sent in its place. */
+  private boolean takesOver(Response own) {
+    Outcome outcome = outcomeOf(own);
+    port.counter().countRead(target == null ? "" : target.bucket(), outcome);
+    AsciiString route = routeAfter(outcome);
+    boolean isLaterPage = outcome != Outcome.ANSWERED && ProxyPolicy.isLaterPage(head, target);
+    if (outcome == Outcome.ANSWERED
+        || outcome == Outcome.UNAVAILABLE
+        || (isLaterPage && own.status().code() != 421)) {
+      own.add(ROUTE, route);
+      return false;
+    }
+    own.release();
+    exchange.setIndex(0);
+    if (isLaterPage) {
+      refuse(503, "this listing began on a listener, which cannot go on: " + outcome, route);
+    } else if (callerAddress.isEmpty()) {
+      refuse(421, "only the store can answer: " + outcome, route);
+    } else {
+      forward(route);
+    }
+    return true;
+  }
+
+  private static Outcome outcomeOf(Response own) {
+    return switch (own.status().code()) {
+      case 200, 206, 304, 404 -> Outcome.ANSWERED;
+      case 500, 503, 504 -> Outcome.UNAVAILABLE;
+      case 403 -> Outcome.KEY;
+      case 421 -> ProxiedHead.whyLeftToStore(own);
+      default -> Outcome.REQUEST;
+    };
+  }
+
+  private AsciiString routeAfter(Outcome outcome) {
+    if (outcome == Outcome.INCOMPLETE) {
+      return TO_STORE;
+    } else if (!callerAddress.isEmpty()
+        || (outcome != Outcome.ANSWERED && outcome != Outcome.HEADERS)) {
+      return SAME;
+    }
+    StoreClient store = provedStore();
+    return store != null && store.isReachable() ? ONE_PASS : SAME;
+  }
+
+  private @Nullable StoreClient provedStore() {
+    StoreClient store = port.store();
+    return store != null && store.isProxysSecret(secret) ? store : null;
+  }
+
+  private void forward(AsciiString route) {
+    StoreClient store = provedStore();
+    Duration left = LIMIT.minusNanos(System.nanoTime() - beganAt);
+    AsciiString withoutNode = route.equals(TO_STORE) ? route : TWO_PASSES;
+    if (store == null
+        || !store.isReachable()
+        || left.compareTo(LEAST_FOR_STORE) < 0
+        || !isKnownToHaveNoBody
+        || !ProxyPolicy.mayForward(head, target)) {
+      port.counter().countForwarded(false);
+      refuse(503, "this node cannot forward the request to the store; retry", withoutNode);
+      return;
+    }
+    String share = Objects.requireNonNullElse(tenant, STRANGERS);
+    FullHttpRequest request = HopHeaders.requestFor(head, port.nodeId(), callerAddress);
+    AsciiString afterReply = store.isCrowded(share) ? withoutNode : route;
+    var _ =
+        store
+            .send(share, request, left)
+            .whenCompleteAsync(
+                (reply, failure) -> {
+                  port.counter().countForwarded(failure == null);
+                  if (failure instanceof Refusal refusal) {
+                    refuse(refusal, withoutNode);
+                  } else {
+                    reply.add(HopHeaders.FORWARDED, port.nodeId());
+                    exchange.respond(reply.add(ROUTE, afterReply));
+                  }
+                },
+                exchange.loop());
+  }
+
+  private void refuse(int status, String detail, AsciiString route) {
+    refuse(new Refusal(status, "Unavailable", detail), route);
+  }
+
+  private void refuse(Refusal refusal, AsciiString route) {
+    exchange.respond(port.render(exchange, refusal).add(ROUTE, route));
+  }
+}

@@ -1,0 +1,176 @@
+"""The Python side of ForwardingTest. The first argument names a function, and the rest are its own."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import boto3
+from botocore.config import Config
+from botocore.exceptions import ClientError
+
+from proxy_jobs import BUCKET, DOMAIN, PORT, PROXY, REGION, answerer, headers
+
+KEY = os.environ["AWS_ACCESS_KEY_ID"]
+STORE = f"https://{DOMAIN}:{os.environ['STORE_PORT']}"
+OF_THE_REPLY = ("date", "x-amz-request-id", "x-quarry-")
+
+
+def client(endpoint=PROXY, key=KEY, **keys):
+    config = Config(signature_version="s3v4", retries={"total_max_attempts": 1}, read_timeout=300,
+                    max_pool_connections=100, s3={"addressing_style": "path"})
+    return boto3.client("s3", endpoint_url=endpoint, region_name=REGION, config=config, aws_access_key_id=key,
+                        aws_secret_access_key=os.environ["AWS_SECRET_ACCESS_KEY"], **keys)
+
+
+TENANT, OTHER_TENANT = client(), client(key=KEY + "C")
+
+
+def ask(call, **request):
+    try:
+        return call(Bucket=BUCKET, **request)
+    except ClientError as error:
+        return error.response
+
+
+def status(reply):
+    return reply["ResponseMetadata"]["HTTPStatusCode"]
+
+
+def outcome(reply):
+    return f"{status(reply)} {answerer(headers(reply)).split('-')[0]}"
+
+
+def whole(s3=TENANT):
+    """Listeners answer it, and so offer the proxy one pass."""
+    return ask(s3.head_object, Key="top")
+
+
+def imported():
+    return ask(TENANT.head_object, Key="imported")
+
+
+def forwarded(read):
+    """Repeats a read until a listener has forwarded it."""
+    while True:
+        whole()
+        reply = read()
+        if "x-quarry-forwarded" in headers(reply):
+            return reply
+
+
+def described(reply):
+    kept = {name: value for name, value in headers(reply).items() if not name.startswith(OF_THE_REPLY)}
+    return status(reply), kept, reply.get("Contents")
+
+
+def compare_forwarded():
+    for name, key, call, request in (
+        ("unknown headers", KEY, "head_object", {"Key": "imported"}),
+        ("a checksum", KEY, "head_object", {"Key": "top", "ChecksumMode": "ENABLED"}),
+        ("a failed condition", KEY, "head_object", {"Key": "top", "IfMatch": "other"}),
+        ("an unknown key", "AKIAUNKNOWN", "head_object", {"Key": "a b+c/../é"}),
+        ("a payer's listing", KEY, "list_objects_v2", {"RequestPayer": "requester"}),
+    ):
+        proxied, direct = (getattr(client(endpoint, key), call) for endpoint in (PROXY, STORE))
+        given = described(forwarded(lambda: ask(proxied, **request)))
+        right = described(ask(direct, **request))
+        assert given == right, (given, right)
+        print(f"{name}: {given[0]}")
+
+
+def from_listener(call, **request):
+    while outcome(reply := ask(call, **request)) != "200 listener":
+        time.sleep(0.1)
+    return reply
+
+
+def later_pages():
+    token = from_listener(TENANT.list_objects_v2, MaxKeys=1)["NextContinuationToken"]
+    for s3, more in (
+        (TENANT, {}),
+        (TENANT, {"RequestPayer": "requester"}),
+        (client(key="AKIAUNKNOWN"), {}),
+        (client(key="ASIATEMPORARY", aws_session_token="token"), {}),
+    ):
+        forwarded(imported)
+        print(outcome(ask(s3.list_objects_v2, ContinuationToken=token, **more)))
+
+
+def compare_version_1():
+    given = from_listener(TENANT.list_objects, Marker="a")
+    assert given["Contents"] == ask(client(STORE).list_objects, Marker="a")["Contents"]
+    print("listener", *{each["Owner"]["ID"] for each in given["Contents"]})
+
+
+def over_http2():
+    body = os.urandom(5 << 20)
+    Path("sent").write_bytes(body)
+    of_object = {"Key": "a b+c/../é"}
+    for name, call, request, options in (
+        ("PUT", "put_object", of_object, ["-T", "sent", "-o", "out"]),
+        ("HEAD", "head_object", of_object, ["-I", "-o", "out"]),
+        ("GET", "get_object", of_object, ["-o", "received"]),
+        ("list", "list_objects_v2", {}, ["-o", "out"]),
+    ):
+        url = TENANT.generate_presigned_url(call, {"Bucket": BUCKET} | request)
+        print(name, subprocess.check_output(
+            ["curl", "-sS", "--http2", "--path-as-is", "--cacert", os.environ["AWS_CA_BUNDLE"], "--resolve",
+             f"{DOMAIN}:{PORT}:127.0.0.1", "-w", "%{http_version} %{http_code}", *options, url], text=True))
+    assert Path("received").read_bytes() == body
+
+
+def keep_reading():
+    while True:
+        whole()
+        imported()
+
+
+def own_reads():
+    """Both tenants read what listeners can answer."""
+    replies = [whole(s3) for s3 in (TENANT, OTHER_TENANT) * 20]
+    replies += [ask(s3.list_objects_v2) for s3 in (TENANT, OTHER_TENANT)]
+    return {outcome(reply) for reply in replies}
+
+
+def beside_a_stopped_store(pid):
+    forwarded(imported)
+    with ThreadPoolExecutor(100) as pool:
+        os.kill(int(pid), signal.SIGSTOP)
+        try:
+            waiting = [pool.submit(imported) for _ in range(100)]
+            seen, end = set(), time.monotonic() + 6
+            while time.monotonic() < end:
+                seen |= own_reads()
+        finally:
+            os.kill(int(pid), signal.SIGCONT)
+    statuses = {status(each.result()) for each in waiting}
+    assert statuses <= {200, 503, 504}, statuses
+    print(*seen)
+
+
+def beside_a_dead_store(pid):
+    forwarded(imported)
+    os.kill(int(pid), signal.SIGKILL)
+    while status(imported()) == 200:
+        pass
+    assert status(imported()) in (502, 503)
+    print(*own_reads())
+
+
+def without_forwarding():
+    """Each listener may fail a read, which SDKs retry, as it finds that it cannot reach the store."""
+    in_a_row = 0
+    while in_a_row < 200:
+        whole()
+        reply = imported()
+        assert "x-quarry-forwarded" not in headers(reply) and status(reply) in (200, 503), reply
+        in_a_row = in_a_row + 1 if status(reply) == 200 else 0
+    print(outcome(reply))
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](*sys.argv[2:])
