@@ -265,11 +265,11 @@ public final class PlainReads {
     return request(read);
   }
 
-  /** Moves the attached reads from this one on into a new batch. */
+  /** Moves the attached reads that have no reply, from this one on, into a new batch. */
   public PlainReads detachFrom(int first) {
     PlainReads rest = take();
     for (PlainRead read : Arrays.asList(reads).subList(first, count)) {
-      if (!read.isDetached) {
+      if (!read.isDetached && read.replyLength == 0) {
         markDetached(read);
         rest.offer(bytes, read.frameAt, read.frameLength);
       }

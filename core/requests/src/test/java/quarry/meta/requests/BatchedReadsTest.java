@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -35,7 +36,9 @@ import quarry.meta.namespace.store.BatchReader;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.namespace.store.Fetcher;
 import quarry.meta.namespace.store.MemoryStore;
+import quarry.meta.namespace.store.PageWait;
 import quarry.meta.namespace.store.PlainBatchReader;
+import quarry.meta.namespace.store.ReadBatch;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
@@ -69,14 +72,17 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
   private final HandGate replica = new HandGate();
   private final HandSocket socket = new HandSocket();
   private final Budget budget = new Budget(new BudgetLimits(16 * MIB, 16 * MIB, MIB, 64));
-  private final ReadScheduler listener = scheduler(new LoopReader(this, this));
+  private final LoopReader reader = new LoopReader(this, this);
+  private final ReadScheduler listener = scheduler(reader);
   private final ReadScheduler voter = scheduler(null);
   private final ClientConnection connection =
       new ClientConnection(socket, socket, budget.open("caller", socket), this::handle);
   private final List<Integer> callSizes = new ArrayList<>();
   private ReadScheduler node = listener;
   private Runnable whileReading = () -> {};
+  private final List<Runnable> stalled = new ArrayList<>();
   private boolean defers;
+  private boolean lacksPages;
   private boolean isDiskStalled;
   private @Nullable Reply revoked;
 
@@ -184,7 +190,6 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
   @Test
   void listsThatWaitForTheDiskAreChargedToTheirCaller() {
     isDiskStalled = true;
-    LoopReader reader = new LoopReader(this, this);
     ConnectionBudget caller = budget.open("lister", new HandSocket());
     Request.Builder list = Request.newBuilder();
     list.getListObjectsBuilder().setBucket("complete").setMaxKeys(1);
@@ -242,6 +247,86 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
 
     other.replies.give(16 * MIB);
     assertThat(errorsSoFar()).containsExactly(OK, OK);
+  }
+
+  @Test
+  void readsThatLackPagesWaitTogetherAndHoldUpNoOther() throws IOException {
+    lacksPages = true;
+    isDiskStalled = true;
+    Request.Builder absent = stat();
+    absent.getStatBuilder().setKey(key(KEYS));
+    send(stat(), absent, stat());
+    assertThat(settle()).extracting(Reply::getId).containsExactly(2L);
+    assertThat(stalled).hasSize(2);
+
+    stalled.forEach(Runnable::run);
+    assertThat(errorsSoFar()).containsExactly(OK, OK);
+  }
+
+  @Test
+  void readsThatWaitForPagesAreRefusedOnceTheirCredentialIsRevoked() throws IOException {
+    lacksPages = true;
+    isDiskStalled = true;
+    send(stat(), stat());
+    assertThat(settle()).isEmpty();
+
+    revoked = Replies.error(ACCESS_DENIED, "revoked");
+    isDiskStalled = false;
+    stalled.forEach(Runnable::run);
+    assertThat(settle()).extracting(Reply::getError).containsExactly(ACCESS_DENIED, ACCESS_DENIED);
+  }
+
+  @Test
+  void abandonedBatchesAreRefusedOnceThoughTheirPagesComeLater() throws IOException {
+    lacksPages = true;
+    isDiskStalled = true;
+    send(stat(), stat());
+    assertThat(settle()).isEmpty();
+
+    reader.abandon();
+    stalled.forEach(Runnable::run);
+    assertThat(errorsSoFar()).containsExactly(UNAVAILABLE, UNAVAILABLE);
+  }
+
+  @Test
+  void behindASlowDiskOneConnectionHasOnlyItsShareThere() throws IOException {
+    lacksPages = true;
+    isDiskStalled = true;
+    connection.onInput(frames(Collections.nCopies(900, stat().build())));
+    assertThat(settle()).isEmpty();
+    assertThat(stalled).hasSizeBetween(256, 256 + 64);
+
+    reader.abandon();
+    isDiskStalled = false;
+    assertThat(settle()).hasSize(900);
+  }
+
+  /** Takes an answer back. A stat that was found may get its record with its page. */
+  private void defer(ReadBatch batch, int read, BatchAnswers answers) {
+    boolean isFound =
+        answers.outcome(read) == BatchAnswers.Outcome.FOUND
+            && batch.kind(read) != ReadBatch.Kind.LIST;
+    byte[] value =
+        isFound && (lacksPages || random.nextBoolean())
+            ? Arrays.copyOfRange(answers.bytes(), answers.start(read), answers.end(read))
+            : null;
+    PageWait wait =
+        new PageWait() {
+          @Override
+          public void load(Consumer<@Nullable StoreException> done) {
+            if (isDiskStalled) {
+              stalled.add(() -> done.accept(null));
+            } else {
+              socket.execute(() -> done.accept(null));
+            }
+          }
+
+          @Override
+          public byte @Nullable [] value() {
+            return value;
+          }
+        };
+    answers.defer(read, lacksPages || random.nextInt(4) > 0 ? wait : null);
   }
 
   private static Namespace load() {
@@ -394,8 +479,15 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
     return (view, batch, from, to, answers) -> {
       whileReading.run();
       int next = plain.answer(view, batch, from, random.nextInt(from, to) + 1, answers);
+      for (int read = from; lacksPages && read < next; read++) {
+        if (answers.outcome(read) == BatchAnswers.Outcome.FOUND) {
+          defer(batch, read, answers);
+        }
+      }
       if (defers) {
-        answers.set(random.nextInt(from, next), BatchAnswers.Outcome.DEFERRED);
+        for (int i = random.nextInt(1, 4); i > 0; i--) {
+          defer(batch, random.nextInt(from, next), answers);
+        }
       }
       return next;
     };

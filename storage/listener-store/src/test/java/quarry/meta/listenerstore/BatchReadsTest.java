@@ -72,7 +72,7 @@ class BatchReadsTest {
             isRoomy ? Integer.MAX_VALUE : 4,
             0);
     PagePool pool = new PagePool(poolBytes);
-    BatchReader reader = new TestLoop(pool, random).batches();
+    TestLoop loop = new TestLoop(pool, random);
     ObjectChanges objects = new ObjectChanges(random);
     int answered = 0;
     try (RunStore store = open(pool, limits, random)) {
@@ -84,6 +84,7 @@ class BatchReadsTest {
           IntStream.range(0, random.nextInt(40)).forEach(_ -> store.maintain());
           ReadBatch batch = Batches.draw(objects, random);
           List<String> right = Batches.answer(new PlainBatchReader(), expected, batch);
+          BatchReader reader = isRoomy || step % 2 == 0 ? loop.batches() : loop.waiting();
           List<String> ours = Batches.answer(reader, view, batch);
           for (int i = 0; i < right.size(); i++) {
             if (isRoomy || !ours.get(i).equals(Batches.DEFERRED)) {
@@ -154,7 +155,8 @@ class BatchReadsTest {
     int answered = 0;
     try (view) {
       for (int turn = 0; turn < 10; turn++) {
-        List<String> ours = Batches.answer(loop.batches(), view, batch);
+        List<String> ours =
+            Batches.answer(turn % 2 == 0 ? loop.batches() : loop.waiting(), view, batch);
         for (int i = 0; i < right.size(); i++) {
           if (ours.get(i).equals(Batches.DEFERRED)) {
             int at = batch.keyAt(i);

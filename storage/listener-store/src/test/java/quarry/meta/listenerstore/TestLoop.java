@@ -18,7 +18,9 @@ import quarry.meta.namespace.store.BatchAnswers.Outcome;
 import quarry.meta.namespace.store.BatchReader;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.namespace.store.Fetcher;
+import quarry.meta.namespace.store.PageWait;
 import quarry.meta.namespace.store.ReadBatch;
+import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
 
 /** Reads as an event loop does. Disk reads end in any order. */
@@ -26,6 +28,9 @@ final class TestLoop {
   private final List<Runnable> tasks = new ArrayList<>();
   private final RandomGenerator random;
   private final Fetcher fetcher;
+
+  /** The most times that one read of {@link #waiting} has waited. */
+  int mostRounds;
 
   TestLoop(PagePool pool, RandomGenerator random) {
     this.random = random;
@@ -36,12 +41,66 @@ final class TestLoop {
     return fetcher.batches();
   }
 
-  /** Looks keys up together, and then again each that lacked a page. */
+  /** Returns a reader that loads what a read lacks and tries it again, a few times. */
+  BatchReader waiting() {
+    return (view, batch, from, to, answers) -> {
+      int end = batches().answer(view, batch, from, to, answers);
+      BatchAnswers again = new BatchAnswers(to, Integer.MAX_VALUE);
+      for (int read = from; read < end; read++) {
+        PageWait wait = answers.outcome(read) == Outcome.DEFERRED ? answers.takeWait(read) : null;
+        for (int round = 1; wait != null && round <= 5; round++) {
+          mostRounds = Math.max(mostRounds, round);
+          wait = retry(wait, view, batch, read, again, answers);
+        }
+      }
+      return end;
+    };
+  }
+
+  private @Nullable PageWait retry(
+      PageWait wait,
+      StoreView view,
+      ReadBatch batch,
+      int read,
+      BatchAnswers again,
+      BatchAnswers answers) {
+    wait.load(TestLoop::throwIfAny);
+    fetcher.submit();
+    runTasks();
+    int start = answers.out().size();
+    byte[] value = wait.value();
+    if (value != null) {
+      answers.out().raw(value);
+      answers.setFound(read, start, start + value.length);
+      return null;
+    }
+    batches().answer(view, batch, read, read + 1, again);
+    switch (again.outcome(read)) {
+      case FOUND -> {
+        int length = again.end(read) - again.start(read);
+        answers.out().raw(again.bytes(), again.start(read), length + again.lastNameLength(read));
+        answers.setFound(read, start, start + length);
+      }
+      case DEFERRED -> {
+        return again.takeWait(read);
+      }
+      case ABSENT, NO_SUCH_BUCKET -> answers.set(read, again.outcome(read));
+    }
+    return null;
+  }
+
+  private static void throwIfAny(@Nullable StoreException failure) {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Looks keys up together, and then alone each that a batch could not find. */
   byte[] @Nullable [] getAll(StoreView view, byte[][] keys) {
     ReadBatch batch = new ReadBatch(keys.length);
     BatchAnswers answers = new BatchAnswers(keys.length, Integer.MAX_VALUE);
     Stream.of(keys).forEach(key -> batch.addRow(key, 0, key.length));
-    assertThat(batches().answer(view, batch, 0, keys.length, answers)).isEqualTo(keys.length);
+    assertThat(waiting().answer(view, batch, 0, keys.length, answers)).isEqualTo(keys.length);
     byte[] @Nullable [] values = new byte[keys.length][];
     for (int i = 0; i < keys.length; i++) {
       byte[] key = keys[i];
@@ -81,9 +140,7 @@ final class TestLoop {
   private void load(Fetch fetch, Runnable then) {
     fetch.load(
         failure -> {
-          if (failure != null) {
-            throw failure;
-          }
+          throwIfAny(failure);
           then.run();
         });
     fetcher.submit();

@@ -1,18 +1,24 @@
 package quarry.meta.namespace.read;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.BatchReader;
+import quarry.meta.namespace.store.PageWait;
 import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.call.Call;
+import quarry.meta.protocol.call.FairShare;
 import quarry.meta.protocol.wire.Reply;
 
 /**
- * Answers one event loop's plain reads from memory. It gathers them from all connections and ports,
- * so that even reads that came one by one share a view and overlap their memory accesses. Called on
- * the loop.
+ * Answers one event loop's plain reads. It gathers them from all connections and ports, so that
+ * even reads that came one by one share a view and overlap their memory accesses. Those that lack
+ * pages leave their batch together, and come back once the disk has brought those. Called on the
+ * loop.
  */
 final class LoopBatches {
   /** Enough to have several lists among them. More would only make the first replies wait. */
@@ -20,62 +26,46 @@ final class LoopBatches {
 
   private static final int MAX_READS = ENOUGH_READS + PlainReads.MAX_READS;
 
-  private static final class Gathered {
-    final Call call;
+  /** A list starts again after each wait. One that needs more goes on as a {@link ListRead}. */
+  private static final int MAX_ROUNDS = 3;
 
-    /** The call's own batch, or one that was made for its single request. */
-    final PlainReads reads;
-
-    final Consumer<Call> unanswered;
-    int firstLookup;
-
-    Gathered(Call call, PlainReads reads, Consumer<Call> unanswered) {
-      this.call = call;
-      this.reads = reads;
-      this.unanswered = unanswered;
-    }
-
-    boolean requiresComplete() {
-      return call.request().getRequireComplete();
-    }
-
-    /** A call releases its own batch when it finishes. */
-    void releaseIfSingle() {
-      if (call.batch() == null) {
-        reads.release();
-      }
-    }
-
-    void finish(Reply reply) {
-      releaseIfSingle();
-      call.finish(reply);
-    }
-  }
-
+  private final LoopReader reader;
   private final BatchReader store;
+  private final WaitingBatches waiting;
   private final LoopReader.Host host;
   private final PlainAnswers answers = new PlainAnswers(PlainAnswers.LOOKUPS_PER_READ * MAX_READS);
   private final Runnable answerTask = this::onTurn;
 
   /** Replaced in each turn, because storing a reference in an old array costs a fence. */
-  private List<Gathered> due = new ArrayList<>();
+  private List<GatheredReads> due = new ArrayList<>();
 
   private int dueReads;
   private boolean isScheduled;
   private boolean isAnswering;
 
-  LoopBatches(BatchReader store, LoopReader.Host host) {
-    this.store = store;
-    this.host = host;
+  LoopBatches(LoopReader reader) {
+    this.reader = reader;
+    this.store = reader.fetcher.batches();
+    this.host = reader.host;
+    this.waiting = new WaitingBatches(host, this::resume, reader.fetcher::submit);
+  }
+
+  int waitingReads() {
+    return waiting.reads();
+  }
+
+  void abandon() {
+    waiting.abandon();
   }
 
   /**
    * Answers a call's reads now, or as soon as the loop is free.
    *
-   * @param unanswered takes each read that was deferred, and the rest of a batch with long replies
+   * @param unanswered takes each read that no batch can answer, and the rest of a batch with long
+   *     replies
    */
   void add(Call call, PlainReads reads, Consumer<Call> unanswered) {
-    due.add(new Gathered(call, reads, unanswered));
+    due.add(new GatheredReads(call, reads, unanswered));
     dueReads += reads.attached();
     if (!isScheduled) {
       isScheduled = true;
@@ -92,78 +82,153 @@ final class LoopBatches {
   }
 
   private void answerDue() {
-    List<Gathered> all = due;
+    List<GatheredReads> all = due;
     due = new ArrayList<>();
     dueReads = 0;
+    inParts(all, this::answerFromNewView);
+  }
+
+  private void inParts(List<GatheredReads> all, Consumer<List<GatheredReads>> answer) {
     isAnswering = true;
     try {
       for (int from = 0, to = 0; from < all.size(); from = to) {
         for (int reads = 0; to < all.size() && reads < ENOUGH_READS; to++) {
           reads += all.get(to).reads.attached();
         }
-        answerTogether(all.subList(from, to));
+        answer.accept(all.subList(from, to));
       }
     } finally {
       isAnswering = false;
     }
   }
 
-  private void answerTogether(List<Gathered> calls) {
+  private void answerFromNewView(List<GatheredReads> calls) {
     Reads reads = host.reads();
     try (NamespaceView view = reads == null ? null : reads.acquire()) {
       if (reads == null || view == null) {
         calls.forEach(each -> each.finish(Reads.CLOSED));
-        return;
+      } else {
+        answerTogether(calls, new PlainAnswers.Source(store, view, reads.tokens()));
       }
-      answers.clear();
-      for (Gathered each : calls) {
-        each.firstLookup = answers.add(each.reads, each.requiresComplete(), reads.tokens());
+    } finally {
+      reader.fetcher.submit();
+    }
+  }
+
+  private void resume(List<GatheredReads> calls, PlainAnswers.Source source) {
+    List<GatheredReads> taking = new ArrayList<>(calls.size());
+    for (GatheredReads each : calls) {
+      FairShare share = each.call.share();
+      if (each.call.batch() != null
+          && each.reads.hasLists()
+          && share != null
+          && !share.isWritable()) {
+        // Its caller has stopped reading meanwhile, so its lists must wait for room.
+        each.unanswered.accept(each.call);
+      } else {
+        taking.add(each);
       }
-      var source = new PlainAnswers.Source(store, view.rows(), view.index(), reads.tokens());
-      Reply shared = Reply.newBuilder().setIndex(view.index()).build();
-      for (Gathered each : calls) {
-        int untried = answer(each, source);
-        try {
-          conclude(each, untried, shared);
-        } catch (RuntimeException e) {
-          // The other calls must still be answered.
-          var _ = host.failed(each.call.request(), e);
-        }
+    }
+    inParts(taking, part -> answerTogether(part, source));
+  }
+
+  private void answerTogether(List<GatheredReads> calls, PlainAnswers.Source source) {
+    answers.clear();
+    for (GatheredReads each : calls) {
+      answers.add(each, source.tokens());
+    }
+    Reply shared = Reply.newBuilder().setIndex(source.view().index()).build();
+    for (GatheredReads each : calls) {
+      int untried = answer(each, source);
+      try {
+        conclude(each, untried, source, shared);
+      } catch (RuntimeException e) {
+        // The other calls must still be answered.
+        var _ = host.failed(each.call.request(), e);
       }
     }
   }
 
-  private int answer(Gathered each, PlainAnswers.Source source) {
+  private int answer(GatheredReads each, PlainAnswers.Source source) {
     try {
-      return answers.answer(each.reads, each.requiresComplete(), each.firstLookup, source);
+      return answers.answer(each, source);
     } catch (RuntimeException e) {
       var _ = host.failed(each.call.request(), e);
       // Each is read again by itself, so that only the one at fault fails.
       for (int read = 0; read < each.reads.count(); read++) {
         each.reads.get(read).replyLength = 0;
+        var _ = answers.takeWait(read);
       }
       return each.reads.count();
     }
   }
 
-  private static void conclude(Gathered each, int untried, Reply shared) {
+  private void conclude(GatheredReads each, int untried, PlainAnswers.Source source, Reply shared) {
     Call call = each.call;
-    if (call.batch() != null) {
-      for (int read = 0; read < untried; read++) {
-        if (each.reads.get(read).replyLength == 0 && !each.reads.get(read).isDetached) {
+    if (call.batch() == null) {
+      concludeSingle(each, source);
+      return;
+    }
+    List<PageWait> waits = List.of();
+    for (int read = 0; read < untried; read++) {
+      if (each.reads.get(read).replyLength == 0 && !each.reads.get(read).isDetached) {
+        PageWait wait = answers.takeWait(read);
+        if (wait == null || !mayWait(each)) {
           each.unanswered.accept(call.detach(read).deferred());
+        } else {
+          waits = waits.isEmpty() ? new ArrayList<>() : waits;
+          waits.add(wait);
         }
       }
-      Call rest = untried < each.reads.count() ? call.detachFrom(untried) : null;
-      call.finish(shared);
-      if (rest != null) {
-        each.unanswered.accept(rest);
+    }
+    Call rest = untried < each.reads.count() ? call.detachFrom(untried) : null;
+    if (!waits.isEmpty() && waits.size() == each.reads.attached()) {
+      await(each, waits, source);
+    } else {
+      if (!waits.isEmpty()) {
+        Call part = requireNonNull(call.detachFrom(0));
+        GatheredReads lacking =
+            new GatheredReads(part, requireNonNull(part.batch()), each.unanswered);
+        lacking.rounds = each.rounds;
+        await(lacking, waits, source);
       }
-    } else if (each.reads.get(0).replyLength > 0) {
+      call.finish(shared);
+    }
+    if (rest != null) {
+      each.unanswered.accept(rest);
+    }
+  }
+
+  private void concludeSingle(GatheredReads each, PlainAnswers.Source source) {
+    if (each.reads.get(0).replyLength > 0) {
       each.finish(each.reads.reply(0));
+      return;
+    }
+    PageWait wait = answers.takeWait(0);
+    if (wait != null && mayWait(each)) {
+      await(each, List.of(wait), source);
     } else {
       each.releaseIfSingle();
-      each.unanswered.accept(call.deferred());
+      each.unanswered.accept(each.call.deferred());
     }
+  }
+
+  /** While the disk is behind, a connection's further reads take turns with other connections'. */
+  private boolean mayWait(GatheredReads each) {
+    FairShare share = each.call.share();
+    return each.rounds < MAX_ROUNDS
+        && reader.waitingReads() < LoopReader.MAX_WAITING
+        && (!reader.isBehind() || share == null || share.mayAwaitPages());
+  }
+
+  /** Takes a wait for each attached read, in order. */
+  private void await(GatheredReads each, List<PageWait> waits, PlainAnswers.Source source) {
+    @Nullable PageWait[] byRead = new PageWait[each.reads.count()];
+    for (int read = 0, next = 0; read < byRead.length; read++) {
+      byRead[read] = each.reads.get(read).isDetached ? null : waits.get(next++);
+    }
+    each.waits = byRead;
+    each.rounds++;
+    waiting.add(each, source);
   }
 }

@@ -18,10 +18,10 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * Answers one event loop's stats and lists on that loop. Most are answered from memory by {@link
- * LoopBatches}. A read that lacks pages waits for them without holding a thread, and the pages that
- * several reads lack go to the disk together. Nothing waits for a batch to fill: what has gathered
- * is answered as soon as the loop is free. Called on the loop.
+ * Answers one event loop's stats and lists on that loop. {@link LoopBatches} answers nearly all,
+ * and a {@link LoopRead} each of the others. A read that lacks pages waits for them without holding
+ * a thread, and the pages that several reads lack go to the disk together. Nothing waits for a
+ * batch to fill: what has gathered is answered as soon as the loop is free. Called on the loop.
  */
 public final class LoopReader {
   /** What a reader needs from its node. */
@@ -43,7 +43,7 @@ public final class LoopReader {
   private static final int BATCH = 32;
 
   /** About a tenth of a second of a fast disk. Beyond that, another node would answer sooner. */
-  private static final int MAX_WAITING = 8192;
+  static final int MAX_WAITING = 8192;
 
   /** Twice what the disk is given at once. */
   private static final int BEHIND = 256;
@@ -66,12 +66,12 @@ public final class LoopReader {
   public LoopReader(Fetcher fetcher, Host host) {
     this.fetcher = fetcher;
     this.host = host;
-    this.batches = new LoopBatches(fetcher.batches(), host);
+    this.batches = new LoopBatches(this);
   }
 
   /** Whether reads are queueing for the disk, so that callers should take turns. */
   public boolean isBehind() {
-    return waiting.size() > BEHIND;
+    return waitingReads() > BEHIND;
   }
 
   /** Whether the store's writer has to wait for merges. */
@@ -102,7 +102,8 @@ public final class LoopReader {
   /**
    * As {@link #add}, for a call that has a batch.
    *
-   * @param unanswered takes the calls that are detached from the batch because they must wait
+   * @param unanswered takes the calls that are detached from the batch because it cannot answer
+   *     them
    */
   public void addBatch(Call call, Consumer<Call> unanswered) {
     batches.add(call, requireNonNull(call.batch()), unanswered);
@@ -112,14 +113,19 @@ public final class LoopReader {
    * Refuses the reads that are waiting, so that the store can close though the loop has stopped.
    */
   public void abandon() {
+    batches.abandon();
     while (!waiting.isEmpty()) {
       waiting.getLast().end(Reads.CLOSED);
     }
   }
 
+  int waitingReads() {
+    return waiting.size() + batches.waitingReads();
+  }
+
   /** Returns the refusal if too many are waiting already, or the caller's memory is used up. */
   @Nullable Reply keep(LoopRead read) {
-    if (waiting.size() >= MAX_WAITING) {
+    if (waitingReads() >= MAX_WAITING) {
       return OVERLOADED;
     }
     boolean isStat = read.call.operation().queue() == Operation.Queue.STATS;

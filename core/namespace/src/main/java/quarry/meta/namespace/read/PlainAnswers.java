@@ -3,15 +3,17 @@ package quarry.meta.namespace.read;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.CompleteMark;
 import quarry.meta.namespace.codec.PageForms;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.BatchAnswers;
 import quarry.meta.namespace.store.BatchAnswers.Outcome;
 import quarry.meta.namespace.store.BatchReader;
+import quarry.meta.namespace.store.PageWait;
 import quarry.meta.namespace.store.ReadBatch;
-import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.PlainRead;
 import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.rows.Words;
@@ -38,11 +40,15 @@ final class PlainAnswers {
   private static final byte[] NOT_COMPLETE = CompleteBucketRead.refusal(0).toByteArray();
 
   /** What reads are answered from. */
-  record Source(BatchReader reader, StoreView rows, long index, Tokens tokens) {}
+  record Source(BatchReader reader, NamespaceView view, Tokens tokens) {}
 
   private final ReadBatch lookups;
   private final BatchAnswers found;
   private final boolean[] hasBadToken;
+
+  /** For each read of the last batch that got no reply, what it lacks, if that is known. */
+  private final @Nullable PageWait[] waits = new PageWait[PlainReads.MAX_READS];
+
   private final PageForms pages = new PageForms();
   private ByteWriter replies = new ByteWriter(0);
 
@@ -63,14 +69,16 @@ final class PlainAnswers {
     foundBelow = 0;
   }
 
-  /** Adds a batch's lookups, and returns the number of the first. */
-  int add(PlainReads batch, boolean requiresComplete, Tokens tokens) {
-    int first = lookups.size();
+  /** Adds a batch's lookups, and notes the number of the first. */
+  void add(GatheredReads gathered, Tokens tokens) {
+    gathered.firstLookup = lookups.size();
+    PlainReads batch = gathered.reads;
+    boolean requiresComplete = gathered.requiresComplete();
     byte[] texts = batch.bytes();
 
     for (int i = 0; i < batch.count(); i++) {
       PlainRead read = batch.get(i);
-      if (read.isDetached) {
+      if (read.isDetached || gathered.loadedValue(i) != null) {
         continue;
       }
       if (requiresComplete) {
@@ -83,7 +91,6 @@ final class PlainAnswers {
         lookups.addStat(texts, read.bucketAt, read.bucketLength, read.nameAt, read.nameLength);
       }
     }
-    return first;
   }
 
   /**
@@ -92,10 +99,12 @@ final class PlainAnswers {
    *
    * @return the first read that was not tried because the replies had grown long, or the count
    */
-  int answer(PlainReads batch, boolean requiresComplete, int firstLookup, Source source) {
+  int answer(GatheredReads gathered, Source source) {
+    PlainReads batch = gathered.reads;
+    boolean requiresComplete = gathered.requiresComplete();
     replies.clear();
-    index.clear().varintTag(Reply.INDEX_FIELD_NUMBER).varint(source.index);
-    int lookup = firstLookup;
+    index.clear().varintTag(Reply.INDEX_FIELD_NUMBER).varint(source.view.index());
+    int lookup = gathered.firstLookup;
     int next = 0;
     // What the store has found already is used, so that it need not be found again.
     for (;
@@ -105,21 +114,37 @@ final class PlainAnswers {
       if (read.isDetached) {
         continue;
       }
-      Outcome mark = requiresComplete ? outcome(lookup++, source) : Outcome.FOUND;
       read.replyAt = replies.size();
-      if (mark == Outcome.FOUND) {
-        reply(read, batch.bytes(), lookup, source);
-      } else if (mark != Outcome.DEFERRED) {
-        replies.varintField(Reply.INDEX_FIELD_NUMBER, source.index).raw(NOT_COMPLETE);
+      byte[] loaded = gathered.loadedValue(next);
+      if (loaded != null) {
+        writeIndex();
+        writeRecord(loaded, 0, loaded.length);
+      } else {
+        Outcome mark = requiresComplete ? outcome(lookup++, source) : Outcome.FOUND;
+        if (mark == Outcome.FOUND) {
+          reply(next, batch, lookup, source);
+        } else if (mark == Outcome.DEFERRED) {
+          PageWait wait = found.takeWait(lookup - 1);
+          waits[next] = wait == null ? null : wait.withoutValue();
+        } else {
+          replies.varintField(Reply.INDEX_FIELD_NUMBER, source.view.index()).raw(NOT_COMPLETE);
+        }
+        lookup++;
       }
       read.replyLength = replies.size() - read.replyAt;
-      lookup++;
     }
     batch.setReplies(replies.array());
     if (replies.size() > MOST_BYTES) {
       replies = new ByteWriter(0);
     }
     return next;
+  }
+
+  /** For a read that the last {@link #answer} tried and gave no reply: what it lacks, if known. */
+  @Nullable PageWait takeWait(int read) {
+    PageWait wait = waits[read];
+    waits[read] = null;
+    return wait;
   }
 
   private void addList(PlainRead list, byte[] texts, Tokens tokens) {
@@ -143,31 +168,44 @@ final class PlainAnswers {
 
   private Outcome outcome(int lookup, Source source) {
     if (lookup >= foundBelow) {
-      foundBelow = source.reader.answer(source.rows, lookups, lookup, lookups.size(), found);
+      foundBelow = source.reader.answer(source.view.rows(), lookups, lookup, lookups.size(), found);
     }
     return found.outcome(lookup);
   }
 
-  private void reply(PlainRead read, byte[] texts, int lookup, Source source) {
+  private void reply(int number, PlainReads batch, int lookup, Source source) {
+    PlainRead read = batch.get(number);
     Outcome outcome = outcome(lookup, source);
-    if (outcome == Outcome.DEFERRED || (read.isList && hasBadToken[lookup])) {
+    if (read.isList && hasBadToken[lookup]) {
+      waits[number] = null;
+      return;
+    } else if (outcome == Outcome.DEFERRED) {
+      waits[number] = found.takeWait(lookup);
       return;
     }
-    Words.copy(index.array(), 0, replies.room(Words.SLACK), replies.size(), index.size());
-    replies.advance(index.size());
-    if (outcome == Outcome.FOUND) {
+    writeIndex();
+    if (outcome == Outcome.FOUND && read.isList) {
       int body = replies.beginMessage(Reply.BODY_FIELD_NUMBER);
-      if (read.isList) {
-        writePage(read, texts, lookup, source.tokens);
-      } else {
-        Records.writeWhole(found.bytes(), found.start(lookup), found.end(lookup), replies);
-      }
+      writePage(read, batch.bytes(), lookup, source.tokens);
       replies.endMessage(body);
+    } else if (outcome == Outcome.FOUND) {
+      writeRecord(found.bytes(), found.start(lookup), found.end(lookup));
     } else if (outcome == Outcome.NO_SUCH_BUCKET) {
       replies.raw(NO_SUCH_BUCKET);
     } else if (!read.isList) {
       replies.raw(NO_SUCH_KEY);
     }
+  }
+
+  private void writeIndex() {
+    Words.copy(index.array(), 0, replies.room(Words.SLACK), replies.size(), index.size());
+    replies.advance(index.size());
+  }
+
+  private void writeRecord(byte[] stored, int from, int to) {
+    int body = replies.beginMessage(Reply.BODY_FIELD_NUMBER);
+    Records.writeWhole(stored, from, to, replies);
+    replies.endMessage(body);
   }
 
   private void writePage(PlainRead list, byte[] texts, int lookup, Tokens tokens) {

@@ -1,5 +1,6 @@
 package quarry.meta.namespace.store;
 
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.protocol.rows.EntryReader;
 import quarry.meta.protocol.rows.Words;
@@ -13,7 +14,7 @@ public final class BatchAnswers {
     /** There is no such key, or the page is empty. A stat's or a list's bucket exists. */
     ABSENT,
     NO_SUCH_BUCKET,
-    /** It needs the disk, or too much work for a batch. Read it through a {@link Fetch}. */
+    /** It lacks pages, or is too much work for a batch. See {@link #takeWait}. */
     DEFERRED
   }
 
@@ -22,6 +23,7 @@ public final class BatchAnswers {
   private final ByteWriter out = new ByteWriter(Words.SLACK);
   private final int enoughBytes;
   private final byte[] outcomes;
+  private final @Nullable PageWait[] waits;
   private final int[] starts;
   private final int[] ends;
   private final int[] lastNameLengths;
@@ -34,6 +36,7 @@ public final class BatchAnswers {
   public BatchAnswers(int capacity, int enoughBytes) {
     this.enoughBytes = enoughBytes;
     outcomes = new byte[capacity];
+    waits = new PageWait[capacity];
     starts = new int[capacity];
     ends = new int[capacity];
     lastNameLengths = new int[capacity];
@@ -64,6 +67,16 @@ public final class BatchAnswers {
     return lastNameLengths[list];
   }
 
+  /**
+   * Of a deferred read: what it lacks. Without that, it must be read through a {@link Fetch}, which
+   * can read any.
+   */
+  public @Nullable PageWait takeWait(int read) {
+    PageWait wait = waits[read];
+    waits[read] = null;
+    return wait;
+  }
+
   /** For readers, like the methods below: where the answers are written. */
   public ByteWriter out() {
     return out;
@@ -73,9 +86,15 @@ public final class BatchAnswers {
     return out.size() >= enoughBytes;
   }
 
+  /** For any outcome but the two that have their own methods. */
   @SuppressWarnings("EnumOrdinal") // Storing a reference would cost the collector a fence.
   public void set(int read, Outcome outcome) {
     outcomes[read] = (byte) outcome.ordinal();
+  }
+
+  public void defer(int read, @Nullable PageWait wait) {
+    set(read, Outcome.DEFERRED);
+    waits[read] = wait;
   }
 
   /** Notes a read's bytes. Any that have been written after them are a list's last name. */

@@ -5,9 +5,12 @@ public interface Fetcher {
   /** Starts one read of a view, which must stay open until the read has ended. */
   Fetch start(StoreView view);
 
-  /** Answers batches from memory alone. What it defers is read through {@link #start}. */
+  /** Answers batches from memory alone. What it defers waits, or is read through {@link #start}. */
   BatchReader batches();
 
-  /** Sends every {@link Fetch#load} since the last call to the disk, together. */
+  /**
+   * Sends every {@link Fetch#load} and {@link PageWait#load} since the last call to the disk,
+   * together.
+   */
   void submit();
 }

@@ -99,7 +99,7 @@ public abstract class Call {
     return handOn(newSingle(read));
   }
 
-  /** As {@link #detach}, for all reads from this one on, as a batch. Null if none is left. */
+  /** As {@link #detach}, for the unanswered reads from this one on, as a batch, if any. */
   public final @Nullable Call detachFrom(int read) {
     Call rest = newBatch(read);
     return rest == null ? null : handOn(rest);

@@ -21,7 +21,9 @@ public final class FairShare {
   /** The mean covers about the last eight replies. */
   private static final int MEAN_SHIFT = 3;
 
-  private final Window stats = new Window(192, 192);
+  private static final int MAX_STATS = 192;
+
+  private final Window stats = new Window(MAX_STATS, MAX_STATS);
   private final Window lists = new Window(MIN_LISTS, MAX_LISTS);
 
   /** Pages of megabytes; enough for a mirror's parallel ranges. */
@@ -33,6 +35,7 @@ public final class FairShare {
   private final BooleanSupplier isWritable;
   private final Runnable onTurnCame;
   private int awaitingTurn;
+  private int awaitingPages;
 
   public FairShare(BooleanSupplier isWritable) {
     this(isWritable, () -> {});
@@ -54,6 +57,15 @@ public final class FairShare {
     if (awaitingTurn == 0) {
       onTurnCame.run();
     }
+  }
+
+  /** Whether its batches have fewer reads waiting for the disk than a window would let through. */
+  public boolean mayAwaitPages() {
+    return awaitingPages < MAX_STATS;
+  }
+
+  public void countAwaitingPages(int change) {
+    awaitingPages += change;
   }
 
   /** False while the caller has left so many replies unread that it should get no more. */

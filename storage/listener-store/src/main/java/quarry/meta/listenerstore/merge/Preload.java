@@ -3,10 +3,13 @@ package quarry.meta.listenerstore.merge;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
@@ -23,8 +26,8 @@ import quarry.meta.namespace.store.StoreMemory;
 /**
  * Reads pages into the pool before reads need them: a newly opened store's indexes, its rows too if
  * all of them fit, and the rows that it is later asked to keep. Long reads bring a page for a tenth
- * of what a miss costs. Nothing is pinned, so pages that reads use may push the others out again.
- * Thread-safe.
+ * of what a miss costs. It pins the ordered indexes and filters of the current runs, as far as half
+ * of the pool holds them. Pages that reads use may push the others out again. Thread-safe.
  */
 public final class Preload implements StoreMemory {
   private static final int STEP_PAGES = 256;
@@ -40,6 +43,12 @@ public final class Preload implements StoreMemory {
 
   /** The keys for which each run's parts were last queued. */
   private final Map<Run, KeptKeys> queuedFor = new HashMap<>();
+
+  /** The runs whose indexes and filters have been pinned, or are queued for that. */
+  private final Set<Run> pinned = new LinkedHashSet<>();
+
+  private final Deque<Part> toPin = new ArrayDeque<>();
+  private @Nullable RunSet pinnedRuns;
 
   private final Deque<Run> unseen = new ArrayDeque<>();
   private @Nullable RunSet seenRuns;
@@ -91,7 +100,7 @@ public final class Preload implements StoreMemory {
   public boolean step() {
     lock.lock();
     try {
-      return readNext() || queueNext();
+      return readNext() || queueNext() || pinNext();
     } finally {
       lock.unlock();
     }
@@ -102,6 +111,8 @@ public final class Preload implements StoreMemory {
     lock.lock();
     try {
       parts.removeIf(part -> part.run.equals(run));
+      toPin.removeIf(part -> part.run.equals(run));
+      pinned.remove(run);
       unseen.remove(run);
       queuedFor.remove(run);
     } finally {
@@ -112,6 +123,36 @@ public final class Preload implements StoreMemory {
   /** Must be called before the current runs are closed. */
   public void stop() {
     isStopped = true;
+  }
+
+  /** A replaced run may stay open for hours, for an audit, so it gives up its pins at once. */
+  private boolean pinNext() {
+    RunSet runs = current.get();
+    if (isStopped) {
+      return false;
+    } else if (!runs.equals(pinnedRuns)) {
+      pinnedRuns = runs;
+      Set<Run> live = runs.runs().collect(Collectors.toCollection(LinkedHashSet::new));
+      toPin.removeIf(part -> !live.contains(part.run));
+      for (Run run : pinned) {
+        if (!live.contains(run)) {
+          pool.setPinned(run.table(), run.summary().indexAt(), run.summary().hashAt(), false);
+        }
+      }
+      pinned.retainAll(live);
+      live.stream()
+          .filter(pinned::add)
+          .forEach(
+              run ->
+                  toPin.add(
+                      new Part(run, run.summary().indexAt(), run.summary().hashAt(), Rank.HOT)));
+    }
+    Part part = toPin.peek();
+    if (part == null || !pool.canPin()) {
+      return false;
+    }
+    pool.setPinned(part.run.table(), part.from, read(toPin), true);
+    return true;
   }
 
   /** Queues what one run lacks of the kept keys. */
@@ -166,10 +207,22 @@ public final class Preload implements StoreMemory {
   }
 
   private boolean readNext() {
-    Part part = parts.poll();
-    if (part == null || (part.rank == Rank.SPARE && !pool.hasRoom())) {
-      return part != null;
+    Part part = parts.peek();
+    if (part == null) {
+      return false;
+    } else if (part.rank == Rank.SPARE && !pool.hasRoom()) {
+      parts.remove();
+    } else if (part.rank == Rank.HOT) {
+      pool.setWanted(part.run.table(), part.from, read(parts), true);
+    } else {
+      read(parts);
     }
+    return true;
+  }
+
+  /** Takes one step through the first of some parts, and returns the page at which that ended. */
+  private int read(Deque<Part> queue) {
+    Part part = queue.remove();
     PagePool.Table table = part.run.table();
     int from = part.from;
     while (from < part.to && pool.holds(table, from)) {
@@ -180,15 +233,12 @@ public final class Preload implements StoreMemory {
       to++;
     }
     if (to < part.to) {
-      parts.addFirst(new Part(part.run, to, part.to, part.rank));
+      queue.addFirst(new Part(part.run, to, part.to, part.rank));
     }
     if (from < to) {
       read(part.run, from, to - from, part.rank);
     }
-    if (part.rank == Rank.HOT) {
-      pool.setWanted(table, part.from, to, true);
-    }
-    return true;
+    return to;
   }
 
   private void read(Run run, int first, int count, Rank rank) {

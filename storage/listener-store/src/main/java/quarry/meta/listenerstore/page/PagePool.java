@@ -17,12 +17,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 import quarry.meta.listenerstore.io.LazyMemory;
 
 /**
- * A fixed number of frames outside the heap, which hold checked pages of any runs. Pages never
- * change, so nothing is ever invalidated. Readers take no lock and pin nothing: they copy, and then
- * see by the frame's stamp whether it may have been reused meanwhile. Thread-safe.
+ * A fixed number of frames outside the heap, which hold checked pages of any runs, and the {@link
+ * RowCache}. A run's pages never change, so nothing is ever invalidated. Readers take no lock: they
+ * copy, and then see by the frame's stamp whether it may have been reused meanwhile. Thread-safe.
  */
 public final class PagePool implements AutoCloseable {
   /**
@@ -40,6 +41,9 @@ public final class PagePool implements AutoCloseable {
   private static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int NONE = Replacement.NONE;
+
+  /** The row cache may take one frame in this many. */
+  private static final int ROW_CACHE_SHARE = 4;
 
   /** What a page may displace when the pool is full. */
   public enum Rank {
@@ -93,6 +97,9 @@ public final class PagePool implements AutoCloseable {
     }
   }
 
+  /** The pages of the {@link RowCache}. */
+  final Table rows;
+
   private final MemorySegment memory;
   private final int capacity;
   private final Replacement replacement;
@@ -117,6 +124,7 @@ public final class PagePool implements AutoCloseable {
     this.capacity = Math.clamp(bytes / FRAME_BYTES, 1, Integer.MAX_VALUE - 8);
     this.memory = LazyMemory.reserve(capacity * FRAME_BYTES);
     this.replacement = new Replacement(capacity);
+    this.rows = new Table(Math.clamp(capacity / ROW_CACHE_SHARE, 1, 1 << Table.NUMBER_BITS));
   }
 
   public long capacityBytes() {
@@ -153,6 +161,28 @@ public final class PagePool implements AutoCloseable {
         replacement.setWanted(frame, isWanted);
       }
     }
+  }
+
+  public synchronized boolean canPin() {
+    return replacement.canPin();
+  }
+
+  /** Keeps some pages, as far as they are here and half of the pool holds them, or ends that. */
+  public synchronized void setPinned(Table table, int from, int to, boolean isPinned) {
+    for (int number = from; number < to; number++) {
+      int frame = table.frameOf(number);
+      if (frame != NONE) {
+        replacement.setPinned(frame, isPinned);
+      }
+    }
+  }
+
+  /**
+   * Notes that a page has been read from the disk for one row. Returns whether it would displace
+   * another, and there is no sign that its other rows are wanted.
+   */
+  public synchronized boolean isPassing(Table table, int number) {
+    return !hasRoom() && !replacement.passesAgain(placeOf(table, number));
   }
 
   /** Lets {@code into} copy parts of a page as it needs them. Returns false if it is not here. */
@@ -217,6 +247,12 @@ public final class PagePool implements AutoCloseable {
     }
     synchronized (this) {
       tables.remove(table.serial);
+      // No cached row outlives the last run.
+      if (tables.size() == 1 && tables.containsKey(rows.serial)) {
+        for (int number = 0; number < rows.size(); number++) {
+          drop(rows, number);
+        }
+      }
     }
   }
 
@@ -245,6 +281,34 @@ public final class PagePool implements AutoCloseable {
     return memory.get(JAVA_BYTE, at);
   }
 
+  void peek(long at, byte[] into, int offset, int length) {
+    MemorySegment.copy(memory, JAVA_BYTE, at, into, offset, length);
+  }
+
+  /** For a byte that readers take only as a hint, in a frame that the lock keeps as it is. */
+  void poke(long at, byte value) {
+    memory.set(JAVA_BYTE, at, value);
+  }
+
+  /**
+   * Changes a page of the row cache, if it is here, given the memory and the page's start. Readers
+   * see that as they would see the page leave and come again.
+   */
+  synchronized void change(Table table, int number, ObjLongConsumer<MemorySegment> change) {
+    int frame = table.frameOf(number);
+    if (frame != NONE) {
+      table.setFrame(number, NONE);
+      stamps.incrementAndGet(frame & (STAMPS - 1));
+      VarHandle.releaseFence();
+      try {
+        change.accept(memory, startOf(frame));
+      } finally {
+        table.setFrame(number, frame);
+      }
+      countUse(frame);
+    }
+  }
+
   long peekWord(long at) {
     return memory.get(WORD, at);
   }
@@ -262,11 +326,11 @@ public final class PagePool implements AutoCloseable {
     return stampOf(frame) == stamp;
   }
 
-  private long stampOf(int frame) {
+  long stampOf(int frame) {
     return stamps.getAcquire(frame & (STAMPS - 1));
   }
 
-  private void countUse(int frame) {
+  void countUse(int frame) {
     // Looking is a wait for memory, and while the pool has room nobody needs the count.
     if (!hasRoom()) {
       replacement.countUse(frame);
@@ -282,13 +346,19 @@ public final class PagePool implements AutoCloseable {
     int frame = isFull ? replacement.choose(evict) : takeFree();
     if (frame != NONE) {
       setTag(frame, FILLING);
-      if (tables.putIfAbsent(table.serial, table) == null) {
-        table.placeInPool = ++tablesSeen;
-      }
-      long page = (table.placeInPool << Table.NUMBER_BITS) + number;
-      replacement.admit(frame, isFull && rank == Rank.FETCHED && !replacement.hasReturned(page));
+      tables.putIfAbsent(table.serial, table);
+      replacement.admit(
+          frame,
+          isFull && rank == Rank.FETCHED && !replacement.hasReturned(placeOf(table, number)));
     }
     return frame;
+  }
+
+  private long placeOf(Table table, int number) {
+    if (table.placeInPool == 0) {
+      table.placeInPool = ++tablesSeen;
+    }
+    return (table.placeInPool << Table.NUMBER_BITS) + number;
   }
 
   /** While the frame was being filled, its table may have gone or have got the page elsewhere. */
@@ -302,6 +372,7 @@ public final class PagePool implements AutoCloseable {
   }
 
   private synchronized void free(int frame) {
+    replacement.setPinned(frame, false);
     setTag(frame, -2L - firstFree);
     firstFree = frame;
     usedFrames = usedFrames - 1;

@@ -1,10 +1,7 @@
 package quarry.meta.listenerstore.read;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,24 +9,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.listenerstore.io.ReadQueue;
 import quarry.meta.listenerstore.page.Page;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.run.Extent;
+import quarry.meta.listenerstore.run.PageLoader;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.SparePages;
-import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 
 /** One read that never waits. It notes the pages that the pool lacks, and then has them read. */
 final class PoolFetch implements Fetch, RunPages {
-  private static final int MAX_PAGES = ReadQueue.MAX_BYTES / PageFormat.SIZE;
-
   /**
-   * Nothing is pinned in the pool, so a read could lose one page while it waits for the next, for
+   * A read pins nothing in the pool, so it could lose one page while it waits for the next, for
    * ever. After this many waits it keeps its own copy of the pages that it has asked for, once it
    * is among the few that its {@link PoolFetcher} lets do so.
    */
@@ -95,10 +90,7 @@ final class PoolFetch implements Fetch, RunPages {
     }
     for (; lacking > 0; lacking--) {
       Extent extent = extents.get(extents.size() - lacking);
-      long offset = (long) extent.first * PageFormat.SIZE;
-      fetcher.queue.add(extent.run.file(), offset, extent.count * PageFormat.SIZE, extent);
-      pool.pagesRead().add(extent.count);
-      pool.pagesFetched().add(extent.count);
+      fetcher.loader.load(extent.run(), extent.first(), extent.count(), this::keep, this::end);
     }
     while (extents.size() > REMEMBERED_EXTENTS) {
       extents.removeFirst();
@@ -147,11 +139,11 @@ final class PoolFetch implements Fetch, RunPages {
   private void want(Run run, int number, int needed) {
     int wanted = needed;
     for (Extent earlier : extents) {
-      if (earlier.run.equals(run) && earlier.first + earlier.count == number) {
-        wanted = Math.max(wanted, waits == 1 ? 1 : 4 * earlier.count);
+      if (earlier.run().equals(run) && earlier.first() + earlier.count() == number) {
+        wanted = Math.max(wanted, waits == 1 ? 1 : 4 * earlier.count());
       }
     }
-    int most = Math.min(Math.min(wanted, MAX_PAGES), run.summary().indexAt() - number);
+    int most = Math.min(Math.min(wanted, PageLoader.MAX_PAGES), run.summary().indexAt() - number);
     int count = 1;
     while (count < most && !pool.holds(run.table(), number + count)) {
       count++;
@@ -163,51 +155,21 @@ final class PoolFetch implements Fetch, RunPages {
     lacking++;
   }
 
-  /** Consecutive pages that one read of the disk brings. */
-  private final class Extent implements ReadQueue.Done {
-    final Run run;
-    final int first;
-    final int count;
-
-    Extent(Run run, int first, int count) {
-      this.run = run;
-      this.first = first;
-      this.count = count;
+  private void keep(Run run, int number, Page page) {
+    fetcher.loader.keep(run, number, page);
+    if (kept != null) {
+      kept.put(run.table().tag(number), Arrays.copyOf(page.bytes, PageFormat.SIZE));
     }
+  }
 
-    @Override
-    public void read(MemorySegment bytes) {
-      byte[] page = fetcher.spare.scratch.bytes;
-      try {
-        for (int i = 0; i < count; i++) {
-          MemorySegment.copy(
-              bytes, JAVA_BYTE, (long) i * PageFormat.SIZE, page, 0, PageFormat.SIZE);
-          run.check(first + i, page, 0);
-          pool.put(run.table(), first + i, page, 0, PagePool.Rank.FETCHED);
-          if (kept != null) {
-            kept.put(run.table().tag(first + i), Arrays.copyOf(page, PageFormat.SIZE));
-          }
-        }
-      } catch (StoreException e) {
-        failure = e;
-      }
-      end();
-    }
-
-    @Override
-    public void failed(IOException cause) {
-      failure = StoreFailures.of("read " + run.summary().name(), cause);
-      end();
-    }
-
-    private void end() {
-      if (--loading == 0) {
-        requireNonNull(done).accept(failure);
-        // A read that asks for nothing more has ended, or has got on and makes way for others.
-        if (loading == 0 && kept != null) {
-          kept = null;
-          fetcher.endKeeping();
-        }
+  private void end(@Nullable StoreException failed) {
+    failure = failed == null ? failure : failed;
+    if (--loading == 0) {
+      requireNonNull(done).accept(failure);
+      // A read that asks for nothing more has ended, or has got on and makes way for others.
+      if (loading == 0 && kept != null) {
+        kept = null;
+        fetcher.endKeeping();
       }
     }
   }

@@ -3,6 +3,7 @@ package quarry.meta.listenerstore.read;
 import quarry.meta.listenerstore.io.ReadQueue;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.LayerReader;
+import quarry.meta.listenerstore.run.PageLoader;
 import quarry.meta.listenerstore.run.SparePages;
 import quarry.meta.namespace.store.BatchAnswers;
 import quarry.meta.namespace.store.BatchReader;
@@ -19,7 +20,8 @@ public final class PoolFetcher implements Fetcher, BatchReader {
   private static final int MAX_KEEPERS = 4;
 
   final PagePool pool;
-  final ReadQueue queue;
+  final PageLoader loader;
+  private final ReadQueue queue;
   final SparePages spare = new SparePages();
   private final LayerReader reader;
   private int keepers;
@@ -27,7 +29,8 @@ public final class PoolFetcher implements Fetcher, BatchReader {
   public PoolFetcher(PagePool pool, ReadQueue queue) {
     this.pool = pool;
     this.queue = queue;
-    this.reader = new LayerReader(pool, spare);
+    this.loader = new PageLoader(pool, queue);
+    this.reader = new LayerReader(loader, spare);
   }
 
   /** For an ordinary view of a store that uses this pool. */

@@ -3,6 +3,7 @@ package quarry.meta.listenerstore.run;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.store.BatchAnswers;
 import quarry.meta.namespace.store.BatchAnswers.Outcome;
+import quarry.meta.namespace.store.PageWait;
 import quarry.meta.namespace.store.ReadBatch;
 import quarry.meta.protocol.rows.Words;
 
@@ -47,8 +48,11 @@ final class BucketLookups {
     }
     for (int i = 0; i < count; i++) {
       Outcome outcome = buckets.outcome(i);
-      if (outcome != Outcome.FOUND) {
-        answers.set(reads[i], outcome == Outcome.ABSENT ? Outcome.NO_SUCH_BUCKET : outcome);
+      if (outcome == Outcome.DEFERRED) {
+        PageWait wait = buckets.takeWait(i);
+        answers.defer(reads[i], wait == null ? null : wait.withoutValue());
+      } else if (outcome == Outcome.ABSENT) {
+        answers.set(reads[i], Outcome.NO_SUCH_BUCKET);
       } else if (buffers.length > 0) {
         known.add(slots[i], batch, reads[i], buffers[0]);
       }

@@ -1,13 +1,12 @@
 package quarry.meta.listenerstore.run;
 
-import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.page.Prefetch;
 import quarry.meta.namespace.codec.MalformedException;
 import quarry.meta.namespace.store.BatchAnswers;
 import quarry.meta.namespace.store.BatchReader;
 import quarry.meta.namespace.store.ReadBatch;
 
-/** Does the work of a {@link BatchReader} from the pool alone, and allocates nothing. */
+/** Does the work of a {@link BatchReader} from the pool. Only a deferred read allocates. */
 public final class LayerReader {
   /** Enough to keep the memory busy, and few enough that what they fetch stays in the cache. */
   static final int MAX_READS = 256;
@@ -17,10 +16,10 @@ public final class LayerReader {
   private final Listings listings;
   private final BucketLookups buckets;
 
-  public LayerReader(PagePool pool, SparePages spare) {
-    Prefetch prefetch = new Prefetch(pool);
-    pages = new ResidentPages(pool, spare);
-    lookups = new Lookups(pages, prefetch);
+  public LayerReader(PageLoader loader, SparePages spare) {
+    Prefetch prefetch = new Prefetch(loader.pool);
+    pages = new ResidentPages(loader, spare);
+    lookups = new Lookups(pages, prefetch, loader);
     listings = new Listings(pages, prefetch);
     buckets = new BucketLookups(lookups);
   }
@@ -42,7 +41,7 @@ public final class LayerReader {
     } catch (IndexOutOfBoundsException | IllegalArgumentException | MalformedException e) {
       throw StoreFailures.malformed(e);
     } finally {
-      var _ = pages.takeIncomplete();
+      var _ = pages.takeLacking();
     }
   }
 }

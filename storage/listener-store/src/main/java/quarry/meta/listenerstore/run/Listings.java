@@ -31,6 +31,9 @@ final class Listings {
   /** A list of this many objects reads most of each page that it enters. */
   private static final int WHOLE_PAGES_FROM = 256;
 
+  /** Holds a thousand rows of 128 bytes. */
+  private static final int MAX_PAGES_AHEAD = 32;
+
   /** So many lists find their starts together. */
   private static final int ROUND = Buffered.Walks.MAX_LISTS;
 
@@ -62,6 +65,7 @@ final class Listings {
   private int left;
   private boolean isRecursive;
   private boolean isByFolder;
+  private boolean isAmongObjects;
 
   Listings(ResidentPages pages, Prefetch prefetch) {
     this.pages = pages;
@@ -158,6 +162,7 @@ final class Listings {
     int delimiterBytes = batch.delimiterLength(list);
     entries.reset(nameOffset);
     left = batch.maxKeys(list);
+    isAmongObjects = false;
     isRecursive = delimiterBytes == 0;
     isByFolder = delimiterBytes == 1 && batch.bytes()[batch.delimiterAt(list)] == PageFormat.SLASH;
 
@@ -168,9 +173,9 @@ final class Listings {
       pages.lose();
     }
     int end = out.size();
-    if (pages.takeIncomplete()) {
+    if (pages.isIncomplete()) {
       out.truncate(start);
-      answers.set(list, Outcome.DEFERRED);
+      answers.defer(list, readAhead(pages.takeLacking()));
     } else if (end == start) {
       answers.set(list, Outcome.ABSENT);
     } else {
@@ -183,6 +188,36 @@ final class Listings {
             hashes[i], batch, list, answers, layers.buffers()[0], rangeRead(batch, list, hasMore));
       }
     }
+  }
+
+  /** Adds the pages that the rest of the list will probably need, so that it waits only once. */
+  private @Nullable LackingPages readAhead(@Nullable LackingPages lacking) {
+    if (lacking != null) {
+      lacking.extents.replaceAll(
+          extent ->
+              extent.count() == 1 && extent.first() < extent.run().summary().indexAt()
+                  ? new Extent(
+                      extent.run(), extent.first(), pagesFrom(extent.run(), extent.first()))
+                  : extent);
+      var _ = pages.takeLacking();
+    }
+    return lacking;
+  }
+
+  private int pagesFrom(Run run, int first) {
+    RunSummary summary = run.summary();
+    // How many of the entries come from a level above the base is unknown, but it is usually few.
+    int rowsPerPage = Math.max(1, summary.weight() / summary.indexAt());
+    int enough =
+        summary.isBase()
+            ? Math.min(MAX_PAGES_AHEAD, 1 + (left + left / 8 + rowsPerPage * 3 / 4) / rowsPerPage)
+            : 2;
+    if (enough == 1) {
+      return 1;
+    }
+    int inRange = run.pageOf(bounds.to.toArray(), pages) - first + 1;
+    // A list of subfolders skips most of a long range.
+    return inRange <= enough ? Math.max(1, inRange) : isRecursive || isAmongObjects ? enough : 1;
   }
 
   /** Returns the keys on which a page depends, with the last of them as the end. */
@@ -248,6 +283,7 @@ final class Listings {
 
   private boolean addAndMove(Entries entry, ByteWriter out) {
     int prefixEnd = bounds.commonPrefixEnd(entry.key, entry.keyLength);
+    isAmongObjects = prefixEnd < 0;
     if (prefixEnd >= 0) {
       entries.prefix(entry.key, prefixEnd, out);
       count(entry.key, prefixEnd);

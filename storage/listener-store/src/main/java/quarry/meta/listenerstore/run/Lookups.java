@@ -3,6 +3,7 @@ package quarry.meta.listenerstore.run;
 import static java.util.Objects.requireNonNull;
 
 import quarry.meta.listenerstore.page.Prefetch;
+import quarry.meta.listenerstore.page.RowCache;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.store.BatchAnswers;
 import quarry.meta.namespace.store.BatchAnswers.Outcome;
@@ -16,7 +17,14 @@ final class Lookups {
   private static final int CAPACITY = LayerReader.MAX_READS;
   private static final int SETTLED = -1;
 
+  /**
+   * With a smaller base, so many of its pages fit in the pool that rows would only displace them.
+   */
+  private static final int POOLS_FOR_ROW_CACHE = 4;
+
   private final ResidentPages pages;
+  private final RowCache rows;
+  private final LackingRow.Context waits;
   private final Prefetch prefetch;
   private final HashLines hashLines;
   private final ByteWriter key = new ByteWriter(0);
@@ -42,11 +50,15 @@ final class Lookups {
 
   private final PageSearches searches;
 
-  /** The key of each of those searches. */
+  /** The keys that only the base could have, and its hash index is not there to name. */
   private final int[] searched = new int[CAPACITY];
 
-  Lookups(ResidentPages pages, Prefetch prefetch) {
+  private int searchedCount;
+
+  Lookups(ResidentPages pages, Prefetch prefetch, PageLoader loader) {
     this.pages = pages;
+    this.rows = new RowCache(loader.pool);
+    this.waits = new LackingRow.Context(loader, rows, new ByteWriter(0));
     this.prefetch = prefetch;
     this.hashLines = new HashLines(prefetch);
     this.searches = new PageSearches(pages, prefetch);
@@ -71,7 +83,7 @@ final class Lookups {
     }
     sliceAll(keys, runs);
     hashLines.fetch(runs, hashes, slices, count);
-    searches.clear();
+    searchedCount = 0;
     int left = 0;
     for (int i = 0; i < count; i++) {
       if (guess(i, keys, runs, answers)) {
@@ -83,31 +95,53 @@ final class Lookups {
     for (int n = 0; n < left; n++) {
       readRow(guessed[n], keys, runs, answers);
     }
-    if (searches.size() > 0) {
+    if (searchedCount > 0) {
       searchBase(keys, runs, answers);
     }
   }
 
   /** A small pool has no room for the base's hash index. */
   private void searchBase(byte[] keys, RunMap runs, BatchAnswers answers) {
-    for (int n = 0; n < searches.size(); n++) {
+    for (int n = 0; n < searchedCount; n++) {
       runOf(searched[n], runs).wantFilterLine(hashes[searched[n]], prefetch);
+      rows.wantSet(hashes[searched[n]], prefetch);
+    }
+    prefetch.fetch();
+    searches.clear();
+    for (int n = 0; n < searchedCount; n++) {
+      int i = searched[n];
+      Run run = runOf(i, runs);
+      int start = answers.out().size();
+      if (run.rulesOut(hashes[i], pages, false)) {
+        settle(i, Found.NOTHING, start, answers);
+      } else if (rows.get(run.table(), hashes[i], keys, starts[i], lengths[i], answers.out())) {
+        settle(i, Found.VALUE, start, answers);
+      } else {
+        searched[searches.add(run, keys, starts[i], lengths[i])] = i;
+      }
     }
     searches.run();
     for (int n = 0; n < searches.size(); n++) {
-      int i = searched[n];
       if (searches.page(n) == PageSearches.UNKNOWN) {
-        search(i, keys, runs, answers);
-        continue;
+        search(searched[n], keys, runs, answers);
+      } else {
+        readPage(searched[n], searches.page(n), searches.key(n), runs, answers);
       }
-      ByteWriter out = answers.out();
-      int start = out.size();
-      byte[] own = searches.key(n).array();
-      boolean fetchFilter = runs.levels[levels[i]].filtersFit(pages);
-      Found found =
-          runOf(i, runs)
-              .getIn(searches.page(n), own, lengths[i], hashes[i], pages, fetchFilter, out);
-      settle(i, found, start, answers);
+    }
+  }
+
+  private void readPage(int i, int number, ByteWriter own, RunMap runs, BatchAnswers answers) {
+    Run run = runOf(i, runs);
+    Level level = runs.levels[levels[i]];
+    int start = answers.out().size();
+    if (pages.holds(run, number)) {
+      settle(i, run.find(number, own.array(), own.size(), pages, answers.out()), start, answers);
+    } else if (run.rulesOut(hashes[i], pages, level.filtersFit(pages)) || pages.isIncomplete()) {
+      settle(i, Found.NOTHING, start, answers);
+    } else {
+      boolean prefersRow = level.bytes() > POOLS_FOR_ROW_CACHE * pages.poolBytes();
+      answers.defer(
+          reads[i], new LackingRow(waits, run, number, own.toArray(), hashes[i], prefersRow));
     }
   }
 
@@ -154,7 +188,7 @@ final class Lookups {
         levels[i] = level;
         places[i] = place;
         if (place == Run.NO_GUESS && runOf(i, runs).summary().isBase()) {
-          searched[searches.add(runOf(i, runs), keys, starts[i], lengths[i])] = i;
+          searched[searchedCount++] = i;
         } else if (place == Run.NO_GUESS) {
           search(i, keys, runs, answers);
         }
@@ -214,8 +248,8 @@ final class Lookups {
   }
 
   private void settle(int i, Found found, int start, BatchAnswers answers) {
-    if (pages.takeIncomplete()) {
-      answers.set(reads[i], Outcome.DEFERRED);
+    if (pages.isIncomplete()) {
+      answers.defer(reads[i], pages.takeLacking());
     } else if (found == Found.VALUE) {
       answers.setFound(reads[i], start, answers.out().size());
     } else {

@@ -52,7 +52,7 @@ final class PageSearches {
     for (int i = 0; i < runs.size(); i++) {
       numbers[i] = (int) runs.get(i).locate(numbers[i], key(i).array(), key(i).size(), pages);
     }
-    var _ = pages.takeIncomplete();
+    var _ = pages.takeLacking();
     fetchGroups();
   }
 

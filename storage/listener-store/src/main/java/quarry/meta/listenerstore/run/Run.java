@@ -151,7 +151,7 @@ public final class Run {
   }
 
   /** As {@link #find}, but the filter may spare a read of the disk. */
-  Found getIn(
+  private Found getIn(
       int number,
       byte[] key,
       int length,
@@ -197,7 +197,7 @@ public final class Run {
     return NOWHERE;
   }
 
-  /** Returns the page of rows for any key from {@link #firstKey} on. The pages must wait. */
+  /** Returns the page of rows for any key from {@link #firstKey} on; -1 if left incomplete. */
   public int pageOf(byte[] key, RunPages pages) {
     return Keys.isBelow(key, end()) ? (int) locate(key, key.length, pages) : summary.indexAt() - 1;
   }
@@ -364,19 +364,36 @@ public final class Run {
   }
 
   /** As {@link #get}, in one page. */
-  private Found find(int number, byte[] key, int length, RunPages pages, ByteWriter out) {
+  Found find(int number, byte[] key, int length, RunPages pages, ByteWriter out) {
     Page page = pages.spare().scratch;
     for (int size = out.size(); pages.open(this, number, page); ) {
       try {
-        page.openRows();
-        page.openGroupOf(key, length);
-        int row = page.group.firstFrom(0, page.group.rows() - 1, key, length);
-        return readIf(number, page, row, key, 0, length, pages, out);
+        return readIf(number, page, onlyRowFor(page, key, length), key, 0, length, pages, out);
       } catch (Page.EvictedException _) {
         out.truncate(size);
       }
     }
     return Found.NOTHING;
+  }
+
+  /** Appends a key's value, and returns true, if a whole page of rows holds all of that. */
+  static boolean readInline(Page page, byte[] key, ByteWriter out) {
+    int row = onlyRowFor(page, key, key.length);
+    Group group = page.group;
+    group.readKey(row);
+    if (!group.hasKey(key, 0, key.length) || group.isDelete(row) || group.overflows(row)) {
+      return false;
+    }
+    group.readHead(out);
+    group.readTail(row, out);
+    return true;
+  }
+
+  /** Opens the group of the only row of a page that could have a key, and returns the row. */
+  private static int onlyRowFor(Page page, byte[] key, int length) {
+    page.openRows();
+    page.openGroupOf(key, length);
+    return page.group.firstFrom(0, page.group.rows() - 1, key, length);
   }
 
   /** As {@link #get}, in the one row that the hash index names. */

@@ -1,0 +1,148 @@
+package quarry.meta.namespace.read;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.store.PageWait;
+import quarry.meta.namespace.store.StoreException;
+import quarry.meta.protocol.call.FairShare;
+import quarry.meta.protocol.wire.Reply;
+
+/**
+ * One event loop's plain reads that wait for pages. Those of one call wait together, and are then
+ * answered from the view in which they began. Each call here holds one reference to its view, and
+ * leaves exactly once: to be answered, or with a refusal. Called on the loop.
+ */
+final class WaitingBatches {
+  private final class Waiting implements Consumer<@Nullable StoreException> {
+    final GatheredReads gathered;
+    final PlainAnswers.Source source;
+    final int size;
+    int loading;
+    @Nullable Reply failure;
+
+    Waiting(GatheredReads gathered, PlainAnswers.Source source) {
+      this.gathered = gathered;
+      this.source = source;
+      this.size = gathered.reads.attached();
+      this.loading = size;
+    }
+
+    @Override
+    public void accept(@Nullable StoreException failed) {
+      if (failed != null && failure == null && all.contains(this)) {
+        failure = host.failed(gathered.call.request(), failed);
+      }
+      if (--loading == 0) {
+        if (loaded.isEmpty()) {
+          host.later(resumeTask);
+        }
+        loaded.add(this);
+      }
+    }
+  }
+
+  private final LoopReader.Host host;
+  private final BiConsumer<List<GatheredReads>, PlainAnswers.Source> answer;
+  private final Runnable submit;
+  private final Runnable resumeTask = this::resume;
+  private final Set<Waiting> all = new LinkedHashSet<>();
+  private List<Waiting> loaded = new ArrayList<>();
+  private int reads;
+
+  /** Takes what answers some calls from one source, and what then starts the disk. */
+  WaitingBatches(
+      LoopReader.Host host,
+      BiConsumer<List<GatheredReads>, PlainAnswers.Source> answer,
+      Runnable submit) {
+    this.host = host;
+    this.answer = answer;
+    this.submit = submit;
+  }
+
+  int reads() {
+    return reads;
+  }
+
+  /** Takes a call whose attached reads all have a wait, in a view that is open. */
+  void add(GatheredReads gathered, PlainAnswers.Source source) {
+    Waiting waiting = new Waiting(gathered, source);
+    source.view().retain();
+    all.add(waiting);
+    count(waiting, waiting.size);
+    for (PageWait wait : requireNonNull(gathered.waits)) {
+      if (wait != null) {
+        wait.load(waiting);
+        if (gathered.rounds == 1) {
+          host.waited();
+        }
+      }
+    }
+  }
+
+  void abandon() {
+    for (Waiting waiting : List.copyOf(all)) {
+      if (leave(waiting)) {
+        refuse(waiting, Reads.CLOSED);
+      }
+    }
+  }
+
+  private void resume() {
+    List<Waiting> ready = loaded;
+    loaded = new ArrayList<>();
+    Map<PlainAnswers.Source, List<GatheredReads>> bySource = new LinkedHashMap<>();
+    for (Waiting waiting : ready) {
+      if (leave(waiting)) {
+        // The reads may have outlasted the lag limit, their credential or their caller.
+        Reply refusal =
+            waiting.failure != null ? waiting.failure : waiting.gathered.call.reasonToStop();
+        if (refusal != null) {
+          refuse(waiting, refusal);
+        } else {
+          bySource.computeIfAbsent(waiting.source, _ -> new ArrayList<>()).add(waiting.gathered);
+        }
+      }
+    }
+    try {
+      bySource.forEach((source, calls) -> answer.accept(calls, source));
+    } finally {
+      bySource.forEach((source, calls) -> calls.forEach(_ -> source.view().close()));
+      submit.run();
+    }
+  }
+
+  private boolean leave(Waiting waiting) {
+    boolean wasHere = all.remove(waiting);
+    if (wasHere) {
+      count(waiting, -waiting.size);
+    }
+    return wasHere;
+  }
+
+  private void count(Waiting waiting, int change) {
+    reads += change;
+    FairShare share = waiting.gathered.call.share();
+    if (share != null) {
+      share.countAwaitingPages(change);
+    }
+  }
+
+  private void refuse(Waiting waiting, Reply refusal) {
+    waiting.source.view().close();
+    try {
+      waiting.gathered.finish(refusal);
+    } catch (RuntimeException e) {
+      // The other calls must still be answered.
+      var _ = host.failed(waiting.gathered.call.request(), e);
+    }
+  }
+}
