@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
@@ -77,7 +76,7 @@ final class BlobMoves {
       byte[] old =
           op.hasCheck() || op.hasPatch()
               ? null
-              : txn.get(new RowKey(Keys.object(bucketOf(op), Writes.target(op))));
+              : new ObjectRow(bucketOf(op), Writes.target(op)).get(txn);
       if (old != null && (buckets.size() > 1 || Records.hasFlaggedFields(old))) {
         dropped.add(new Dropped(i, bucketOf(op), Records.decode(old)));
       }

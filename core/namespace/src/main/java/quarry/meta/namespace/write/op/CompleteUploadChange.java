@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.OptionalLong;
-import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
@@ -28,7 +27,7 @@ final class CompleteUploadChange implements ObjectChange {
   private final CompleteUpload complete;
   private final Put conditions;
   private final RowKey upload;
-  private final RowKey object;
+  private final ObjectRow object;
   private final RowKey partSet;
   private final RowKey removal;
   private final long fingerprints;
@@ -37,7 +36,7 @@ final class CompleteUploadChange implements ObjectChange {
     this.complete = complete;
     this.conditions = Writes.asPut(complete);
     this.upload = UploadRows.key(bucket, complete.getKey(), complete.getUploadId());
-    this.object = new RowKey(Keys.object(bucket, complete.getKey()));
+    this.object = new ObjectRow(bucket, complete.getKey());
     this.partSet = PartRows.PartSet.key(complete.getUploadId());
     this.removal = UploadRows.removalKey(bucket, complete.getKey(), complete.getUploadId());
     this.fingerprints = complete.getPartsList().stream().mapToLong(UploadRows::fingerprint).sum();
@@ -46,7 +45,7 @@ final class CompleteUploadChange implements ObjectChange {
   @Override
   public void declare(ReadSet reads) {
     reads.exclusive(upload);
-    reads.exclusive(object);
+    object.declare(reads);
     reads.unlocked(partSet);
     reads.unlocked(removal);
   }
@@ -57,7 +56,7 @@ final class CompleteUploadChange implements ObjectChange {
     if (stored == null) {
       return ErrorCode.NO_SUCH_UPLOAD;
     }
-    ErrorCode error = Conditions.check(conditions, txn.get(object));
+    ErrorCode error = Conditions.check(conditions, object.get(txn));
     if (error != ErrorCode.OK) {
       return error;
     }
@@ -79,7 +78,7 @@ final class CompleteUploadChange implements ObjectChange {
             .setPartCount(complete.getPartsCount())
             .build();
     txn.delete(upload);
-    txn.put(object, Records.encode(record, version, txn.timeMs()));
+    object.put(txn, Records.encode(record, version, txn.timeMs()));
     return ErrorCode.OK;
   }
 

@@ -33,8 +33,8 @@ final class CopyChange implements ObjectChange {
   private final Copy copy;
   private final Rename conditions;
   private final RowKey sourceBucket;
-  private final RowKey source;
-  private final RowKey target;
+  private final ObjectRow source;
+  private final ObjectRow target;
   private final BlobSharing from;
   private final BlobSharing to;
   private final boolean sharesBlob;
@@ -50,8 +50,8 @@ final class CopyChange implements ObjectChange {
     this.copy = copy;
     this.conditions = Writes.asRename(copy);
     this.sourceBucket = new RowKey(Keys.bucket(fromBucket));
-    this.source = new RowKey(Keys.object(fromBucket, copy.getKey()));
-    this.target = new RowKey(Keys.object(bucket, copy.getTo()));
+    this.source = new ObjectRow(fromBucket, copy.getKey());
+    this.target = new ObjectRow(bucket, copy.getTo());
     this.from = new BlobSharing(fromBucket);
     this.to = new BlobSharing(bucket);
   }
@@ -59,8 +59,8 @@ final class CopyChange implements ObjectChange {
   @Override
   public void declare(ReadSet reads) {
     reads.shared(sourceBucket);
-    reads.shared(source);
-    reads.exclusive(target);
+    source.declareShared(reads);
+    target.declare(reads);
     from.declare(reads);
     to.declare(reads);
   }
@@ -70,15 +70,15 @@ final class CopyChange implements ObjectChange {
     if (txn.get(sourceBucket) == null) {
       return ErrorCode.NO_SUCH_BUCKET;
     }
-    byte[] stored = txn.get(source);
-    ErrorCode error = Conditions.check(conditions, stored, txn.get(target));
+    byte[] stored = source.get(txn);
+    ErrorCode error = Conditions.check(conditions, stored, target.get(txn));
     if (stored == null || error != ErrorCode.OK) {
       return error;
     }
     ObjectRecord original = Records.decode(stored).toBuilder().clearPlacedMs().build();
     ObjectRecord record =
-        Writes.copied(copy, source.equals(target) ? original : asNewObject(original));
-    if (!sharesBlob && !source.equals(target)) {
+        Writes.copied(copy, source.isSameAs(target) ? original : asNewObject(original));
+    if (!sharesBlob && !source.isSameAs(target)) {
       record = record.toBuilder().clearLocation().build();
     }
     if (!Attributes.fit(record)) {
@@ -87,10 +87,11 @@ final class CopyChange implements ObjectChange {
     if (copy.hasStorageClass() && !StorageClasses.OF_S3.contains(StorageClasses.of(record))) {
       KnownClasses.require(txn.settings(), record.getStorageClass());
     }
-    if ((!record.getLocation().isEmpty() || record.getUploadId() != 0) && !source.equals(target)) {
+    if ((!record.getLocation().isEmpty() || record.getUploadId() != 0)
+        && !source.isSameAs(target)) {
       share(txn);
     }
-    txn.put(target, Records.encode(record, version, txn.timeMs()));
+    target.put(txn, Records.encode(record, version, txn.timeMs()));
     return ErrorCode.OK;
   }
 
@@ -115,7 +116,7 @@ final class CopyChange implements ObjectChange {
 
   @Override
   public int bytes() {
-    return source.bytes().length + target.bytes().length + copy.getSerializedSize();
+    return source.keyBytes() + target.keyBytes() + copy.getSerializedSize();
   }
 
   @Override

@@ -1,8 +1,6 @@
 package quarry.meta.namespace.write.op;
 
 import com.google.protobuf.ByteString;
-import quarry.meta.namespace.codec.Keys;
-import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.ListingMark;
@@ -12,18 +10,18 @@ import quarry.meta.protocol.wire.ErrorCode;
 /** Deletes an object. Without a condition, it succeeds on a missing key. */
 final class DeleteChange implements ObjectChange {
   private final Delete delete;
-  private final RowKey key;
+  private final ObjectRow key;
   private final DeleteTracker deletes;
 
   DeleteChange(ByteString bucket, Delete delete) {
     this.delete = delete;
-    this.key = new RowKey(Keys.object(bucket, delete.getKey()));
+    this.key = new ObjectRow(bucket, delete.getKey());
     this.deletes = new DeleteTracker(bucket);
   }
 
   @Override
   public void declare(ReadSet reads) {
-    reads.exclusive(key);
+    key.declare(reads);
     deletes.declare(reads);
     if (delete.hasMarkerMs()) {
       deletes.declareMarker(reads, delete.getKey());
@@ -32,7 +30,7 @@ final class DeleteChange implements ObjectChange {
 
   @Override
   public ErrorCode apply(Transaction txn, long version) {
-    byte[] old = txn.get(key);
+    byte[] old = key.get(txn);
     if (ListingMark.isRaisedBy(delete)) {
       deletes.onListed(txn, version, delete.getMarkerMs());
       return ErrorCode.OK;
@@ -48,7 +46,7 @@ final class DeleteChange implements ObjectChange {
             delete.hasIfMatch() ? delete.getIfMatch() : null,
             delete.hasIfVersion() ? delete.getIfVersion() : null);
     if (error == ErrorCode.OK) {
-      txn.delete(key);
+      key.delete(txn);
       if (old == null) {
         deletes.onAbsentKeyDeleted(txn, delete.getKey());
       }
@@ -63,7 +61,7 @@ final class DeleteChange implements ObjectChange {
 
   @Override
   public int bytes() {
-    return key.bytes().length;
+    return key.keyBytes();
   }
 
   @Override

@@ -3,9 +3,7 @@ package quarry.meta.namespace.write.op;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
-import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
@@ -17,21 +15,21 @@ import quarry.meta.protocol.wire.Patch;
 /** Replaces an object's attributes. It gets a new version, and keeps its data and its time. */
 final class PatchChange implements ObjectChange {
   private final Patch patch;
-  private final RowKey key;
+  private final ObjectRow key;
 
   PatchChange(ByteString bucket, Patch patch) {
     this.patch = patch;
-    this.key = new RowKey(Keys.object(bucket, patch.getKey()));
+    this.key = new ObjectRow(bucket, patch.getKey());
   }
 
   @Override
   public void declare(ReadSet reads) {
-    reads.exclusive(key);
+    key.declare(reads);
   }
 
   @Override
   public ErrorCode apply(Transaction txn, long version) throws WriteRefusal {
-    byte[] old = txn.get(key);
+    byte[] old = key.get(txn);
     ErrorCode error =
         Conditions.check(
             old,
@@ -46,7 +44,7 @@ final class PatchChange implements ObjectChange {
       if (!Attributes.fit(patched)) {
         throw new WriteRefusal(ErrorCode.INVALID_ARGUMENT, Attributes.NO_ROOM);
       }
-      txn.put(key, Records.encode(patched, version, patched.getModifiedMs()));
+      key.amend(txn, Records.encode(patched, version, patched.getModifiedMs()));
     }
     return error;
   }
@@ -58,12 +56,12 @@ final class PatchChange implements ObjectChange {
 
   @Override
   public long modifiedMs(Transaction txn) {
-    return Records.modifiedMs(requireNonNull(txn.get(key)));
+    return Records.modifiedMs(requireNonNull(key.get(txn)));
   }
 
   @Override
   public int bytes() {
-    return key.bytes().length + patch.getAttributes().size();
+    return key.keyBytes() + patch.getAttributes().size();
   }
 
   @Override

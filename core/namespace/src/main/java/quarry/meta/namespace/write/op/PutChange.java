@@ -2,9 +2,7 @@ package quarry.meta.namespace.write.op;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
-import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.KnownClasses;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
@@ -19,7 +17,7 @@ import quarry.meta.protocol.wire.Put;
 final class PutChange implements ObjectChange {
   private final Put put;
   private final CallerAge age;
-  private final RowKey key;
+  private final ObjectRow key;
 
   /** With no version or time yet. */
   private final byte[] record;
@@ -42,14 +40,14 @@ final class PutChange implements ObjectChange {
     this.put = put;
     this.hasData = !put.getRecord().getLocation().isEmpty() || put.getRecord().hasBody();
     this.deletes = put.hasIfDeletes() ? new DeleteTracker(bucket) : null;
-    this.key = new RowKey(Keys.object(bucket, put.getRecord().getKey()));
+    this.key = new ObjectRow(bucket, put.getRecord().getKey());
     this.record = Records.encode(put.getRecord(), 0, 0);
     this.hasClassOfS3 = StorageClasses.OF_S3.contains(StorageClasses.of(put.getRecord()));
   }
 
   @Override
   public void declare(ReadSet reads) {
-    reads.exclusive(key);
+    key.declare(reads);
     if (parts != null) {
       parts.declare(reads);
     }
@@ -63,13 +61,13 @@ final class PutChange implements ObjectChange {
     if (!hasClassOfS3) {
       KnownClasses.require(txn.settings(), put.getRecord().getStorageClass());
     }
-    byte[] old = txn.get(key);
+    byte[] old = key.get(txn);
     if (deletes != null && !deletes.isAsSeen(txn, put.getRecord().getKey(), put.getIfDeletes())) {
       return ErrorCode.PRECONDITION_FAILED;
     }
     ErrorCode error = Conditions.check(put, old);
     if (error == ErrorCode.OK) {
-      txn.put(key, stamped(txn, old, version));
+      key.put(txn, stamped(txn, old, version));
     }
     return error;
   }
@@ -103,7 +101,7 @@ final class PutChange implements ObjectChange {
   @Override
   public int bytes() {
     // The record may hold its etag packed.
-    return key.bytes().length
+    return key.keyBytes()
         + record.length
         + put.getRecord().getEtag().length()
         + (parts == null ? 0 : put.getSerializedSize());

@@ -3,9 +3,7 @@ package quarry.meta.namespace.write.op;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
-import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -18,31 +16,31 @@ import quarry.meta.protocol.wire.Rename;
  */
 final class RenameChange implements ObjectChange {
   private final Rename rename;
-  private final RowKey source;
-  private final RowKey target;
+  private final ObjectRow source;
+  private final ObjectRow target;
   private final DeleteTracker deletes;
 
   RenameChange(ByteString bucket, Rename rename) {
     this.rename = rename;
-    this.source = new RowKey(Keys.object(bucket, rename.getKey()));
-    this.target = new RowKey(Keys.object(bucket, rename.getTo()));
+    this.source = new ObjectRow(bucket, rename.getKey());
+    this.target = new ObjectRow(bucket, rename.getTo());
     this.deletes = new DeleteTracker(bucket);
   }
 
   @Override
   public void declare(ReadSet reads) {
-    reads.exclusive(source);
-    reads.exclusive(target);
+    source.declare(reads);
+    target.declare(reads);
     deletes.declare(reads);
   }
 
   @Override
   public ErrorCode apply(Transaction txn, long version) {
-    byte[] record = txn.get(source);
-    ErrorCode error = Conditions.check(rename, record, txn.get(target));
+    byte[] record = source.get(txn);
+    ErrorCode error = Conditions.check(rename, record, target.get(txn));
     if (record != null && error == ErrorCode.OK) {
-      txn.move(source, target, moved(record, version, txn.timeMs()));
-      if (!source.equals(target)) {
+      target.moveFrom(txn, source, moved(record, version, txn.timeMs()));
+      if (!source.isSameAs(target)) {
         deletes.onKeyDeleted(txn, rename.getKey(), version);
       }
     }
@@ -65,12 +63,12 @@ final class RenameChange implements ObjectChange {
 
   @Override
   public long modifiedMs(Transaction txn) {
-    return bringsTime() ? Records.modifiedMs(requireNonNull(txn.get(target))) : txn.timeMs();
+    return bringsTime() ? Records.modifiedMs(requireNonNull(target.get(txn))) : txn.timeMs();
   }
 
   @Override
   public int bytes() {
-    return source.bytes().length + target.bytes().length;
+    return source.keyBytes() + target.keyBytes();
   }
 
   @Override

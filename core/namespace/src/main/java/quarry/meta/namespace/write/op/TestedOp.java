@@ -1,10 +1,8 @@
 package quarry.meta.namespace.write.op;
 
 import com.google.protobuf.ByteString;
-import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.Records;
-import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteOp;
@@ -23,20 +21,20 @@ import quarry.meta.protocol.wire.WriteResult;
 final class TestedOp implements WriteOp {
   private final WriteOp op;
   private final RecordTest test;
-  private final RowKey tested;
-  private final RowKey target;
+  private final ObjectRow tested;
+  private final ObjectRow target;
   private final boolean needsTarget;
 
   TestedOp(Write write, WriteOp op) {
     this.op = op;
     this.test = write.getTest();
     this.target =
-        new RowKey(
-            Keys.object(write.getBucket(), Writes.target(Writes.operations(write).getFirst())));
+        new ObjectRow(write.getBucketBytes(), Writes.target(Writes.operations(write).getFirst()));
     Copy copy = write.getCopy();
     this.needsTarget = copy.hasIfTargetMatch();
-    String fromBucket = copy.hasFromBucket() ? copy.getFromBucket() : write.getBucket();
-    this.tested = write.hasCopy() ? new RowKey(Keys.object(fromBucket, copy.getKey())) : target;
+    ByteString fromBucket =
+        copy.hasFromBucket() ? copy.getFromBucketBytes() : write.getBucketBytes();
+    this.tested = write.hasCopy() ? new ObjectRow(fromBucket, copy.getKey()) : target;
   }
 
   @Override
@@ -46,7 +44,7 @@ final class TestedOp implements WriteOp {
 
   @Override
   public Outcome decide(Transaction txn) throws WriteRefusal {
-    byte[] stored = txn.get(tested);
+    byte[] stored = tested.get(txn);
     if (stored != null) {
       ObjectRecord record = Records.decode(stored);
       if (!RecordTests.meetsConditions(test, record)) {
@@ -63,14 +61,14 @@ final class TestedOp implements WriteOp {
     // Unlike a native copy, S3 tells a missing target from one with another etag.
     return needsTarget
             && outcome.error() == ErrorCode.PRECONDITION_FAILED
-            && txn.get(target) == null
+            && target.get(txn) == null
         ? Outcome.refused(ErrorCode.NO_SUCH_KEY)
         : outcome;
   }
 
   @Override
   public ByteString unloggedResult(Transaction txn) {
-    byte[] stored = txn.get(target);
+    byte[] stored = target.get(txn);
     return stored == null
         ? ByteString.EMPTY
         : WriteResult.newBuilder().setEtag(Records.decode(stored).getEtag()).build().toByteString();
