@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.sqlite.BusyHandler;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
@@ -22,6 +23,15 @@ final class WalCheckpointer implements AutoCloseable {
   /** How long the writer waits for readers and other writers to end their transactions. */
   private static final Duration PATIENCE = Duration.ofMillis(250);
 
+  /**
+   * The same while the log is short. Every view waits too, and most readers, such as Ledgerview's
+   * own audits, end long before the log's length matters.
+   */
+  private static final Duration SHORT_PATIENCE = Duration.ofMillis(5);
+
+  /** The log is short up to this many times the length at which it starts over. */
+  private static final int SHORT_FACTOR = 16;
+
   private static final Duration PAUSE = Duration.ofMillis(1);
 
   /** Each try looks at the whole log, so the next comes after this many times its length. */
@@ -34,6 +44,7 @@ final class WalCheckpointer implements AutoCloseable {
   private final Connection connection;
   private final long pageBytes;
   private final long restartPages;
+  private final LongSupplier pause;
 
   /** The size of the log at which to wait for readers next. A reader may stay for hours. */
   private long duePages;
@@ -45,6 +56,15 @@ final class WalCheckpointer implements AutoCloseable {
    * Takes over a connection of its own. Past {@code restartBytes}, the log is made to start over.
    */
   WalCheckpointer(Path file, Connection connection, long pageBytes, long restartBytes) {
+    this(file, connection, pageBytes, restartBytes, WalCheckpointer::pause);
+  }
+
+  /**
+   * @param pause waits a moment for a reader, and returns the nanoseconds that it took
+   */
+  WalCheckpointer(
+      Path file, Connection connection, long pageBytes, long restartBytes, LongSupplier pause) {
+    this.pause = pause;
     this.file = file;
     this.connection = connection;
     this.pageBytes = pageBytes;
@@ -57,7 +77,8 @@ final class WalCheckpointer implements AutoCloseable {
     if (pages < restartPages) {
       duePages = restartPages;
     } else if (pages >= duePages) {
-      duePages = copyAll("RESTART", PATIENCE) ? restartPages : pages + pages / 4;
+      Duration patience = pages < SHORT_FACTOR * restartPages ? SHORT_PATIENCE : PATIENCE;
+      duePages = copyAll("RESTART", patience) ? restartPages : pages + pages / 4;
     } else if (System.nanoTime() - nextTryNanos >= 0) {
       long start = System.nanoTime();
       boolean copied = copyAll("RESTART", Duration.ZERO);
@@ -95,6 +116,12 @@ final class WalCheckpointer implements AutoCloseable {
     }
   }
 
+  private static long pause() {
+    long start = System.nanoTime();
+    LockSupport.parkNanos(PAUSE.toNanos());
+    return System.nanoTime() - start;
+  }
+
   private long pragma(String mode, String column) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(" + mode + ")")) {
@@ -112,7 +139,7 @@ final class WalCheckpointer implements AutoCloseable {
    * When it gives up on a lock, SQLite goes on to copy what it can without it. An interruption
    * stops that before the first page.
    */
-  private static final class WaitOrInterrupt extends BusyHandler {
+  private final class WaitOrInterrupt extends BusyHandler {
     private final DB database;
     private final Duration patience;
     private long waitedNanos;
@@ -128,9 +155,7 @@ final class WalCheckpointer implements AutoCloseable {
         database.interrupt();
         return 0;
       }
-      long start = System.nanoTime();
-      LockSupport.parkNanos(PAUSE.toNanos());
-      waitedNanos += System.nanoTime() - start;
+      waitedNanos += pause.getAsLong();
       return 1;
     }
   }

@@ -6,7 +6,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.ledgerview.sql.Dialects;
@@ -90,6 +94,35 @@ class WalCheckpointerTest {
         checkpointer.afterCommit();
       }
       assertThat(number(sql, "PRAGMA wal_checkpoint(NOOP)", 3)).as("pages copied").isPositive();
+    }
+  }
+
+  @Test
+  void aReaderHoldsUpTheWriterForLongOnlyOnceTheLogIsLong(@TempDir Path dir) throws SQLException {
+    String url = "jdbc:sqlite:" + dir.resolve("a.db");
+    AtomicInteger waitedMs = new AtomicInteger();
+    LongSupplier pause =
+        () -> {
+          waitedMs.incrementAndGet();
+          return TimeUnit.MILLISECONDS.toNanos(1);
+        };
+    try (Connection writer = DriverManager.getConnection(url);
+        Connection reader = DriverManager.getConnection(url);
+        WalCheckpointer checkpointer =
+            new WalCheckpointer(
+                dir.resolve("a.db"), DriverManager.getConnection(url), 1024, RESTART_BYTES, pause)) {
+      Sql sql = createTable(writer, url);
+      reader.setAutoCommit(false);
+      number(new Sql(reader, sql.dialect()), "SELECT count(*) FROM t", 1);
+      List<Integer> waitsMs = new ArrayList<>();
+      for (int rows = 0; rows < 24; rows++) {
+        sql.update("INSERT INTO t VALUES (randomblob(" + RESTART_BYTES + "))");
+        checkpointer.afterCommit();
+        waitsMs.add(waitedMs.getAndSet(0));
+      }
+
+      assertThat(waitsMs.subList(0, 14)).containsOnly(0, 5);
+      assertThat(waitsMs.subList(14, 24)).contains(250);
     }
   }
 
