@@ -57,7 +57,7 @@ def child_running(parent: int, word: str) -> int:
 def doubled_second(folder: Path, script: int) -> list[str]:
     """Call it as the warm-up begins."""
     begins = time.time() + WARM_UP + DOUBLED_SECOND
-    pids = {node["name"]: node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
+    pids = {node["id"]: node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
     pids["generator"] = child_running(script, "Main bench")
     pids["ledgerview"] = child_running(child_running(script, "Main up"), "ledgerview run")
     time.sleep(max(0, begins - time.time()))
