@@ -216,7 +216,7 @@ final class Router {
   /** Sends slow reads to a second node as well. */
   void hedge() {
     long slowSince = now - hedging.hedgeAfterNanos();
-    for (Attempt attempt : inFlight.sentBy(slowSince, each -> hedging.wants(each, now))) {
+    for (Attempt attempt : inFlight.readsSentBy(slowSince, each -> hedging.wants(each, now))) {
       // Asked again, because the hedges before it may have used up the budget.
       if (hedging.wants(attempt, now)) {
         Link second = linkForHedge(attempt);

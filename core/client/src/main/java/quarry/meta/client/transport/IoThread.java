@@ -11,6 +11,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ final class IoThread implements ReadTurn.Lane {
 
   /** Whoever takes a call out of here owns it. So one that another thread takes is never sent. */
   private final Queue<PendingCall<?>> inbox = new ConcurrentLinkedQueue<>();
+
+  /** The least time that any call has had from its start until its deadline. */
+  private final AtomicLong shortestNanos = new AtomicLong(TimeUnit.DAYS.toNanos(1));
 
   private final AtomicBoolean takeScheduled = new AtomicBoolean();
   private final Runnable takeTask = this::take;
@@ -121,6 +125,10 @@ final class IoThread implements ReadTurn.Lane {
       }
       return false;
     }
+    long allowedNanos = Math.max(0, call.deadlineNanos - call.startNanos);
+    if (allowedNanos < shortestNanos.get()) {
+      shortestNanos.accumulateAndGet(allowedNanos, Math::min);
+    }
     call.lane = this;
     inbox.add(call);
     if (closed) {
@@ -143,6 +151,11 @@ final class IoThread implements ReadTurn.Lane {
     if (!call.isDelivered() && !withdraw(call, why)) {
       call.abandon(why);
     }
+  }
+
+  /** A call that was made after the result is not due by then, or was late when it was made. */
+  long latestStartIfDueBy(long nanos) {
+    return nanos - shortestNanos.get();
   }
 
   /**

@@ -72,8 +72,9 @@ final class Watchdog implements Runnable {
     try {
       // Until the last ones have ended, the same calls would be found again.
       for (IoThread lane : endings.isEmpty() || all ? lanes : List.<IoThread>of()) {
+        // A walk over a backlog's young calls would take them from the loop's processor cache.
         lane.forEachUnfinished(
-            now,
+            all ? now : lane.latestStartIfDueBy(now - GRACE_NANOS),
             call -> {
               if ((all || now - call.deadlineNanos > GRACE_NANOS) && !call.isDelivered()) {
                 endings.add(() -> lane.end(call, why));
