@@ -21,7 +21,22 @@ final class Freshness {
   /** A pin fixes the index, which no check could move. */
   private static final long ANY_STALENESS = Long.MAX_VALUE;
 
+  /** Above the staleness of a sound node that nobody reads from, which checks every 100 ms. */
+  private static final long MAX_FOLLOWED_STALENESS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private Freshness() {}
+
+  /**
+   * Whether a reader that follows the log with a staleness bound should ask another node, since it
+   * would share this one's lag, or wait for it. A reader that is further behind than the node is
+   * served, so one with no other node still advances.
+   */
+  static boolean isBetterServedElsewhere(Request request, ReadGate gate) {
+    return request.getReadChanges().getWaitMs() != 0
+        && request.hasMaxStalenessMs()
+        && gate.stalenessNanos() > MAX_FOLLOWED_STALENESS
+        && request.getReadChanges().getAfterIndex() > gate.indexAtConfirmedCheck();
+  }
 
   /** The check that a read, which has already arrived, must wait for. */
   static long ticketFor(Call read, ReadGate gate) {

@@ -145,7 +145,7 @@ final class ParkedReads {
     return isChecked && HistoryGuard.differ(read, gate) ? HistoryGuard.OTHER : INDEX_AHEAD;
   }
 
-  private void refuse(Call read, Reply refusal) {
+  void refuse(Call read, Reply refusal) {
     counters.refusedReads.add(read.size());
     read.finish(refusal);
   }

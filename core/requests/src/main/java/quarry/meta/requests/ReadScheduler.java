@@ -105,6 +105,10 @@ public final class ReadScheduler {
         return;
       }
     }
+    if (Freshness.isBetterServedElsewhere(call.request(), gate)) {
+      parked.refuse(call, Freshness.LAGGING);
+      return;
+    }
     call.requireCurrent(Freshness.ticketFor(call, gate), withinLagLimit);
     call.holdInput(
         call.operation().isQuick()

@@ -9,6 +9,8 @@ import static quarry.meta.protocol.wire.ErrorCode.WRONG_CLUSTER;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.time.Duration;
+import quarry.meta.protocol.wire.ReadChanges;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,28 @@ class ReadSchedulerTest extends ReadFixture {
     passLagLimit();
     read(pinned.clearMinIndex());
     take(UNAVAILABLE);
+  }
+
+  @Test
+  void aLaggingNodeSendsAwayOnlyTheFollowersThatHaveCaughtUpWithIt() {
+    check(6);
+    check(7);
+    replica.pass(Duration.ofMillis(250));
+    assertThat(Freshness.isBetterServedElsewhere(poll(7).build(), replica.gate)).isFalse();
+
+    replica.pass(Duration.ofMillis(1));
+    read(poll(7));
+    take(UNAVAILABLE);
+    read(poll(8));
+    take(UNAVAILABLE);
+    assertThat(List.of(poll(6), poll(7).clearMaxStalenessMs()))
+        .noneMatch(other -> Freshness.isBetterServedElsewhere(other.build(), replica.gate));
+  }
+
+  private static Request.Builder poll(long afterIndex) {
+    return Request.newBuilder()
+        .setMaxStalenessMs(2000)
+        .setReadChanges(ReadChanges.newBuilder().setAfterIndex(afterIndex).setWaitMs(1000));
   }
 
   @Test

@@ -104,6 +104,12 @@ public final class ReadGate {
     return stalenessNanos() <= maxLagNanos;
   }
 
+  /** What was applied when the newest confirmed check started, or 0 if there is none. */
+  public long indexAtConfirmedCheck() {
+    CheckStart newest = confirmed;
+    return newest == null ? 0 : newest.appliedIndex();
+  }
+
   /**
    * The time since the newest confirmed check started, or {@link Long#MAX_VALUE} if there is none.
    * The monotonic clock may miss a suspension and the wall clock may step back, so the one that has
