@@ -2,22 +2,27 @@
 """Runs pinned.sh at each rate of writes, and prints which threads were busy in the doubled second.
 
 Threads are shown as the percentage of a core that they ran, +that they waited for one, and their
-number if several share a name. The settings of pinned.sh apply, and OPTIONS is passed on to 'bench'.
+number if several share a name. The settings of pinned.sh apply, READS changes the 50,000
+reads a second, and OPTIONS is passed on to 'bench'.
+RATE:WORKLOAD runs that workload while the voters' tables are dropped from the page cache ten times a
+second, so that old records come from the disk.
 Usage: testing/bench/writes.py FOLDER KEYS RATE...
 """
 
+import contextlib
 import json
 import os
 import re
 import subprocess
 import sys
+import threading
 import time
 from collections import defaultdict
 from pathlib import Path
 
 from tables_part import latencies
 
-READS = 50_000
+READS = int(os.environ.get("READS", 50_000))
 WARM_UP = 8
 DOUBLED_SECOND = 15
 LEAST_PERCENT = 12
@@ -69,20 +74,36 @@ def doubled_second(folder: Path, script: int) -> list[str]:
     return [f"  {name} {lines[name]}" for name in (voters[-1], voters[0], "listener-1", "ledgerview", "generator")]
 
 
+def uncache_tables(folder: Path, ended: threading.Event) -> None:
+    os.sync()
+    while not ended.wait(0.1):
+        for path in folder.glob("voter-*/**/*.sst"):
+            with contextlib.suppress(FileNotFoundError), open(path, "rb") as table:
+                os.posix_fadvise(table.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def options(keys: str, step: str) -> str:
+    rate, _, workload = step.partition(":")
+    return (f"--keys {keys} --reads {READS} --writes {rate} --workload {workload or 'mix'} --warm-up {WARM_UP}"
+            f" --seconds {DOUBLED_SECOND + 2} --json {os.environ.get('OPTIONS', '')}")
+
+
 def main() -> None:
-    folder, keys, rates = Path(sys.argv[1]), sys.argv[2], sys.argv[3:]
-    runs = [f"--keys {keys} --reads {READS} --writes {rate} --warm-up {WARM_UP} --seconds {DOUBLED_SECOND + 3} --json"
-            f" {os.environ.get('OPTIONS', '')}" for rate in rates]
+    folder, keys, steps = Path(sys.argv[1]), sys.argv[2], sys.argv[3:]
+    runs = [options(keys, step) for step in steps]
     with subprocess.Popen([Path(__file__).with_name("pinned.sh"), folder, *runs],
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as script:
         assert script.stdout
-        threads = []
+        step, threads, ended = "", [], threading.Event()
         for line in script.stdout:
             if line.startswith("Running "):
+                step, ended = steps.pop(0), threading.Event()
+                if ":" in step:
+                    threading.Thread(target=uncache_tables, args=(folder, ended), daemon=True).start()
                 threads = doubled_second(folder, script.pid)
             elif line.startswith('{"readsPerSecond"'):
-                result = json.loads(line)
-                print(result["settings"]["writes"], latencies(result), *threads, sep="\n", flush=True)
+                ended.set()
+                print(step, latencies(json.loads(line)), *threads, sep="\n", flush=True)
             else:
                 print(line, end="", file=sys.stderr, flush=True)
     sys.exit(script.returncode)

@@ -9,7 +9,6 @@ import static quarry.meta.protocol.wire.ErrorCode.WRONG_CLUSTER;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.time.Duration;
-import quarry.meta.protocol.wire.ReadChanges;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Request.OperationCase;

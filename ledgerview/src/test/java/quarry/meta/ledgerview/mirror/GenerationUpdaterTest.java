@@ -42,7 +42,13 @@ class GenerationUpdaterTest {
     BucketUsage view = new BucketUsage();
     Generation stored =
         new Generation(
-            1, true, view.definition(), 10, History.UNKNOWN, null, new Generation.Freshness(0, 0, 0));
+            1,
+            true,
+            view.definition(),
+            10,
+            History.UNKNOWN,
+            null,
+            new Generation.Freshness(0, 0, 0));
     GenerationUpdater updater =
         new GenerationUpdater(
             view, new SourceReader(new BusyLog()), Pacing.of(view.table(), true), stored, null);

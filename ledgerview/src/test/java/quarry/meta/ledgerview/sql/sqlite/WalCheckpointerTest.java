@@ -110,7 +110,11 @@ class WalCheckpointerTest {
         Connection reader = DriverManager.getConnection(url);
         WalCheckpointer checkpointer =
             new WalCheckpointer(
-                dir.resolve("a.db"), DriverManager.getConnection(url), 1024, RESTART_BYTES, pause)) {
+                dir.resolve("a.db"),
+                DriverManager.getConnection(url),
+                1024,
+                RESTART_BYTES,
+                pause)) {
       Sql sql = createTable(writer, url);
       reader.setAutoCommit(false);
       number(new Sql(reader, sql.dialect()), "SELECT count(*) FROM t", 1);
