@@ -71,7 +71,8 @@ def doubled_second(folder: Path, script: int) -> list[str]:
     lines = {name: busy(before[name], thread_times(pid)) for name, pid in pids.items()}
     voters = sorted((name for name in lines if name.startswith("voter")),
                     key=lambda name: int(lines[name].split(":")[0]))
-    return [f"  {name} {lines[name]}" for name in (voters[-1], voters[0], "listener-1", "ledgerview", "generator")]
+    shown = (voters[-1], voters[0], "listener-1", "ledgerview", "generator")
+    return [f"  {name} {lines[name]}" for name in shown]
 
 
 def uncache_tables(folder: Path, ended: threading.Event) -> None:
@@ -84,8 +85,8 @@ def uncache_tables(folder: Path, ended: threading.Event) -> None:
 
 def options(keys: str, step: str) -> str:
     rate, _, workload = step.partition(":")
-    return (f"--keys {keys} --reads {READS} --writes {rate} --workload {workload or 'mix'} --warm-up {WARM_UP}"
-            f" --seconds {DOUBLED_SECOND + 2} --json {os.environ.get('OPTIONS', '')}")
+    return (f"--keys {keys} --reads {READS} --writes {rate} --workload {workload or 'mix'}"
+            f" --warm-up {WARM_UP} --seconds {DOUBLED_SECOND + 2} --json {os.environ.get('OPTIONS', '')}")
 
 
 def main() -> None:
