@@ -175,13 +175,13 @@ Ageing at 40,000 writes/s had a tenth of its writes refused too. Neither floor i
 
 ### Range routing in HAProxy
 
-`testing/bench/range-proxy/cost.sh` has a Lua function search 4,096 ranges and name the server, in front of nginx. In seven pairs of turns it added 0.4 to 6.5 µs to the proxy's 17 to 24 for a request, with a median of 2.3. `curl` got a 200 in each turn that we checked, but `h2load` counted every reply as failed, apparently for want of a reason phrase.
+[A prototype](range-proxy-prototype.patch) has a Lua function search 4,096 ranges and name the server, in front of nginx. In seven pairs of turns it added 0.4 to 6.5 µs to the proxy's 17 to 24 for a request, with a median of 2.3. `curl` got a 200 in each turn that we checked, but `h2load` counted every reply as failed, apparently for want of a reason phrase.
 By the profile above, an owner saves a listener about 11 µs a read, so it would probably pay. We had expected the lookup to cancel that, as the prototype's 5 to 15 µs would have.
 It is not in the proxy's configuration. Nothing yet brings the map and its owners to the proxy, the function knows neither listings nor hot ranges, and it has not run in front of listeners.
 
 ## Not done
 
-- HAProxy does not route by range, so S3 reads gain nothing.
+- HAProxy did not route by range until [0.6.0](one-pass-proxy.md#routing-by-key-range).
 - A fleet whose reads all come from slow clients gains nothing. Forwarding reads between listeners would serve both cases, at the price of a second hop.
 - A merge puts kept pages straight into the pool. Its gain over reading them back afterwards was not measured by itself.
 - Nothing here ran with more than 40 million keys. The fleet was not run again where the data fits.

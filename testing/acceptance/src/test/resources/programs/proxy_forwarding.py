@@ -19,9 +19,9 @@ STORE = f"https://{DOMAIN}:{os.environ['STORE_PORT']}"
 OF_THE_REPLY = ("date", "x-amz-request-id", "x-quarry-")
 
 
-def client(endpoint=PROXY, key=KEY, **keys):
+def client(endpoint=PROXY, key=KEY, style="path", **keys):
     config = Config(signature_version="s3v4", retries={"total_max_attempts": 1}, read_timeout=300,
-                    max_pool_connections=100, s3={"addressing_style": "path"})
+                    max_pool_connections=100, s3={"addressing_style": style})
     return boto3.client("s3", endpoint_url=endpoint, region_name=REGION, config=config, aws_access_key_id=key,
                         aws_secret_access_key=os.environ["AWS_SECRET_ACCESS_KEY"], **keys)
 
@@ -170,6 +170,30 @@ def without_forwarding():
         assert "x-quarry-forwarded" not in headers(reply) and status(reply) in (200, 503), reply
         in_a_row = in_a_row + 1 if status(reply) == 200 else 0
     print(outcome(reply))
+
+
+def follow_ranges(pid):
+    """Unrouted reads take turns at the two listeners, so no key would stay at one."""
+    hosted = client(style="virtual")
+
+    def answerers(name):
+        token = ask(TENANT.list_objects_v2, Prefix=name[:-1], MaxKeys=1)["NextContinuationToken"]
+        replies = [ask(s3.head_object, Key=name) for s3 in (TENANT, TENANT, hosted, hosted)]
+        replies += [ask(TENANT.list_objects_v2, MaxKeys=1, **where)
+                    for where in ({"Prefix": name}, {"ContinuationToken": token}) * 2]
+        assert [status(reply) for reply in replies] == [404] * 4 + [200] * 4
+        return {answerer(headers(reply)) for reply in replies}
+
+    names = [f"é {number:05}" for number in range(777, 60_000, 3000)]
+    while True:
+        seen = [answerers(name) for name in names]
+        # A range may end between a name and its token.
+        if sum(len(each) == 1 for each in seen) >= len(names) - 2 and len(set.union(*seen)) == 2:
+            break
+    print("each key at one of", *sorted(set.union(*seen)))
+    os.kill(int(pid), signal.SIGKILL)
+    time.sleep(0.1)
+    print("then at", *set.union(*map(answerers, names)))
 
 
 if __name__ == "__main__":

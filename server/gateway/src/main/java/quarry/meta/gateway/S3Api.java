@@ -6,7 +6,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.gateway.forward.StoreClient;
 import quarry.meta.gateway.http.HttpPipeline;
 import quarry.meta.gateway.s3.ProxyFrontEnd;
 import quarry.meta.gateway.s3.S3FrontEnd;
@@ -27,27 +26,23 @@ public final class S3Api {
   private final RequestHandler handler;
   private final Credentials credentials;
   private final InstantSource clock;
-  private final @Nullable StoreClient store;
-  private final ProxyCounter counter;
+  private final ProxySupport proxy;
 
   /** A loop's connections share one front end, which then stays in the processor's cache. */
   private final FastThreadLocal<@Nullable ProxyFrontEnd> ofLoop = new FastThreadLocal<>();
 
   /** The handler must forward writes to the leader. The clock judges the age of signatures. */
   public S3Api(Node node, RequestHandler handler, Credentials credentials, InstantSource clock) {
-    this(node, handler, credentials, clock, null, (_, _) -> {});
+    this(node, handler, credentials, clock, ProxySupport.NONE);
   }
 
-  /** With a store, it forwards the proxy's reads that the node cannot answer. */
   public S3Api(
       Node node,
       RequestHandler handler,
       Credentials credentials,
       InstantSource clock,
-      @Nullable StoreClient store,
-      ProxyCounter counter) {
-    this.store = store;
-    this.counter = counter;
+      ProxySupport proxy) {
+    this.proxy = proxy;
     this.node = node;
     this.handler = handler;
     this.credentials = credentials;
@@ -60,7 +55,7 @@ public final class S3Api {
     ProxyFrontEnd frontEnd = ofLoop.get();
     if (frontEnd == null || !frontEnd.direct().hostNames().equals(hosts)) {
       S3FrontEnd direct = new S3FrontEnd(node.id(), node.clusterId(), hosts, credentials, clock);
-      frontEnd = new ProxyFrontEnd(direct, node.id(), store, counter);
+      frontEnd = new ProxyFrontEnd(direct, node.id(), proxy);
       ofLoop.set(frontEnd);
     }
     HttpPipeline.install(pipeline, budget, handler, frontEnd);

@@ -91,8 +91,10 @@ class ProxiedReadTest {
                     node,
                     new TestCredentials(),
                     InstantSource.system(),
-                    client,
-                    (bucket, outcome) -> counted.add(bucket + " " + outcome))
+                    new ProxySupport(
+                        client,
+                        (bucket, outcome) -> counted.add(bucket + " " + outcome),
+                        () -> " listener-1".getBytes(ISO_8859_1)))
                 ::install);
     node.script(_ -> INCOMPLETE);
   }
@@ -250,6 +252,14 @@ class ProxiedReadTest {
 
     assertThat(send(signed("HEAD", "/logs/a"), ONE_PASS)).startsWith("HTTP/1.1 " + shown);
     assertThat(atStore).hasSize(1);
+  }
+
+  @Test
+  void aJobCannotReadTheRangesThroughTheProxy() throws IOException {
+    assertThat(send(signed("GET", "/", "x-quarry-key-ranges: " + SECRET), TWO_PASSES))
+        .endsWith("\r\n\r\n listener-1");
+    assertThat(send(signed("GET", "/", "x-quarry-key-ranges: guess"), TWO_PASSES))
+        .startsWith("HTTP/1.1 421");
   }
 
   @Test

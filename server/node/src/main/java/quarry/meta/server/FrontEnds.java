@@ -19,6 +19,7 @@ import quarry.meta.consensus.replica.Replica;
 import quarry.meta.files.Presence;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.JsonApi;
+import quarry.meta.gateway.ProxySupport;
 import quarry.meta.gateway.S3Api;
 import quarry.meta.gateway.forward.ForwardingConfig;
 import quarry.meta.gateway.forward.StoreClient;
@@ -154,7 +155,7 @@ final class FrontEnds {
 
   /** Binds the ports, and starts the replica. */
   void start(Access access) throws IOException {
-    StoreClient store = storeClient();
+    ProxySupport proxy = new ProxySupport(storeClient(), proxied, ranges::tableForProxy);
     QuarryClient cluster = openParts.keep(clientOfLeader(access));
     RequestHandler requests =
         new AdminFence(
@@ -192,8 +193,7 @@ final class FrontEnds {
             host.outdatedCallers);
     ports.open(
         Ports.HTTP, http(access, new JsonApi(forwarder, credentials, metrics.registry())::install));
-    S3Api s3 =
-        new S3Api(s3Node(access), forwarder, credentials, InstantSource.system(), store, proxied);
+    S3Api s3 = new S3Api(s3Node(access), forwarder, credentials, InstantSource.system(), proxy);
     ports.open(Ports.S3, http(access, s3::install));
     EventLoopGroup greeting = openParts.loops("handshake", new Sizing(config).handshakeLoops());
     Handshakes handshakes = new Handshakes(greeting, loops, access);

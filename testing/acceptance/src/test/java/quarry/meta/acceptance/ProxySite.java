@@ -52,6 +52,7 @@ final class ProxySite implements AutoCloseable {
   private final Map<String, Process> processes = new LinkedHashMap<>();
   private final Path dir;
   private final int port;
+  private boolean routesByRange;
 
   ProxySite(Path dir) throws IOException {
     this.dir = dir;
@@ -73,6 +74,12 @@ final class ProxySite implements AutoCloseable {
             .formatted(storePort, PROXY_SECRET));
     Files.setPosixFilePermissions(
         folder("listener/forwarding.json"), PosixFilePermissions.fromString("rw-------"));
+  }
+
+  /** Gives listeners too little memory for a few megabytes of keys, and has the proxy route. */
+  void routeByRange() throws IOException {
+    forwardTo(storePort());
+    routesByRange = true;
   }
 
   /** Starts with the example store, which makes one complete bucket. */
@@ -222,15 +229,19 @@ final class ProxySite implements AutoCloseable {
   }
 
   void startListener(int number) throws IOException {
-    spawn(
-        "listener-" + number,
-        Commands.small(
+    List<String> command =
+        Commands.build(
+            null,
+            "small",
+            routesByRange ? List.of("-Dquarry.storeDivisor=32") : List.of(),
             "listener",
             "--id=listener-" + number,
             "--credentials=cluster/listener",
             "--seeds=" + address(0),
             "--listen=127.0.1." + number + ":" + (port + LISTENERS),
-            "--data-dir=listener-" + number));
+            "--data-dir=listener-" + number);
+    Stream<String> memory = routesByRange ? Stream.of("--memory=4MiB") : Stream.empty();
+    spawn("listener-" + number, Stream.concat(command.stream(), memory).toList());
   }
 
   private void startSeaweedFs() throws IOException {
@@ -400,6 +411,9 @@ final class ProxySite implements AutoCloseable {
     environment.keySet().removeIf(name -> name.matches("(?i)AWS_.*|.*_proxy"));
     environment.put("PROXY_NAME", "proxy-" + port);
     environment.put("PROXY_SECRET", PROXY_SECRET);
+    if (routesByRange) {
+      environment.put("PROXY_RANGES", DEPLOY + "/ranges.lua");
+    }
     environment.put("NAME_SERVER_PORT", String.valueOf(port + NAME_SERVER));
     environment.putAll(
         Map.of(

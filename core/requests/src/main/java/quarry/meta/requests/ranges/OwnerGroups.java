@@ -53,6 +53,13 @@ final class OwnerGroups {
     return describe(_ -> List.of());
   }
 
+  /** Returns the ids of each group's members, in the order of {@link #all}. */
+  List<List<String>> memberIds() {
+    return bySeed.values().stream()
+        .map(members -> members.stream().map(NodeInfo::getId).toList())
+        .toList();
+  }
+
   /** Returns the seed of the group to which a listener belongs. */
   Optional<Long> seedOf(String nodeId) {
     return bySeed.entrySet().stream()

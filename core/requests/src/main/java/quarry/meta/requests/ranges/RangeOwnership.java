@@ -3,6 +3,7 @@ package quarry.meta.requests.ranges;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
@@ -67,6 +68,9 @@ public final class RangeOwnership {
   private volatile @Nullable Offer offer;
   private volatile @Nullable RangeHeat heat;
   private volatile int keptRanges;
+  private @Nullable OwnerTable table;
+  private volatile byte[] tableText = {};
+  private volatile boolean isTableWanted;
 
   public RangeOwnership(String selfId, String zone) {
     this.zone = zone;
@@ -94,6 +98,9 @@ public final class RangeOwnership {
     boolean isNewMap = readMap(namespace.settings());
     boolean isOn = map.size() > 1 && isWanted(listeners);
     offer = isOn ? offerOf(listeners) : null;
+    if (isTableWanted) {
+      updateTable(offer);
+    }
     StoreMemory memory = namespace.storeMemory();
     if (memory == null) {
       return RangeInfo.getDefaultInstance();
@@ -116,6 +123,30 @@ public final class RangeOwnership {
     Offer current = offer;
     if (current != null) {
       directory.setOwners(current.common.toBuilder().addAllGroups(current.groups.offer(random)));
+    }
+  }
+
+  /**
+   * Returns the {@link OwnerTable} as of the last update, which must not be changed. It is empty
+   * while reads are not routed, and until the update after the first call.
+   */
+  public byte[] tableForProxy() {
+    isTableWanted = true;
+    return tableText;
+  }
+
+  private void updateTable(@Nullable Offer current) {
+    OwnerTable next =
+        current == null
+            ? null
+            : new OwnerTable(
+                map,
+                current.groups.all(),
+                current.groups.memberIds(),
+                current.common.getSpreadsMap());
+    if (!Objects.equals(next, table)) {
+      table = next;
+      tableText = next == null ? new byte[0] : next.toText();
     }
   }
 

@@ -30,9 +30,9 @@ final class ProxiedRead {
   static final AsciiString PROXY = AsciiString.cached("x-quarry-proxy");
 
   /** How the proxy should send the bucket's next reads. No answer depends on its doing so. */
-  private static final AsciiString ROUTE = AsciiString.cached("x-quarry-route");
+  static final AsciiString ROUTE = AsciiString.cached("x-quarry-route");
 
-  private static final AsciiString SAME = AsciiString.cached("same");
+  static final AsciiString SAME = AsciiString.cached("same");
   private static final AsciiString ONE_PASS = AsciiString.cached("one-pass");
   private static final AsciiString TWO_PASSES = AsciiString.cached("two-passes");
   private static final AsciiString TO_STORE = AsciiString.cached("quarry");
@@ -45,6 +45,9 @@ final class ProxiedRead {
 
   /** All callers whose keys the node does not know have one tenant's share. */
   private static final String STRANGERS = "proxy";
+
+  /** They allow nothing, but let the proxy's replies use a client's memory. */
+  static final Rights PROXYS_RIGHTS = Rights.of(STRANGERS, _ -> false);
 
   private final ProxyFrontEnd port;
   private final Exchange exchange;
@@ -70,11 +73,15 @@ final class ProxiedRead {
     Consumer<byte[]> serve = judge();
     return new Admission(
         0,
-        () -> new Refusal(400, "UnexpectedContent", "a read takes no body"),
+        ProxiedRead::unexpectedBody,
         body -> {
           isKnownToHaveNoBody = true;
           serve.accept(body);
         });
+  }
+
+  static Refusal unexpectedBody() {
+    return new Refusal(400, "UnexpectedContent", "a read takes no body");
   }
 
   /** A refusal waits for the request's end, since only a whole request may be forwarded. */
@@ -95,7 +102,7 @@ final class ProxiedRead {
       return direct.admit(exchange, request, signed).serve();
     } catch (Refusal refusal) {
       if (tenant == null && provedStore() != null) {
-        exchange.grant(Rights.of(STRANGERS, _ -> false));
+        exchange.grant(PROXYS_RIGHTS);
       }
       return _ -> {
         throw refusal;
@@ -106,7 +113,7 @@ final class ProxiedRead {
   /** Sees the node's own response. Returns true if another will be sent in its place. */
   private boolean takesOver(Response own) {
     Outcome outcome = outcomeOf(own);
-    port.counter().countRead(target == null ? "" : target.bucket(), outcome);
+    port.support().counter().countRead(target == null ? "" : target.bucket(), outcome);
     AsciiString route = routeAfter(outcome);
     boolean isLaterPage = outcome != Outcome.ANSWERED && ProxyPolicy.isLaterPage(head, target);
     if (outcome == Outcome.ANSWERED
@@ -149,8 +156,7 @@ final class ProxiedRead {
   }
 
   private @Nullable StoreClient provedStore() {
-    StoreClient store = port.store();
-    return store != null && store.isProxysSecret(secret) ? store : null;
+    return port.support().storeFor(secret);
   }
 
   private void forward(AsciiString route) {
@@ -162,7 +168,7 @@ final class ProxiedRead {
         || left.compareTo(LEAST_FOR_STORE) < 0
         || !isKnownToHaveNoBody
         || !ProxyPolicy.mayForward(head, target)) {
-      port.counter().countForwarded(false);
+      port.support().counter().countForwarded(false);
       refuse(503, "this node cannot forward the request to the store; retry", withoutNode);
       return;
     }
@@ -174,7 +180,7 @@ final class ProxiedRead {
             .send(share, request, left)
             .whenCompleteAsync(
                 (reply, failure) -> {
-                  port.counter().countForwarded(failure == null);
+                  port.support().counter().countForwarded(failure == null);
                   if (failure instanceof Refusal refusal) {
                     refuse(refusal, withoutNode);
                   } else {
