@@ -18,6 +18,9 @@ public enum Feature {
 
   /** The log has the digest of each replaced record whose inline body it leaves out. */
   OLD_DIGESTS(FormatLevel.FOURTH),
+
+  /** A listener's store, and so a checkpoint that it sends, may have more than three levels. */
+  DEEP_LISTENER_STORE(FormatLevel.FOURTH),
   ;
 
   private final int level;

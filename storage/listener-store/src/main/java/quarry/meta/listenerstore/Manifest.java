@@ -31,6 +31,8 @@ import quarry.meta.namespace.codec.MalformedException;
  * summaries; the {@link FileChecksum} of all that (8)
  * </pre>
  *
+ * @param levels the lowest ones, down to the base. Release 0.5.0 reads only {@link #FEW_LEVELS}, so
+ *     a store that uses no more is written as it would write it
  * @param complete false only for a range that is still being written
  */
 public record Manifest(List<List<RunSummary>> levels, boolean complete, int version) {
@@ -45,14 +47,24 @@ public record Manifest(List<List<RunSummary>> levels, boolean complete, int vers
   /** Covers the runs' layout too. */
   private static final int VERSION = 2;
 
+  /** Differs only in that it has all of {@link RunSet#LEVELS}. */
+  private static final int DEEP_VERSION = 3;
+
+  static final int FEW_LEVELS = 3;
+
   /** More than any run has, and few enough that its table can be allocated. */
   private static final int MAX_PAGES = 1 << 20;
 
   static Manifest of(List<Level> levels) {
+    int extra = RunSet.LEVELS - FEW_LEVELS;
+    boolean isDeep = levels.stream().limit(extra).anyMatch(level -> !level.runs().isEmpty());
     return new Manifest(
-        levels.stream().map(level -> level.runs().stream().map(Run::summary).toList()).toList(),
+        levels.stream()
+            .skip(isDeep ? 0 : extra)
+            .map(level -> level.runs().stream().map(Run::summary).toList())
+            .toList(),
         true,
-        VERSION);
+        isDeep ? DEEP_VERSION : VERSION);
   }
 
   static Manifest ofBase(List<RunSummary> base, boolean complete) {
@@ -93,15 +105,20 @@ public record Manifest(List<List<RunSummary>> levels, boolean complete, int vers
     try {
       ByteReader in = new ByteReader(bytes, length);
       in.skip(MAGIC.length);
-      int version = in.expectFormat("the listener's store", OLD_VERSION, VERSION);
+      int version = in.expectFormat("the listener's store", OLD_VERSION, VERSION, DEEP_VERSION);
+      int levels = version == DEEP_VERSION ? RunSet.LEVELS : FEW_LEVELS;
       boolean complete = in.u8() != 0;
       return new Manifest(
-          Stream.generate(() -> readLevel(in, version)).limit(RunSet.LEVELS).toList(),
-          complete,
-          version);
+          Stream.generate(() -> readLevel(in, version)).limit(levels).toList(), complete, version);
     } catch (MalformedException e) {
       throw StoreFailures.malformed(e);
     }
+  }
+
+  /** Returns all of {@link RunSet#LEVELS}, with the empty ones that it leaves out. */
+  List<List<RunSummary>> allLevels() {
+    Stream<List<RunSummary>> empty = Stream.generate(List::of);
+    return Stream.concat(empty.limit(RunSet.LEVELS - levels.size()), levels.stream()).toList();
   }
 
   public Stream<RunSummary> runs() {
@@ -115,7 +132,7 @@ public record Manifest(List<List<RunSummary>> levels, boolean complete, int vers
     return new Manifest(
         levels.stream().map(level -> level.stream().flatMap(inPlaceOf).toList()).toList(),
         complete,
-        VERSION);
+        Math.max(version, VERSION));
   }
 
   /** Returns every file of the store that it describes, itself last. */

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * Thread-safe.
  */
 final class MergeDebt {
-  /** About twice what 20,000 writes a second need. */
+  /** What 20,000 writes a second need at two billion keys. Beyond it, flushes become urgent. */
   private static final double SHARE = 0.15;
 
   private static final long OVERDUE_NANOS = (long) (SHARE * TimeUnit.SECONDS.toNanos(3));

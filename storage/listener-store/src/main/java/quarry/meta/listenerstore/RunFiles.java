@@ -54,7 +54,7 @@ final class RunFiles implements Merge.Output {
   /** Opens every run that a manifest names. Those of the old format join {@link #unconverted}. */
   RunSet open(Manifest manifest) {
     List<Level> levels = new ArrayList<>();
-    for (List<RunSummary> level : manifest.levels()) {
+    for (List<RunSummary> level : manifest.allLevels()) {
       if (manifest.runs().anyMatch(RunSummary::isOld)) {
         unconverted.add(new OldLevel(folder, level.stream().filter(RunSummary::isOld).toList()));
       }

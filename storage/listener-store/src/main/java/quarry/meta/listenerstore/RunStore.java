@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,9 @@ public final class RunStore implements OrderedStore {
 
   /** Until its last buffer is this full, it leaves that to others: reads wait for the writer. */
   private static final double WRITER_HELPS_FROM = 0.5;
+
+  /** The flush of a full buffer gives way to reads until the next one is this full. */
+  private static final double FLUSH_IS_URGENT_FROM = 0.5;
 
   /**
    * How a store stands.
@@ -243,6 +247,14 @@ public final class RunStore implements OrderedStore {
     }
   }
 
+  /**
+   * Lets it write what the node's required format level allows. Until then it writes only what the
+   * oldest release beside it can read. Any thread.
+   */
+  public void followFormatLevel(IntSupplier level) {
+    maintenance.follow(level);
+  }
+
   /** While the disk is short, merges free even a few deleted rows. Any thread. */
   public void setShortOfSpace(boolean isShort) {
     maintenance.setShortOfSpace(isShort);
@@ -260,9 +272,15 @@ public final class RunStore implements OrderedStore {
     return Math.min(1, contents.fill());
   }
 
-  /** Whether somebody is, or soon will be, waiting for {@link #maintain}. */
+  /**
+   * Whether somebody is, or soon will be, waiting for {@link #maintain}. It turns true while there
+   * is still time to flush before the {@link #backlog} reaches 1.
+   */
   public boolean isAwaited() {
-    return isBehind() || contents.flushedBuffers() < awaitedBuffers;
+    return isBehind()
+        || contents.flushedBuffers() < awaitedBuffers
+        || (contents.fullBuffers() > 0
+            && (maintenance.isOverdue() || contents.fill() > FLUSH_IS_URGENT_FROM));
   }
 
   /** Makes every write so far durable, and does the work for that on this thread. Any thread. */
@@ -322,7 +340,7 @@ public final class RunStore implements OrderedStore {
       LOG.warn("The newest rows were not flushed, and will be applied again: {}", e.getMessage());
     } finally {
       closed = true;
-      maintenance.endJob();
+      maintenance.endJobs();
       files.closeAll();
       working.unlock();
     }

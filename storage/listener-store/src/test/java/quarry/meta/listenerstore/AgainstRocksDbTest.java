@@ -29,6 +29,7 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.FormatLevel;
 
 /** Runs generated operations against the store and RocksDB, and compares every answer. */
 class AgainstRocksDbTest {
@@ -46,7 +47,7 @@ class AgainstRocksDbTest {
     try (Options options = new Options().setCreateIfMissing(true);
         RocksDB rocks = RocksDB.open(options, directory.toString());
         WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {
-      new Trial(seed, rocks, unlogged).run();
+      new Trial(seed, rocks, unlogged).run(seed % 4 * 100);
     }
   }
 
@@ -61,6 +62,7 @@ class AgainstRocksDbTest {
     final MemoryFolder folder = new MemoryFolder();
     final List<Held> held = new ArrayList<>();
     RunStore store;
+    int level = FormatLevel.OLDEST_SERVED;
 
     Trial(int seed, RocksDB rocks, WriteOptions unlogged) {
       this.random = new SplittableRandom(seed);
@@ -74,8 +76,10 @@ class AgainstRocksDbTest {
       store = RunStore.open(folder, pool, limits, random::nextLong);
     }
 
-    void run() throws RocksDBException {
+    void run(int raisedAt) throws RocksDBException {
       for (int step = 0; step < 300; step++) {
+        level = step == raisedAt ? FormatLevel.NEWEST : level;
+        store.followFormatLevel(() -> level);
         write(changes.batch());
         for (int i = random.nextInt(random.nextBoolean() ? 3 : 200); i > 0; i--) {
           var _ = store.preload() || store.maintain();

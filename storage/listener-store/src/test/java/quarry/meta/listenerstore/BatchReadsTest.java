@@ -36,6 +36,7 @@ import quarry.meta.namespace.store.ReadBatch;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.Row.Prior;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.ObjectPages;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -260,6 +261,8 @@ class BatchReadsTest {
   private static RunStore open(PagePool pool, StoreLimits limits, RandomGenerator random) {
     MemoryFolder folder = new MemoryFolder();
     RunStore.create(folder);
-    return RunStore.open(folder, pool, limits, random::nextLong);
+    RunStore store = RunStore.open(folder, pool, limits, random::nextLong);
+    store.followFormatLevel(() -> FormatLevel.NEWEST);
+    return store;
   }
 }

@@ -23,11 +23,14 @@ import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.FormatLevel;
 
 /** Cuts the power before every change to the folder, with torn writes and lost names. */
 class CrashTest {
   private static RunStore open(MemoryFolder folder, StoreLimits limits, RandomGenerator random) {
-    return RunStore.open(folder, new PagePool(1 << 16), limits, random::nextLong);
+    RunStore store = RunStore.open(folder, new PagePool(1 << 16), limits, random::nextLong);
+    store.followFormatLevel(() -> FormatLevel.NEWEST);
+    return store;
   }
 
   private static List<String> rowsOf(MemoryFolder folder) {

@@ -20,6 +20,7 @@ import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.Row.Prior;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.FormatLevel;
 
 /** Counts pages, since the cost of a list must follow what it returns. */
 class DeletesTest {
@@ -46,7 +47,9 @@ class DeletesTest {
   private RunStore open(long bufferBytes) {
     RunStore.create(folder);
     StoreLimits limits = new StoreLimits(bufferBytes, 1 << 20, 64, 256, 0);
-    return RunStore.open(folder, pool, limits, random::nextLong);
+    RunStore store = RunStore.open(folder, pool, limits, random::nextLong);
+    store.followFormatLevel(() -> FormatLevel.NEWEST);
+    return store;
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.wire.CheckpointManifest.Engine;
 import quarry.meta.consensus.wire.Position;
@@ -30,6 +31,7 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
   private final StorageOptions options;
   private final ReplicaStorage.Host host;
   private final @Nullable PagePool pool;
+  private final IntSupplier requiredLevel;
   private final long openedAt;
   private volatile DiskStore store;
 
@@ -64,6 +66,7 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
     this.coldLog = ColdLog.folderOf(data.path(DataFolder.LOG));
     this.options = options;
     this.host = host;
+    this.requiredLevel = data::requiredLevel;
     this.pool = options.runs() == null ? null : new PagePool(options.runs().poolBytes());
     this.store = open(folder.live());
     try {
@@ -174,6 +177,7 @@ final class LiveStore implements CheckpointedStore, AutoCloseable {
 
   private void startMerging() {
     if (store instanceof ListenerStore runs) {
+      runs.followFormatLevel(requiredLevel);
       runs.startMerging(host.onFailure());
     }
   }

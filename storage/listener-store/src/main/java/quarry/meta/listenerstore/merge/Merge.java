@@ -55,6 +55,11 @@ public final class Merge {
     return written;
   }
 
+  /** Whether it has no run in hand, and so takes little heap. A step ends with each run. */
+  public boolean isBetweenRuns() {
+    return writer == null;
+  }
+
   /** Returns false once every run is written. */
   public boolean step() throws IOException {
     if (!started) {
@@ -63,12 +68,20 @@ public final class Merge {
     }
     long bytes = 0;
     for (int rows = 0; hasEntry && rows < stepEntries && bytes < STEP_BYTES; ) {
-      if (input.entry() instanceof LevelEntries level && isUntouched(level)) {
-        writerFor(level).copy(level.group());
+      Entries entry = input.entry();
+      Prior prior = toBase ? Prior.ABSENT : input.prior();
+      if (entry.isDelete && prior == Prior.ABSENT) {
+        // No older layer has the key, so the delete goes, and so does any put that it shadows.
+        rows++;
+      } else if (endsRunBefore(entry)) {
+        return true;
+      } else if (entry instanceof LevelEntries level && isUntouched(level)) {
+        writer().copy(level.group());
         level.skipTo(level.group().rows());
         rows += level.group().rows();
       } else {
-        bytes += copy(input.entry(), toBase ? Prior.ABSENT : input.prior());
+        writer().add(entry, prior);
+        bytes += entry.isDelete ? 0 : entry.valueLength;
         rows++;
       }
       hasEntry = input.next();
@@ -86,15 +99,6 @@ public final class Merge {
       writer.abandon();
       writer = null;
     }
-  }
-
-  /** A delete of a key that no older layer has goes, and so does the put that it shadows. */
-  private int copy(Entries entry, Prior prior) throws IOException {
-    if (entry.isDelete && prior == Prior.ABSENT) {
-      return 0;
-    }
-    writerFor(entry).add(entry, prior);
-    return entry.isDelete ? 0 : entry.valueLength;
   }
 
   /** Whether a layer is at the start of a group that can go into the new run as it is. */
@@ -116,11 +120,16 @@ public final class Merge {
                 > group.sharedWithNext());
   }
 
-  private RunWriter writerFor(Entries entry) throws IOException {
-    if (cuts.isDueBefore(entry, writer == null ? 0 : writer.bytes())
-        || (writer != null && writer.isFull())) {
-      endRun();
+  private boolean endsRunBefore(Entries entry) throws IOException {
+    boolean isDue = cuts.isDueBefore(entry, writer == null ? 0 : writer.bytes());
+    if (writer == null || !(isDue || writer.isFull())) {
+      return false;
     }
+    endRun();
+    return true;
+  }
+
+  private RunWriter writer() throws IOException {
     if (writer == null) {
       writer = output.create(toBase);
     }

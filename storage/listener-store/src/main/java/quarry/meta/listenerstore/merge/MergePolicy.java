@@ -2,10 +2,7 @@ package quarry.meta.listenerstore.merge;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.Level;
@@ -17,25 +14,47 @@ import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.codec.Keys;
 
 /**
- * Sizes the levels, and picks the run that should sink next.
+ * Picks what to merge next. Each key range goes at its own pace, by two rules.
  *
- * <p>A flush rewrites the whole top level, so that costs its size over the buffer's for each
- * change. Below it the densest run sinks, which is twice as dense as the average, so each further
- * level costs half its ratio to the one above. The sum is least when those terms are equal. Every
- * level is one more page for a list, so a small store uses fewer.
+ * <p>A flush goes into an empty level, and runs move down through empty ones unchanged. A merge
+ * takes in each level below that holds at most {@link #ratio} times what it has gathered so far,
+ * and waits until that makes three levels. So a row is rewritten only when its level about triples.
+ *
+ * <p>Once the upper levels exceed their share of the disk, the range that has most in them for each
+ * byte of the base is merged into the base. See journal/merging-less.md.
  */
 public final class MergePolicy {
-  /**
-   * What a flush adds to the top level, as a share of its buffer. Usual rows pack to two thirds,
-   * and some cancel. A workload that is three times off costs only a sixth more than it need.
-   */
+  /** What a flush writes, as a share of its buffer. Usual rows pack, and some cancel. */
   private static final double FLUSHED_SHARE = 1 / 2.0;
 
-  /** A level is added before a change would be rewritten this often in each. */
-  private static final double MAX_REWRITES = 5;
+  /** A base of up to this many flushes takes them itself, so that reads meet only one level. */
+  private static final double SMALL_BASE_FLUSHES = 5;
 
-  /** The level above the base holds second copies, so this bounds the disk that they waste. */
-  private static final double MAX_SHARE_OF_BASE = 0.2;
+  /** A lower ratio would write little less, and each further level is one more page for a list. */
+  private static final double MIN_RATIO = 1.6;
+
+  /** Merging two levels at a time wrote a quarter more, and four no less. */
+  private static final int MIN_LEVELS_MERGED = 3;
+
+  /** Two are enough if the lower has at most this share of the upper's bytes. */
+  private static final double REMNANT_SHARE = 0.3;
+
+  /**
+   * The upper levels hold second copies, their hash indexes stay in memory, and most of their rows
+   * cost some list a page. A larger share would write less, at the expense of all three.
+   */
+  private static final double MAX_SHARE_OF_BASE = 0.15;
+
+  /** Flushes wait once the upper levels exceed their share by this factor and so many flushes. */
+  private static final double OVERDUE_SHARE = 1.25;
+
+  private static final double OVERDUE_FLUSHES = 3;
+
+  /** They also wait if no level is free, and a run is this many times as large as it should be. */
+  private static final double OVERDUE_SIZE = 3;
+
+  /** A merge takes in no further level or run beyond this many of the base's runs. */
+  private static final int MAX_MERGE_RUNS = 8;
 
   /** A delete will free a row below, and until then lists must step over both. */
   private static final int EXTRA_BYTES_PER_DELETE = 128;
@@ -45,52 +64,59 @@ public final class MergePolicy {
 
   private static final double MAX_DELETED_SHARE_WHEN_SHORT = 1 / 64.0;
 
-  /** A run to merge from its level into the next. */
-  public record Choice(int level, Run run) {}
-
   private final List<Level> levels;
-  private final double[] targets = new double[RunSet.BASE];
+  private final int highest;
+  private final double flushed;
+  private final long maxMergeBytes;
 
-  public MergePolicy(List<Level> levels, StoreLimits limits) {
+  /** What the upper levels may hold, and what they do, as {@link #burden}. */
+  private final double allowed;
+
+  private final long held;
+
+  /** Higher than the least only if there would otherwise be too few levels. */
+  private final double ratio;
+
+  /** No level above {@code highest} will be given a run. */
+  public MergePolicy(List<Level> levels, int highest, StoreLimits limits) {
     this.levels = levels;
-    double flushed = limits.bufferBytes() * FLUSHED_SHARE;
-    double base = levels.get(RunSet.BASE).bytes();
-    double ofTwo = Math.sqrt(base / (2 * flushed));
-    double ofThree = Math.cbrt(base / (4 * flushed));
-    if (ofTwo > MAX_REWRITES) {
-      targets[0] = ofThree * flushed;
-      targets[1] = Math.min(2 * ofThree * targets[0], MAX_SHARE_OF_BASE * base);
-    } else if (base > MAX_REWRITES * flushed) {
-      targets[1] = Math.min(ofTwo * flushed, MAX_SHARE_OF_BASE * base);
-    }
+    this.highest = highest;
+    flushed = limits.bufferBytes() * FLUSHED_SHARE;
+    maxMergeBytes = MAX_MERGE_RUNS * limits.runBytes();
+    long base = levels.get(RunSet.BASE).bytes();
+    allowed = base > SMALL_BASE_FLUSHES * flushed ? MAX_SHARE_OF_BASE * base : 0;
+    held = levels.stream().limit(RunSet.BASE).mapToLong(level -> burden(level.runs())).sum();
+    double growth = Math.pow(allowed / (2 * flushed), 1.0 / (RunSet.BASE - highest));
+    ratio = Math.max(MIN_RATIO, growth - 1 / 2.0);
   }
 
-  /** Returns the level that a flush goes into: the first that is, or should be, in use. */
+  /** Returns the level that a flush goes into: the one above all that are in use, if it may. */
   public int top() {
-    int level = 0;
-    while (level < RunSet.BASE && targets[level] == 0 && levels.get(level).runs().isEmpty()) {
-      level++;
+    int used = 0;
+    while (used < RunSet.BASE && levels.get(used).runs().isEmpty()) {
+      used++;
     }
-    return level;
+    return used == RunSet.BASE && allowed == 0 ? used : Math.min(used, Math.max(highest, used - 1));
   }
 
-  /** Whether a level is so far over its size that flushes should wait for it. */
-  public boolean isFarBehind() {
-    return IntStream.range(0, RunSet.BASE).anyMatch(level -> fullness(level) > 3);
+  /** Returns a merge that must come before the next flush, or else merging would get dearer. */
+  public @Nullable Column chooseOverdue() {
+    if (held > OVERDUE_SHARE * allowed + OVERDUE_FLUSHES * flushed) {
+      Column densest = chooseDensest();
+      return densest != null ? densest : chooseOutgrown(ratio);
+    }
+    return levels.get(highest).runs().isEmpty() ? null : chooseOutgrown(ratio / OVERDUE_SIZE);
   }
 
   /** Returns null if every level is within its size, and deleted rows take little of the disk. */
-  public @Nullable Choice choose(boolean isShortOfSpace) {
-    int level = fullness(0) > fullness(1) ? 0 : 1;
-    if (fullness(level) <= 1) {
-      return chooseDeletes(isShortOfSpace ? MAX_DELETED_SHARE_WHEN_SHORT : MAX_DELETED_SHARE);
+  public @Nullable Column choose(boolean isShortOfSpace) {
+    Column column = chooseOutgrown(ratio);
+    if (column == null && held > allowed) {
+      column = chooseDensest();
     }
-    Level below = levels.get(level + 1);
-    Run best =
-        Collections.max(
-            levels.get(level).runs(),
-            Comparator.comparingDouble(run -> burden(run) / (1.0 + bytesUnder(run, below))));
-    return new Choice(level, best);
+    return column != null
+        ? column
+        : chooseDeletes(isShortOfSpace ? MAX_DELETED_SHARE_WHEN_SHORT : MAX_DELETED_SHARE);
   }
 
   /** Returns the runs of a level that must be rewritten to take in a layer's entries. */
@@ -115,47 +141,135 @@ public final class MergePolicy {
     return touched;
   }
 
+  /** Finds the highest run that lies over at most so many times its size, and is worth sinking. */
+  private @Nullable Column chooseOutgrown(double times) {
+    for (int level = 0; level < RunSet.BASE; level++) {
+      List<Run> runs = levels.get(level).runs();
+      for (int i = 0; i < runs.size(); i++) {
+        Column column = plan(level, runs.subList(i, i + 1), times);
+        if (column != null) {
+          return widen(column, runs.subList(i, runs.size()));
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns how far some runs should sink now, or null if they should stay. */
+  private @Nullable Column plan(int level, List<Run> runs, double times) {
+    Column column = new Column(levels, level, runs);
+    List<Run> below = column.below();
+    if (!hasOutgrown(column, below, times)) {
+      return null;
+    }
+    long own = column.bytes();
+    int merged = sink(column).levelsWithRuns();
+    if (merged >= MIN_LEVELS_MERGED
+        || column.target() == RunSet.BASE
+        || (level == highest && !below.isEmpty())
+        || (merged == 2 && column.bytes() - own <= REMNANT_SHARE * own)) {
+      return column;
+    }
+    Column moved = new Column(levels, level, runs);
+    while (moved.below().isEmpty()) {
+      moved.add(List.of());
+    }
+    return moved.target() > level ? moved : null;
+  }
+
+  /** The base is not rewritten early for the lack of levels, since its share decides that. */
+  private boolean hasOutgrown(Column column, List<Run> below, double times) {
+    double scale = column.target() + 1 == RunSet.BASE ? MIN_RATIO / ratio : 1;
+    return Column.bytesOf(below) <= scale * times * column.bytes();
+  }
+
+  /** Takes in one level, and then each that the column has outgrown. */
+  private Column sink(Column column) {
+    column.add(column.below());
+    while (column.target() < RunSet.BASE) {
+      List<Run> below = column.below();
+      if (!hasOutgrown(column, below, ratio) || !fits(column, below)) {
+        break;
+      }
+      column.add(below);
+    }
+    return column;
+  }
+
+  /** Adds the following runs that go the same way, since each merge ends with three syncs. */
+  private Column widen(Column first, List<Run> runs) {
+    Column widest = first;
+    for (int count = 2; count <= runs.size(); count++) {
+      Column wider = plan(first.top(), runs.subList(0, count), ratio);
+      if (wider == null
+          || wider.bytes() > maxMergeBytes
+          || wider.target() < widest.target()
+          || (widest.isMove() && !wider.isMove())) {
+        break;
+      }
+      widest = wider;
+    }
+    return widest;
+  }
+
+  /** Returns null if every run lies over too much for one merge into the base. */
+  private @Nullable Column chooseDensest() {
+    Column best = null;
+    double bestDensity = 0;
+    for (int level = 0; level < RunSet.BASE; level++) {
+      for (Run run : levels.get(level).runs()) {
+        Column column = new Column(levels, level, List.of(run));
+        double density = densityOf(column);
+        if (density > bestDensity) {
+          bestDensity = density;
+          best = column;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Extends a column to the base. Returns 0 if it would be too large, and could start lower. */
+  private double densityOf(Column column) {
+    long burden = 0;
+    while (column.target() < RunSet.BASE) {
+      List<Run> below = column.below();
+      if (column.top() + 1 < RunSet.BASE && !fits(column, below)) {
+        return 0;
+      }
+      burden += burden(column.runsIn(column.target()));
+      column.add(below);
+    }
+    return burden / (1.0 + Column.bytesOf(column.runsIn(RunSet.BASE)));
+  }
+
+  private boolean fits(Column column, List<Run> below) {
+    return below.isEmpty() || column.bytes() + Column.bytesOf(below) <= maxMergeBytes;
+  }
+
   /** The deletes of large rows never fill a level, so they sink for the room that they free. */
-  private @Nullable Choice chooseDeletes(double maxShare) {
+  private @Nullable Column chooseDeletes(double maxShare) {
     Level base = levels.get(RunSet.BASE);
-    Choice best = null;
+    Column best = null;
     double bestShare = 0;
     double deletedBytes = 0;
     for (int level = 0; level < RunSet.BASE; level++) {
       for (Run run : levels.get(level).runs()) {
-        List<Run> under = under(run, base);
+        List<Run> under = base.overlapping(run.firstKey(), run.end());
         long rows = under.stream().mapToLong(each -> each.summary().weight()).sum();
         double share = rows == 0 ? 0 : Math.min(1, (double) run.summary().deletes() / rows);
-        deletedBytes += share * bytesUnder(run, base);
+        deletedBytes += share * Column.bytesOf(under);
         if (share > bestShare) {
           bestShare = share;
-          best = new Choice(level, run);
+          best = new Column(levels, level, List.of(run));
         }
       }
     }
-    return deletedBytes > maxShare * base.bytes() ? best : null;
+    return best != null && deletedBytes > maxShare * base.bytes() ? sink(best) : null;
   }
 
-  private double fullness(int level) {
-    double burden = levels.get(level).runs().stream().mapToLong(MergePolicy::burden).sum();
-    return burden == 0 ? 0 : burden / targets[level];
-  }
-
-  private static long burden(Run run) {
-    return run.summary().bytes() + (long) run.summary().deletes() * EXTRA_BYTES_PER_DELETE;
-  }
-
-  private static long bytesUnder(Run run, Level below) {
-    return under(run, below).stream().mapToLong(each -> each.summary().bytes()).sum();
-  }
-
-  private static List<Run> under(Run run, Level below) {
-    List<Run> runs = below.runs();
-    int from = below.positionOf(run.firstKey());
-    int to = from;
-    while (to < runs.size() && Keys.isBelow(runs.get(to).firstKey(), run.end())) {
-      to++;
-    }
-    return runs.subList(from, to);
+  private static long burden(List<Run> runs) {
+    long deletes = runs.stream().mapToLong(run -> run.summary().deletes()).sum();
+    return Column.bytesOf(runs) + deletes * EXTRA_BYTES_PER_DELETE;
   }
 }

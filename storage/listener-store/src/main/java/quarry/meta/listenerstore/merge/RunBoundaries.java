@@ -14,7 +14,7 @@ public final class RunBoundaries {
   /**
    * A run ends early rather than lie over more runs of the next level, which one merge rewrites.
    */
-  private static final int MAX_RUNS_BELOW = 12;
+  static final int MAX_RUNS_BELOW = 12;
 
   /** Keys that no new run may span. */
   private final SortedKeys walls;
@@ -43,7 +43,7 @@ public final class RunBoundaries {
     aim();
   }
 
-  /** Whether a run of this size should end before an entry. Called once for each, in order. */
+  /** Whether a run of this size should end before an entry. Called for each, in order. */
   boolean isDueBefore(Entries entry, long bytes) {
     boolean due = bytes >= (seams.size() == 0 ? runBytes : 2 * runBytes);
     if (next != null && !entry.isBelow(next)) {

@@ -7,6 +7,7 @@ import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunPages;
+import quarry.meta.listenerstore.run.RunSet;
 import quarry.meta.listenerstore.run.SparePages;
 
 /**
@@ -16,7 +17,7 @@ import quarry.meta.listenerstore.run.SparePages;
  */
 public final class WaitingPages implements RunPages {
   /** One for each level, and for overflow pages. */
-  private static final int WINDOWS = 5;
+  private static final int WINDOWS = RunSet.LEVELS + 2;
 
   private static final int MAX_WINDOW_PAGES = 64;
 

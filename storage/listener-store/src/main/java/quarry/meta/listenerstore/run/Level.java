@@ -55,6 +55,13 @@ public final class Level implements Layer {
     return ends.countUpTo(key, 0, length);
   }
 
+  /** Returns the runs whose key ranges meet the keys from one up to another. */
+  public List<Run> overlapping(byte[] from, byte[] to) {
+    int end = positionOf(to);
+    boolean meetsNext = end < runs.size() && Keys.isBelow(runs.get(end).firstKey(), to);
+    return runs.subList(positionOf(from), meetsNext ? end + 1 : end);
+  }
+
   /** Returns a level with some runs in the place of others. */
   public Level replace(Collection<Run> removed, List<Run> added) {
     Set<Run> gone = Set.copyOf(removed);

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * user lets go. Any thread may.
  */
 public final class RunSet {
-  public static final int LEVELS = 3;
+  public static final int LEVELS = 8;
   public static final int BASE = LEVELS - 1;
 
   final RunMap map;

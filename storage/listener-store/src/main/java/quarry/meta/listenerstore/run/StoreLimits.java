@@ -5,7 +5,7 @@ package quarry.meta.listenerstore.run;
  *
  * @param bufferBytes heap at which a write buffer is full. See {@link #MAX_FULL_BUFFERS}
  * @param runBytes where a run of the base ends. Those above end at a quarter of that, since each is
- *     merged with several of the base, and no flush can start meanwhile
+ *     merged with several of the base
  * @param pageRows the most rows in a page
  * @param deadRows how many deleted keys a cursor steps over before it searches for the next live
  *     one

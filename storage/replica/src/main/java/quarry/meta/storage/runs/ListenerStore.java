@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.FileInfo;
@@ -63,6 +64,11 @@ public final class ListenerStore implements DiskStore {
   /** Returns the files of a checkpoint or a closed store, without reading their contents. */
   public static List<FileInfo> describe(Path folder) throws IOException {
     return call(() -> RunStore.describe(new DiskFolder(folder)));
+  }
+
+  /** See {@link RunStore#followFormatLevel}. */
+  public void followFormatLevel(IntSupplier level) {
+    runs.followFormatLevel(level);
   }
 
   public synchronized void startMerging(Consumer<Throwable> onFailure) {

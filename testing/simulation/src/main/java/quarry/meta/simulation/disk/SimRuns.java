@@ -20,6 +20,7 @@ import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.simulation.world.Dice;
 import quarry.meta.simulation.world.Probe;
 import quarry.meta.simulation.world.WorkQueue;
@@ -52,6 +53,7 @@ final class SimRuns implements SimEngine {
     MemoryFolder folder = image.runs == null ? convert(image.state, limits, ids) : image.runs;
     image.runs = folder;
     this.store = RunStore.open(folder, pool, limits, ids);
+    store.followFormatLevel(() -> FormatLevel.NEWEST);
   }
 
   @Override
