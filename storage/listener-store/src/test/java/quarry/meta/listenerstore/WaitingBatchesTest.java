@@ -3,6 +3,9 @@ package quarry.meta.listenerstore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quarry.meta.listenerstore.run.KeyHash;
+import quarry.meta.listenerstore.page.PlaceHints;
+import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -126,6 +129,30 @@ class WaitingBatchesTest {
       assertThat(list(prefix.substring(0, 3), 1000)).isLessThanOrEqualTo(1000 / rowsPerPage + 3);
     }
     assertThat(loop.mostRounds).isOne();
+  }
+
+  @Test
+  void aSearchLeavesAHintAndAnotherRowsHintChangesNoAnswer() {
+    PlaceHints hints = pool.hints();
+    try (StoreView view = store.view()) {
+      PagePool.Table run = ((LayerView) view).runs().runs().findFirst().orElseThrow().table();
+      byte[] folder = ("ob\0" + "0001/").getBytes(UTF_8);
+      long ofFolder = KeyHash.ofFolder(folder, 0, folder.length);
+      long ofKey = KeyHash.ofKey(key(FOLDER + 5), 0, key(0).length);
+      list("000", 1000);
+      list("0001/", 3);
+      pagesToStat(IntStream.of(FOLDER + 5));
+      assertThat(LongStream.of(ofFolder, ofKey))
+          .allMatch(hash -> PlaceHints.find(hints.load(hash), run, hash) != PlaceHints.NONE);
+
+      // A place is a page's number above eight bits for the row.
+      for (int place : IntStream.range(0, 500).map(i -> i / 50 * 256 + i % 50).toArray()) {
+        hints.note(run, ofFolder, place);
+        hints.note(run, ofKey, place);
+        list("0001/", 3 + place);
+        pagesToStat(IntStream.of(FOLDER + 5));
+      }
+    }
   }
 
   /** Returns how many pages that took. */

@@ -118,6 +118,11 @@ public final class Page {
     return Objects.checkIndex(row - PageFormat.firstRowOf(entry(number)), group.rows());
   }
 
+  /** The reverse: returns the number in the page of one of the open group's rows. */
+  public int numberOf(int row) {
+    return PageFormat.firstRowOf(entry(group.number())) + row;
+  }
+
   /** Opens the last group that starts at or below a key, or else the first. */
   public void openGroupOf(byte[] target, int length) {
     prefetchGroups(0);

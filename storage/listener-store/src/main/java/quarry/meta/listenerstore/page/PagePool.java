@@ -45,6 +45,9 @@ public final class PagePool implements AutoCloseable {
   /** The row cache may take one frame in this many. */
   private static final int ROW_CACHE_SHARE = 4;
 
+  /** The {@link PlaceHints} take one byte in this many. */
+  private static final int HINTS_SHARE = 128;
+
   /** What a page may displace when the pool is full. */
   public enum Rank {
     /** Nothing. */
@@ -62,7 +65,7 @@ public final class PagePool implements AutoCloseable {
     private static final AtomicLong SERIALS = new AtomicLong();
     private static final VarHandle FRAME = MethodHandles.arrayElementVarHandle(int[].class);
 
-    private final long serial = SERIALS.incrementAndGet();
+    final long serial = SERIALS.incrementAndGet();
 
     /** One more than each page's frame. */
     private int[] frames;
@@ -100,6 +103,7 @@ public final class PagePool implements AutoCloseable {
   /** The pages of the {@link RowCache}. */
   final Table rows;
 
+  private final PlaceHints hints;
   private final MemorySegment memory;
   private final int capacity;
   private final Replacement replacement;
@@ -121,7 +125,8 @@ public final class PagePool implements AutoCloseable {
   private final Map<Long, Table> tables = new HashMap<>();
 
   public PagePool(long bytes) {
-    this.capacity = Math.clamp(bytes / FRAME_BYTES, 1, Integer.MAX_VALUE - 8);
+    this.hints = new PlaceHints(bytes / HINTS_SHARE);
+    this.capacity = Math.clamp((bytes - bytes / HINTS_SHARE) / FRAME_BYTES, 1, Integer.MAX_VALUE - 8);
     this.memory = LazyMemory.reserve(capacity * FRAME_BYTES);
     this.replacement = new Replacement(capacity);
     this.rows = new Table(Math.clamp(capacity / ROW_CACHE_SHARE, 1, 1 << Table.NUMBER_BITS));
@@ -129,6 +134,10 @@ public final class PagePool implements AutoCloseable {
 
   public long capacityBytes() {
     return (long) capacity * PageFormat.SIZE;
+  }
+
+  public PlaceHints hints() {
+    return hints;
   }
 
   public long usedBytes() {
@@ -267,6 +276,7 @@ public final class PagePool implements AutoCloseable {
   @Override
   public void close() {
     LazyMemory.discard(memory);
+    hints.discard();
   }
 
   /**

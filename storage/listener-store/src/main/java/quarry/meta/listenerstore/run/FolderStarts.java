@@ -1,5 +1,6 @@
 package quarry.meta.listenerstore.run;
 
+import quarry.meta.listenerstore.page.PlaceHints;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.Prefetch;
 import quarry.meta.namespace.store.ReadBatch;
@@ -16,6 +17,7 @@ final class FolderStarts {
   private final ResidentPages pages;
   private final Prefetch prefetch;
   private final HashLines hashLines;
+  private final PlaceHints hints;
 
   // For each list.
   private final long[] hashes = new long[CAPACITY];
@@ -33,7 +35,8 @@ final class FolderStarts {
   private final int[] rowsInNext = new int[places.length];
   private int count;
 
-  FolderStarts(ResidentPages pages, Prefetch prefetch) {
+  FolderStarts(ResidentPages pages, Prefetch prefetch, PlaceHints hints) {
+    this.hints = hints;
     this.pages = pages;
     this.prefetch = prefetch;
     this.hashLines = new HashLines(prefetch);
@@ -87,6 +90,13 @@ final class FolderStarts {
     return slices[i];
   }
 
+  /** Notes where a search has found a list's first entry, for the next list of its folder. */
+  void note(int i, LevelEntries first) {
+    if (slices[i] != OTHER_LIST && first.run().summary().isBase()) {
+      hints.note(first.run().table(), hashes[i], first.place());
+    }
+  }
+
   private int guess(int i, int level, RunMap runs) {
     if (slices[i] == OTHER_LIST) {
       return Run.NO_GUESS;
@@ -98,6 +108,9 @@ final class FolderStarts {
     }
     int place =
         run.summary().namesFolders() ? run.guessPlace(hashes[i], pages, false) : Run.NO_GUESS;
+    if (place == Run.NO_GUESS && run.summary().isBase()) {
+      place = run.hintedPlace(hints.load(hashes[i]), hashes[i], pages);
+    }
     if (place >= 0) {
       named[count] = i * RunSet.LEVELS + level;
       cells[count++] = runs.cell(slices[i], level);

@@ -20,7 +20,7 @@ public final class LayerReader {
     Prefetch prefetch = new Prefetch(loader.pool);
     pages = new ResidentPages(loader, spare);
     lookups = new Lookups(pages, prefetch, loader);
-    listings = new Listings(pages, prefetch);
+    listings = new Listings(pages, prefetch, loader.pool.hints());
     buckets = new BucketLookups(lookups);
   }
 

@@ -65,6 +65,11 @@ public final class LevelEntries extends Entries {
     return row;
   }
 
+  /** The current entry's place in its run. */
+  long place() {
+    return Run.placeOf(number, page, row);
+  }
+
   /** Passes over the group's rows before this one. The next move must be {@link #next}. */
   public void skipTo(int end) {
     row = end - 1;
@@ -250,7 +255,8 @@ public final class LevelEntries extends Entries {
     return number + 1 + page.overflowPages();
   }
 
-  private Run run() {
+  /** The current entry's. */
+  Run run() {
     return level.runs().get(position);
   }
 }

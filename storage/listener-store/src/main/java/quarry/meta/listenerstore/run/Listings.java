@@ -2,6 +2,7 @@ package quarry.meta.listenerstore.run;
 
 import static java.util.Objects.requireNonNull;
 
+import quarry.meta.listenerstore.page.PlaceHints;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,10 +68,10 @@ final class Listings {
   private boolean isByFolder;
   private boolean isAmongObjects;
 
-  Listings(ResidentPages pages, Prefetch prefetch) {
+  Listings(ResidentPages pages, Prefetch prefetch, PlaceHints hints) {
     this.pages = pages;
     this.kept = new MergedPages(pages.poolBytes());
-    this.starts = new FolderStarts(pages, prefetch);
+    this.starts = new FolderStarts(pages, prefetch, hints);
     this.merged = new MergedEntries(List.of(), null, pages);
     Arrays.setAll(levels, _ -> new LevelEntries(Level.EMPTY, null, pages));
   }
@@ -253,6 +254,9 @@ final class Listings {
             place == Run.NO_GUESS
                 ? level.seek(from, length)
                 : level.seekFolder(from, length, runs.position(starts.slice(i), l), place);
+        if (hasEntry && place == Run.NO_GUESS) {
+          starts.note(i, level);
+        }
         merged.add(buffers.length + l, level, hasEntry);
       }
     }

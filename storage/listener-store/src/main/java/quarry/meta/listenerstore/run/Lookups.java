@@ -2,6 +2,7 @@ package quarry.meta.listenerstore.run;
 
 import static java.util.Objects.requireNonNull;
 
+import quarry.meta.listenerstore.page.PlaceHints;
 import quarry.meta.listenerstore.page.Prefetch;
 import quarry.meta.listenerstore.page.RowCache;
 import quarry.meta.namespace.codec.ByteWriter;
@@ -24,6 +25,7 @@ final class Lookups {
 
   private final ResidentPages pages;
   private final RowCache rows;
+  private final PlaceHints hints;
   private final LackingRow.Context waits;
   private final Prefetch prefetch;
   private final HashLines hashLines;
@@ -40,7 +42,7 @@ final class Lookups {
   private final long[] pageStarts = new long[CAPACITY];
   private int count;
 
-  /** The keys for which a hash index has named a row. */
+  /** The keys for which a hash index or a hint has named a row. */
   private final int[] guessed = new int[CAPACITY];
 
   /** The keys that a buffer may have. */
@@ -53,10 +55,12 @@ final class Lookups {
   /** The keys that only the base could have, and its hash index is not there to name. */
   private final int[] searched = new int[CAPACITY];
 
+  private final long[] hintSlots = new long[CAPACITY];
   private int searchedCount;
 
   Lookups(ResidentPages pages, Prefetch prefetch, PageLoader loader) {
     this.pages = pages;
+    this.hints = loader.pool.hints();
     this.rows = new RowCache(loader.pool);
     this.waits = new LackingRow.Context(loader, rows, new ByteWriter(0));
     this.prefetch = prefetch;
@@ -90,6 +94,7 @@ final class Lookups {
         guessed[left++] = i;
       }
     }
+    left = takeHints(runs, left);
     fetchHeads(runs, left);
     fetchRows(left);
     for (int n = 0; n < left; n++) {
@@ -98,6 +103,25 @@ final class Lookups {
     if (searchedCount > 0) {
       searchBase(keys, runs, answers);
     }
+  }
+
+  /** Moves the keys that have a hint from the searched to the guessed, and counts those. */
+  private int takeHints(RunMap runs, int guesses) {
+    for (int n = 0; n < searchedCount; n++) {
+      hintSlots[n] = hints.load(hashes[searched[n]]);
+    }
+    int left = 0;
+    for (int n = 0; n < searchedCount; n++) {
+      int i = searched[n];
+      places[i] = runOf(i, runs).hintedPlace(hintSlots[n], hashes[i], pages);
+      if (places[i] == Run.NO_GUESS) {
+        searched[left++] = i;
+      } else {
+        guessed[guesses++] = i;
+      }
+    }
+    searchedCount = left;
+    return guesses;
   }
 
   /** A small pool has no room for the base's hash index. */
@@ -135,7 +159,11 @@ final class Lookups {
     Level level = runs.levels[levels[i]];
     int start = answers.out().size();
     if (pages.holds(run, number)) {
-      settle(i, run.find(number, own.array(), own.size(), pages, answers.out()), start, answers);
+      Found found = run.find(number, own.array(), own.size(), pages, answers.out());
+      if (found == Found.VALUE) {
+        hints.note(run.table(), hashes[i], pages.spare().foundPlace);
+      }
+      settle(i, found, start, answers);
     } else if (run.rulesOut(hashes[i], pages, level.filtersFit(pages)) || pages.isIncomplete()) {
       settle(i, Found.NOTHING, start, answers);
     } else {

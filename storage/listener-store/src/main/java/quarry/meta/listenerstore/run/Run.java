@@ -1,5 +1,6 @@
 package quarry.meta.listenerstore.run;
 
+import quarry.meta.listenerstore.page.PlaceHints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -363,17 +364,32 @@ public final class Run {
     return false;
   }
 
-  /** As {@link #get}, in one page. */
+  /** As {@link #get}, in one page. Tells {@link SparePages#foundPlace} where it looked. */
   Found find(int number, byte[] key, int length, RunPages pages, ByteWriter out) {
     Page page = pages.spare().scratch;
     for (int size = out.size(); pages.open(this, number, page); ) {
       try {
-        return readIf(number, page, onlyRowFor(page, key, length), key, 0, length, pages, out);
+        int row = onlyRowFor(page, key, length);
+        pages.spare().foundPlace = placeOf(number, page, row);
+        return readIf(number, page, row, key, 0, length, pages, out);
       } catch (Page.EvictedException _) {
         out.truncate(size);
       }
     }
     return Found.NOTHING;
+  }
+
+  /** Returns a row of a page's open group as {@link HashIndex} names it. */
+  static long placeOf(int number, Page page, int row) {
+    return (long) number << HashIndex.ROW_BITS | page.numberOf(row);
+  }
+
+  /** Returns the place in a slot of {@link PlaceHints}, if its page is here, or {@link #NO_GUESS}. */
+  int hintedPlace(long slot, long hash, RunPages pages) {
+    int place = PlaceHints.find(slot, table, hash);
+    return place != PlaceHints.NONE && pages.holds(this, place >>> HashIndex.ROW_BITS)
+        ? place
+        : NO_GUESS;
   }
 
   /** Appends a key's value, and returns true, if a whole page of rows holds all of that. */

@@ -16,6 +16,9 @@ public final class SparePages {
   final PageHints hints = new PageHints();
   final ByteWriter indexEntry = new ByteWriter(0);
 
+  /** The row that the last {@link Run#find} compared with its key. */
+  long foundPlace;
+
   private final Deque<Page> idle = new ArrayDeque<>();
 
   Page take() {
