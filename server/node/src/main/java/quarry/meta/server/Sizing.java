@@ -33,6 +33,9 @@ final class Sizing {
   /** What the JVM takes beside its heap: classes, compiled code, stacks and socket buffers. */
   private static final long RUNTIME_BYTES = 192 << 20;
 
+  /** The pool's bookkeeping then takes under a hundredth of the heap. */
+  private static final long POOL_PER_HEAP_BYTE = 32;
+
   /** What a loop builds is charged to the budget only afterwards: up to sixteen pages at once. */
   private static final long HEAP_BYTES_PER_LOOP = 96 << 20;
 
@@ -151,11 +154,11 @@ final class Sizing {
         new SecureRandom().nextLong(MAX_FIRST_VERSION));
   }
 
-  /** Most of what the JVM leaves, up to what holds every page of about 280 million keys. */
+  /** Most of what the JVM leaves, up to 64 GiB with the largest default heap. */
   static long defaultMemoryBytes() {
     long heap = Runtime.getRuntime().maxMemory();
     long spare = (machineBytes() - heap - RUNTIME_BYTES) / 4 * 3;
-    return Math.clamp(spare, RocksStore.SMALL_MEMORY_BYTES, Math.min(16L << 30, 8 * heap));
+    return Math.clamp(spare, RocksStore.SMALL_MEMORY_BYTES, POOL_PER_HEAP_BYTE * heap);
   }
 
   /** Respects a container's limit. */

@@ -42,8 +42,11 @@ public record BudgetLimits(
   /** A connection's allowances and its TLS state take at most a quarter of this from the heap. */
   private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
 
-  /** The store and the log get half of the descriptors, up to this many. */
-  private static final long DESCRIPTORS_FOR_FILES = 32_768;
+  /**
+   * The store and the log get half of the descriptors, up to this many. Ten billion keys take about
+   * 22,500, and a pin can double that.
+   */
+  private static final long DESCRIPTORS_FOR_FILES = 65_536;
 
   public BudgetLimits {
     Limits.require(

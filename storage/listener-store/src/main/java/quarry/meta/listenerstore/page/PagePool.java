@@ -126,7 +126,8 @@ public final class PagePool implements AutoCloseable {
 
   public PagePool(long bytes) {
     this.hints = new PlaceHints(bytes / HINTS_SHARE);
-    this.capacity = Math.clamp((bytes - bytes / HINTS_SHARE) / FRAME_BYTES, 1, Integer.MAX_VALUE - 8);
+    this.capacity =
+        Math.clamp((bytes - bytes / HINTS_SHARE) / FRAME_BYTES, 1, Integer.MAX_VALUE - 8);
     this.memory = LazyMemory.reserve(capacity * FRAME_BYTES);
     this.replacement = new Replacement(capacity);
     this.rows = new Table(Math.clamp(capacity / ROW_CACHE_SHARE, 1, 1 << Table.NUMBER_BITS));

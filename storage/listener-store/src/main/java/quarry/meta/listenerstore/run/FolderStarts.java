@@ -1,7 +1,7 @@
 package quarry.meta.listenerstore.run;
 
-import quarry.meta.listenerstore.page.PlaceHints;
 import quarry.meta.listenerstore.page.PageFormat;
+import quarry.meta.listenerstore.page.PlaceHints;
 import quarry.meta.listenerstore.page.Prefetch;
 import quarry.meta.namespace.store.ReadBatch;
 

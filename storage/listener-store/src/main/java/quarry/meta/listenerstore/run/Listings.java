@@ -2,13 +2,13 @@ package quarry.meta.listenerstore.run;
 
 import static java.util.Objects.requireNonNull;
 
-import quarry.meta.listenerstore.page.PlaceHints;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.Group;
 import quarry.meta.listenerstore.page.Page;
 import quarry.meta.listenerstore.page.PageFormat;
+import quarry.meta.listenerstore.page.PlaceHints;
 import quarry.meta.listenerstore.page.Prefetch;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.store.BatchAnswers;

@@ -1,6 +1,5 @@
 package quarry.meta.listenerstore.run;
 
-import quarry.meta.listenerstore.page.PlaceHints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import quarry.meta.listenerstore.page.Group;
 import quarry.meta.listenerstore.page.Page;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.page.PlaceHints;
 import quarry.meta.listenerstore.page.Prefetch;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
@@ -384,7 +384,9 @@ public final class Run {
     return (long) number << HashIndex.ROW_BITS | page.numberOf(row);
   }
 
-  /** Returns the place in a slot of {@link PlaceHints}, if its page is here, or {@link #NO_GUESS}. */
+  /**
+   * Returns the place in a slot of {@link PlaceHints}, if its page is here, or {@link #NO_GUESS}.
+   */
   int hintedPlace(long slot, long hash, RunPages pages) {
     int place = PlaceHints.find(slot, table, hash);
     return place != PlaceHints.NONE && pages.holds(this, place >>> HashIndex.ROW_BITS)
