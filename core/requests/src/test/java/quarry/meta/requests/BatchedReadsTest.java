@@ -141,6 +141,14 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
   }
 
   @Test
+  void aLoneReadsReplyTakesOnlyTheRoomThatItNeeds() throws IOException {
+    send(stat());
+
+    assertThat(settle()).extracting(Reply::getError).containsExactly(OK);
+    assertThat(socket.written).singleElement().matches(buffer -> buffer.capacity() < 256);
+  }
+
+  @Test
   void aSessionThatIsAheadHoldsUpNoOther() throws IOException {
     Request.Builder stale = stat().setMaxStalenessMs(1000);
     send(stale.clone().setMinIndex(INDEX + 1), stale.clone().setMinIndex(INDEX), stale);

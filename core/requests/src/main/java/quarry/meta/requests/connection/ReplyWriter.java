@@ -2,6 +2,7 @@ package quarry.meta.requests.connection;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -27,6 +28,12 @@ final class ReplyWriter {
 
   private static final VarHandle LENGTH =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  private record SharedFields(Reply reply, ByteWriter encoded) {}
+
+  /** The reads that a loop answers together, on any connection, mostly share the same fields. */
+  private static final FastThreadLocal<@Nullable SharedFields> LAST_SHARED =
+      new FastThreadLocal<>();
 
   private final Loop loop;
   private final ClientSocket socket;
@@ -57,15 +64,15 @@ final class ReplyWriter {
    * @param unsent told the number of each attached read that has no reply, or no room for it
    */
   void writeAll(PlainReads batch, Reply shared, IntConsumer unsent) {
-    ByteString told = shared.toBuilder().clearIndex().build().toByteString();
-    ByteWriter fields =
-        new ByteWriter(told.size() + 1 + Words.SLACK).raw(told).varintTag(Reply.ID_FIELD_NUMBER);
+    ByteWriter fields = encode(shared);
+    // Thousands of lone callers would otherwise each hold a whole buffer for a hundred bytes.
+    int leastBytes = batch.count() == 1 && !flushPending ? 0 : BUFFER_BYTES;
     for (int next = 0; next < batch.count() && socket.isOpen(); ) {
       PlainRead read = batch.get(next);
       ByteBuf out =
           read.isDetached || read.replyLength == 0
               ? null
-              : bufferFor(mostBytes(read, fields), false);
+              : bufferFor(mostBytes(read, fields), leastBytes, false);
       if (out != null) {
         next = fill(out, batch, next, fields);
       } else if (read.isDetached) {
@@ -74,6 +81,18 @@ final class ReplyWriter {
         unsent.accept(next++);
       }
     }
+  }
+
+  /** Returns the shared fields but for the index, which each reply has, and then the id's tag. */
+  private static ByteWriter encode(Reply shared) {
+    SharedFields last = LAST_SHARED.get();
+    if (last == null || !last.reply.equals(shared)) {
+      ByteString told = shared.toBuilder().clearIndex().build().toByteString();
+      ByteWriter fields = new ByteWriter(told.size() + 1 + Words.SLACK);
+      last = new SharedFields(shared, fields.raw(told).varintTag(Reply.ID_FIELD_NUMBER));
+      LAST_SHARED.set(last);
+    }
+    return last.encoded;
   }
 
   /** Appends replies while they fit, with one copy, and returns the number of the next read. */
@@ -134,7 +153,7 @@ final class ReplyWriter {
 
   private boolean write(long id, Reply reply, boolean essential) {
     int bytes = Frames.MAX_OVERHEAD_BYTES + reply.getSerializedSize();
-    ByteBuf out = bufferFor(bytes, essential);
+    ByteBuf out = bufferFor(bytes, BUFFER_BYTES, essential);
     if (out == null) {
       return !socket.isOpen();
     }
@@ -147,11 +166,11 @@ final class ReplyWriter {
   }
 
   /** Returns null if there is no room, or the socket is closed. */
-  private @Nullable ByteBuf bufferFor(int bytes, boolean essential) {
+  private @Nullable ByteBuf bufferFor(int bytes, int leastBytes, boolean essential) {
     if (buffer != null && buffer.writableBytes() >= bytes) {
       return buffer;
     }
-    return socket.isOpen() ? newBuffer(Math.max(bytes, BUFFER_BYTES), essential) : null;
+    return socket.isOpen() ? newBuffer(Math.max(bytes, leastBytes), essential) : null;
   }
 
   /** Handing a buffer over can finish other calls, and so come back here. */

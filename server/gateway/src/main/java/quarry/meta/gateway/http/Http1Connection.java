@@ -1,6 +1,7 @@
 package quarry.meta.gateway.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -139,24 +141,36 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
     } else if (!request.protocolVersion().isKeepAliveDefault()) {
       response.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
-    budget.beginSending(response.body.readableBytes());
+    int bodyBytes = response.body.readableBytes();
     long sentAfter = System.nanoTime();
-    ResponseEncoder.send(channel, response, !request.method().equals(HttpMethod.HEAD))
-        .addListener(
-            written -> {
-              budget.finishSending(account, bytes);
-              if (!written.isSuccess()) {
-                channel.close();
-              } else if (keepAlive && !caller.draining) {
-                owesReply = false;
-                caller.age.onResponded(sentAfter);
-                decoder.resume();
-              } else if (inBody && bodyFollows) {
-                closeAfterBody = true;
-              } else {
-                closeAfterResponses();
-              }
-            });
+    ChannelFuture sending =
+        ResponseEncoder.send(channel, response, !request.method().equals(HttpMethod.HEAD));
+    // The socket nearly always takes a response at once, and then no timer need watch the caller.
+    if (sending.isDone()) {
+      budget.onSentAtOnce(account, bytes);
+      onSent(sending, keepAlive, bodyFollows, sentAfter);
+    } else {
+      budget.beginSending(bodyBytes);
+      sending.addListener(
+          sent -> {
+            budget.finishSending(account, bytes);
+            onSent(sent, keepAlive, bodyFollows, sentAfter);
+          });
+    }
+  }
+
+  private void onSent(Future<?> sent, boolean keepAlive, boolean bodyFollows, long sentAfter) {
+    if (!sent.isSuccess()) {
+      channel.close();
+    } else if (keepAlive && !caller.draining) {
+      owesReply = false;
+      caller.age.onResponded(sentAfter);
+      decoder.resume();
+    } else if (inBody && bodyFollows) {
+      closeAfterBody = true;
+    } else {
+      closeAfterResponses();
+    }
   }
 
   @Override
