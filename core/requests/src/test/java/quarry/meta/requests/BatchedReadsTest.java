@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.check.HandGate;
 import quarry.meta.consensus.wire.Eras;
 import quarry.meta.namespace.Loader;
@@ -83,7 +85,9 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
   private final List<Runnable> stalled = new ArrayList<>();
   private boolean defers;
   private boolean lacksPages;
+  private int pagesOfAWait = 1;
   private boolean isDiskStalled;
+  private boolean isLoopStopped;
   private @Nullable Reply revoked;
 
   @BeforeEach
@@ -292,17 +296,20 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
     assertThat(settle()).isEmpty();
 
     reader.abandon();
+    isLoopStopped = true;
     stalled.forEach(Runnable::run);
     assertThat(errorsSoFar()).containsExactly(UNAVAILABLE, UNAVAILABLE);
   }
 
-  @Test
-  void behindASlowDiskOneConnectionHasOnlyItsShareThere() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void behindASlowDiskOneConnectionHasOnlyItsShareThere(int pages) throws IOException {
+    pagesOfAWait = pages;
     lacksPages = true;
     isDiskStalled = true;
     connection.onInput(frames(Collections.nCopies(900, stat().build())));
     assertThat(settle()).isEmpty();
-    assertThat(stalled).hasSizeBetween(256, 256 + 64);
+    assertThat(stalled).hasSize(256 / pages + 1);
 
     reader.abandon();
     isDiskStalled = false;
@@ -327,6 +334,11 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
             } else {
               socket.execute(() -> done.accept(null));
             }
+          }
+
+          @Override
+          public int pages() {
+            return pagesOfAWait;
           }
 
           @Override
@@ -475,6 +487,7 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
 
   @Override
   public void later(Runnable task) {
+    assertThat(isLoopStopped).isFalse();
     socket.execute(task);
   }
 

@@ -50,8 +50,8 @@ final class LoopBatches {
     this.waiting = new WaitingBatches(host, this::resume, reader.fetcher::submit);
   }
 
-  int waitingReads() {
-    return waiting.reads();
+  int awaitedPages() {
+    return waiting.pages();
   }
 
   void abandon() {
@@ -170,14 +170,16 @@ final class LoopBatches {
       return;
     }
     List<PageWait> waits = List.of();
+    int pages = 0;
     for (int read = 0; read < untried; read++) {
       if (each.reads.get(read).replyLength == 0 && !each.reads.get(read).isDetached) {
         PageWait wait = answers.takeWait(read);
-        if (wait == null || !mayWait(each)) {
+        if (wait == null || !mayWait(each, pages)) {
           each.unanswered.accept(call.detach(read).deferred());
         } else {
           waits = waits.isEmpty() ? new ArrayList<>() : waits;
           waits.add(wait);
+          pages += wait.pages();
         }
       }
     }
@@ -205,7 +207,7 @@ final class LoopBatches {
       return;
     }
     PageWait wait = answers.takeWait(0);
-    if (wait != null && mayWait(each)) {
+    if (wait != null && mayWait(each, 0)) {
       await(each, List.of(wait), source);
     } else {
       each.releaseIfSingle();
@@ -213,12 +215,17 @@ final class LoopBatches {
     }
   }
 
-  /** While the disk is behind, a connection's further reads take turns with other connections'. */
-  private boolean mayWait(GatheredReads each) {
+  /**
+   * While the disk is behind, a connection's further reads take turns with other connections'.
+   *
+   * @param pages what earlier reads of the same call are about to wait for
+   */
+  private boolean mayWait(GatheredReads each, int pages) {
     FairShare share = each.call.share();
+    int backlog = reader.backlog() + pages;
     return each.rounds < MAX_ROUNDS
-        && reader.waitingReads() < LoopReader.MAX_WAITING
-        && (!reader.isBehind() || share == null || share.mayAwaitPages());
+        && backlog < LoopReader.MAX_WAITING
+        && (backlog <= LoopReader.BEHIND || share == null || share.mayAwaitPages(pages));
   }
 
   /** Takes a wait for each attached read, in order. */

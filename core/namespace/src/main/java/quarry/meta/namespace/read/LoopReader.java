@@ -46,7 +46,7 @@ public final class LoopReader {
   static final int MAX_WAITING = 8192;
 
   /** Twice what the disk is given at once. */
-  private static final int BEHIND = 256;
+  static final int BEHIND = 256;
 
   private static final Reply OVERLOADED = Replies.overloaded("this node's disk is overloaded");
 
@@ -71,7 +71,7 @@ public final class LoopReader {
 
   /** Whether reads are queueing for the disk, so that callers should take turns. */
   public boolean isBehind() {
-    return waitingReads() > BEHIND;
+    return backlog() > BEHIND;
   }
 
   /** Whether the store's writer has to wait for merges. */
@@ -119,13 +119,14 @@ public final class LoopReader {
     }
   }
 
-  int waitingReads() {
-    return waiting.size() + batches.waitingReads();
+  /** Counts the pages that batches wait for, and one for each other waiting read. */
+  int backlog() {
+    return waiting.size() + batches.awaitedPages();
   }
 
   /** Returns the refusal if too many are waiting already, or the caller's memory is used up. */
   @Nullable Reply keep(LoopRead read) {
-    if (waitingReads() >= MAX_WAITING) {
+    if (backlog() >= MAX_WAITING) {
       return OVERLOADED;
     }
     boolean isStat = read.call.operation().queue() == Operation.Queue.STATS;

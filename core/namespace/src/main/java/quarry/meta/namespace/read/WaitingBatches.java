@@ -25,20 +25,24 @@ final class WaitingBatches {
   private final class Waiting implements Consumer<@Nullable StoreException> {
     final GatheredReads gathered;
     final PlainAnswers.Source source;
-    final int size;
+    int pages;
     int loading;
+    boolean hasLeft;
     @Nullable Reply failure;
 
     Waiting(GatheredReads gathered, PlainAnswers.Source source) {
       this.gathered = gathered;
       this.source = source;
-      this.size = gathered.reads.attached();
-      this.loading = size;
+      this.loading = gathered.reads.attached();
     }
 
     @Override
     public void accept(@Nullable StoreException failed) {
-      if (failed != null && failure == null && all.contains(this)) {
+      if (hasLeft) {
+        // It was abandoned, and the loop may take no more tasks.
+        return;
+      }
+      if (failed != null && failure == null) {
         failure = host.failed(gathered.call.request(), failed);
       }
       if (--loading == 0) {
@@ -56,7 +60,7 @@ final class WaitingBatches {
   private final Runnable resumeTask = this::resume;
   private final Set<Waiting> all = new LinkedHashSet<>();
   private List<Waiting> loaded = new ArrayList<>();
-  private int reads;
+  private int pages;
 
   /** Takes what answers some calls from one source, and what then starts the disk. */
   WaitingBatches(
@@ -68,8 +72,9 @@ final class WaitingBatches {
     this.submit = submit;
   }
 
-  int reads() {
-    return reads;
+  /** How many pages they wait for. */
+  int pages() {
+    return pages;
   }
 
   /** Takes a call whose attached reads all have a wait, in a view that is open. */
@@ -77,9 +82,10 @@ final class WaitingBatches {
     Waiting waiting = new Waiting(gathered, source);
     source.view().retain();
     all.add(waiting);
-    count(waiting, waiting.size);
     for (PageWait wait : requireNonNull(gathered.waits)) {
       if (wait != null) {
+        waiting.pages += wait.pages();
+        count(waiting, wait.pages());
         wait.load(waiting);
         if (gathered.rounds == 1) {
           host.waited();
@@ -123,13 +129,14 @@ final class WaitingBatches {
   private boolean leave(Waiting waiting) {
     boolean wasHere = all.remove(waiting);
     if (wasHere) {
-      count(waiting, -waiting.size);
+      count(waiting, -waiting.pages);
+      waiting.hasLeft = true;
     }
     return wasHere;
   }
 
   private void count(Waiting waiting, int change) {
-    reads += change;
+    pages += change;
     FairShare share = waiting.gathered.call.share();
     if (share != null) {
       share.countAwaitingPages(change);

@@ -14,6 +14,11 @@ public interface PageWait {
    */
   void load(Consumer<@Nullable StoreException> done);
 
+  /** About how many pages that reads. */
+  default int pages() {
+    return 1;
+  }
+
   /** After loading: the key's value in the read's view, if the pages were enough to find it. */
   default byte @Nullable [] value() {
     return null;

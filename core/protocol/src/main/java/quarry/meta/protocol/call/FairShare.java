@@ -59,9 +59,9 @@ public final class FairShare {
     }
   }
 
-  /** Whether its batches have fewer reads waiting for the disk than a window would let through. */
-  public boolean mayAwaitPages() {
-    return awaitingPages < MAX_STATS;
+  /** Whether its batches, with so many pages more, ask less of the disk than a window of stats. */
+  public boolean mayAwaitPages(int more) {
+    return awaitingPages + more < MAX_STATS;
   }
 
   public void countAwaitingPages(int change) {

@@ -20,6 +20,15 @@ final class LackingPages implements PageWait {
   }
 
   @Override
+  public int pages() {
+    int pages = 0;
+    for (Extent extent : extents) {
+      pages += extent.count();
+    }
+    return pages;
+  }
+
+  @Override
   public void load(Consumer<@Nullable StoreException> done) {
     Consumer<@Nullable StoreException> onEach =
         failed -> {
