@@ -150,9 +150,9 @@ void addWrite(List<Row> rows) {
     Directory directory = data.directoryOf(key);
     rows.add(new Row(key(directory, directory.fileKey(key)), newValue(), Row.Prior.PRESENT));
   } else if (percentile < 55 || liveTasks == 0) {
-    int key = random.nextInt(data.keys());
+    int key = random.nextInt((int) data.keys());
     if (data.layout() == Layout.TABLES) {
-      key = data.fromEndOfBucket(key, files -> random.nextInt(Math.ceilDiv(files, 10)));
+      key = (int) data.fromEndOfBucket(key, files -> random.nextLong(Math.ceilDiv(files, 10)));
     }
     rows.add(newTask(liveTasks++, key));
   } else {
@@ -270,7 +270,7 @@ void addRead(Mix mix, ReadBatch batch) {
   for (int left = random.nextInt(1000); left >= mix.shares.get(kind); kind++) {
     left -= mix.shares.get(kind);
   }
-  int key = kind < 2 && random.nextInt(5) == 0 ? random.nextInt(data.keys()) : popular();
+  int key = kind < 2 && random.nextInt(5) == 0 ? random.nextInt((int) data.keys()) : popular();
   Directory directory = data.directoryOf(key);
   kind = kind == 4 && directory.parentPrefix().isEmpty() ? 3 : kind;
   String name =
@@ -300,6 +300,6 @@ int popular() {
   long rank = (long) Math.pow(data.keys(), random.nextDouble());
   int key = (int) (rank * 2_654_435_761L % data.keys());
   return data.layout() == Layout.TABLES
-      ? data.fromEndOfBucket(key, files -> (int) Math.pow(files, random.nextDouble()) - 1)
+      ? (int) data.fromEndOfBucket(key, files -> (int) Math.pow(files, random.nextDouble()) - 1)
       : key;
 }

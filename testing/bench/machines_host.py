@@ -135,18 +135,22 @@ class Metrics:
 
     def __init__(self, machine, address=None):
         admin = machine.credentials("admin")
-        keys = dict(line.split("=", 1) for line in (admin / "keys.env").read_text().split() if "=" in line)
-        self.headers = {"Authorization": "Bearer " + keys["QUARRY_META_TOKEN"]}
-        self.tls = ssl.create_default_context(cafile=admin / "ca.pem")
+        self.headers, self.tls = {}, None
+        if admin:
+            lines = (admin / "keys.env").read_text().split()
+            keys = dict(line.split("=", 1) for line in lines if "=" in line)
+            self.headers = {"Authorization": "Bearer " + keys["QUARRY_META_TOKEN"]}
+            self.tls = ssl.create_default_context(cafile=admin / "ca.pem")
         self.address = tuple(split(address or machine.address, HTTP))
-        self.connection = http.client.HTTPConnection("node.quarry-meta.internal")
+        self.connection = http.client.HTTPConnection("node.quarry-meta.internal" if admin else "localhost")
 
-    def get(self, path):
+    def get(self, path, timeout=1):
         """Returns nothing while the node does not answer."""
         try:
             if self.connection.sock is None:
-                plain = socket.create_connection(self.address, timeout=1)
-                self.connection.sock = self.tls.wrap_socket(plain, server_hostname=self.connection.host)
+                plain = socket.create_connection(self.address, timeout=timeout)
+                self.connection.sock = (
+                    self.tls.wrap_socket(plain, server_hostname=self.connection.host) if self.tls else plain)
             self.connection.request("GET", path, headers=self.headers)
             return self.connection.getresponse().read().decode()
         except (OSError, http.client.HTTPException):

@@ -5,10 +5,11 @@ import json
 import os
 import subprocess
 import time
-import urllib.request
 import uuid
 from collections.abc import Sequence
 from pathlib import Path
+
+from machines_host import Metrics
 
 QUARRY = os.environ.get("QUARRY", str(Path(__file__).resolve().parents[2] / "quarry-meta"))
 BYTES_PER_KEY = 8.6
@@ -41,17 +42,28 @@ def parent_group() -> Path:
     return Path(os.environ.get("PARENT_GROUP", "/sys/fs/cgroup/memory" + own))
 
 
+def memory_group(name: str, limit_bytes: int) -> Path:
+    group = parent_group() / f"quarry-meta-{os.getpid()}-{name}"
+    group.mkdir(exist_ok=True)
+    limit = group / "memory.max"
+    (limit if limit.exists() else group / "memory.limit_in_bytes").write_text(str(limit_bytes))
+    return group
+
+
+def joining(group: Path) -> list[str]:
+    """The words that make a command run in a cgroup."""
+    return ["sh", "-c", 'echo $$ >"$0" && exec "$@"', str(group / "cgroup.procs")]
+
+
 class Node:
     """A node's process, pinned to some cores, in a memory cgroup of its own."""
 
-    def __init__(self, options: argparse.Namespace, name: str, place: int, cores: str):
+    def __init__(self, options: argparse.Namespace, name: str, place: int, cores: str,
+                 quarry: Path | str = QUARRY):
         self.folder: Path = options.folder / name
-        self.data = self.folder / "data"
-        self.port: int = options.base_port + 3 * place
-        self.address = f"127.0.0.1:{self.port}"
-        self.cores = cores
+        self.cores, self.quarry = cores, quarry
         self.cap = max(int(BYTES_PER_KEY * options.keys), options.least_mib << 20)
-        self.group = parent_group() / f"quarry-meta-{os.getpid()}-{name}"
+        self.name = f"{options.folder.name}-{name}"
         self.process: subprocess.Popen[bytes] | None = None
         config = self.folder / "node.json"
         if not config.exists():
@@ -59,25 +71,26 @@ class Node:
             config.write_text(json.dumps({
                 "version": 1, "id": name, "role": name.split("-")[0].upper(),
                 "clusterId": cluster_id(options.folder) if place else str(uuid.uuid4()),
-                "listen": self.address, "dataDir": "data",
+                "listen": f"127.0.0.1:{options.base_port + 3 * place}", "dataDir": "data",
                 "voters": [{"id": "voter-1", "address": f"127.0.0.1:{options.base_port}"}],
             }))
+        settings = json.loads(config.read_text())
+        self.data: Path = self.folder / settings["dataDir"]
+        self.address: str = settings["listen"]
+        self.port = int(self.address.rpartition(":")[2])
+        self.admin = options.folder / "admin" if settings.get("credentials") else None
 
     def start(self, *arguments: str, capped: bool = True, env: dict[str, str] | None = None) -> None:
         if self.process:
             return
-        self.group.mkdir(exist_ok=True)
-        limit = self.group / "memory.max"
-        (limit if limit.exists() else self.group / "memory.limit_in_bytes").write_text(
-            str(self.cap if capped else 1 << 50))
+        self.group = memory_group(self.name, self.cap if capped else 1 << 50)
         uncache(self.data)
         self.started = time.monotonic()
         with open(self.folder / "output.log", "ab") as log:
             self.process = subprocess.Popen(
-                ["taskset", "-c", self.cores, QUARRY, "node", "--config", self.folder / "node.json",
-                 *arguments],
-                stdout=log, stderr=log, env=os.environ | (env or {}),
-                preexec_fn=lambda: (self.group / "cgroup.procs").write_text(str(os.getpid())))
+                [*joining(self.group), "taskset", "-c", self.cores, self.quarry, "node",
+                 "--config", self.folder / "node.json", *arguments],
+                stdout=log, stderr=log, env=os.environ | (env or {}))
 
     def stop(self, kill: bool = False) -> None:
         if self.process:
@@ -86,18 +99,17 @@ class Node:
             self.process = None
             self.group.rmdir()
 
+    def credentials(self, _: str) -> Path | None:
+        return self.admin
+
     def metric(self, name: str) -> float:
         return self.metrics([name])[0]
 
     def metrics(self, names: Sequence[str]) -> list[float]:
         """Zeros while the node does not answer."""
         if self.process and self.process.poll() is not None:
-            raise SystemExit(f"{self.folder.name} ended with {self.process.returncode}; see its log")
-        try:
-            with urllib.request.urlopen(f"http://127.0.0.1:{self.port + 1}/metrics", timeout=5) as page:
-                rows = [line.split() for line in page.read().decode().splitlines()]
-        except OSError:
-            rows = []
+            raise RuntimeError(f"{self.folder.name} ended with {self.process.returncode}; see its log")
+        rows = [line.split() for line in Metrics(self).get("/metrics", timeout=10).splitlines() if line]
         return [sum(float(row[1]) for row in rows if row[0] == "quarry_meta_" + name) for name in names]
 
     def await_metric(self, name: str, least: float = 1) -> float:

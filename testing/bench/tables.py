@@ -21,8 +21,6 @@ Parts run in order. Those that are joined by + run at once. A * marks those that
   s3-cpu          the CPU rows of s3.sh, in turns with --earlier
   s3-number       the number of s3.sh. Add :RATE for each rate to try, in place of its own
   jobs          * testing/spark/benchmark
-  age           * prepare the store of 'ranges'. s3-cpu, jobs and age have separate cores
-  ranges        * a listener with little memory reads its own keys, and then all keys
   bulk          * load and restore 30 million keys on 16 cores, three times each
   fill          * fill.py, three times
   followers     * listeners' cores and Ledgerview's lag, without and with 500 followers of quiet buckets
@@ -48,7 +46,8 @@ from pathlib import Path
 
 import tables_tls
 from study import disk_bytes
-from tables_part import BENCH, CHECKOUT, CORES, Part, Process, class_path, cores, interrupted, latencies
+from tables_part import (BENCH, CHECKOUT, CORES, Part, Process, class_path, cores, interrupted, latencies,
+                         stolen_seconds)
 
 RATES = [12_500, 25_000, 50_000, 100_000, 200_000, 300_000, 400_000, 600_000, 800_000, 1_000_000]
 NUMBER_KEYS = 20_000_000
@@ -187,26 +186,6 @@ def jobs(part: Part) -> None:
                  r"^(A TCP.*)|^(\S+ \S+ times as fast)|(\w+)FileSystem( .*?\)).*( first turn.*)")
 
 
-def ranges_steps(part: Part, *words: object) -> Process:
-    return part.start("ranges", cores(26, 31), BENCH / "ranges.py", part.kept("ranges"),
-                      max(4_000_000, part.size(50_000_000)), *words, QUARRY=part.quarry)
-
-
-def age(part: Part) -> None:
-    script = ranges_steps(part, "age", "--voter-cores", cores(26, 27), "--listener-cores", cores(28, 29),
-                          "--bench-cores", cores(30, 31))
-    note_matches(part, script, "^((?:write|Answers).*)")
-
-
-def ranges(part: Part) -> None:
-    script = ranges_steps(part, f"own:{part.size(120_000)}", f"all:{part.size(40_000)}", "--bench=--json",
-                          "--writes", part.size(20_000), "--seconds", part.seconds(30),
-                          "--warm-up", part.seconds(20), "--voter-cores", cores(0, 3),
-                          "--listener-cores", cores(4, 5), "--bench-cores", cores(6, 13))
-    list(results(part, script))
-    note_matches(part, script, r"(\S+ waited).*( \S+ µs).*( \S+ disk pages,).*( \S+ bytes of disk a key)")
-
-
 def bulk(part: Part) -> None:
     folder, count = part.scratch(), part.size(30_000_000)
     inventory = part.start("inventory", EVERY_CORE, part.options.java_home / "bin/java", "-cp",
@@ -238,12 +217,8 @@ PARTS: dict[str, Callable[..., None]] = {
     "long-keys": partial(tables_tls.read_cost, place=4, workload="long-keys", keys=1_000_000, reads=50_000),
     "following": tables_tls.following, "client": tables_tls.client,
     "peer": peer, "writes": writes, "s3-cpu": s3_cpu, "s3-number": s3_number, "jobs": jobs,
-    "age": age, "ranges": ranges, "bulk": bulk, "fill": tables_tls.fill, "followers": tables_tls.followers,
+    "bulk": bulk, "fill": tables_tls.fill, "followers": tables_tls.followers,
 }
-
-
-def stolen_seconds() -> float:
-    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def measure(options: argparse.Namespace, word: str) -> tuple[bool, str]:

@@ -38,6 +38,20 @@ def class_path(build: Path) -> str:
     return f"{build}/cli/target/lib/*:{build}/cli/target/lib/internal/*"
 
 
+def thread_seconds(pid: int, threads: str) -> float:
+    """The processor time of the living threads whose names begin with a match of this pattern."""
+    nanos = 0
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            if re.match(threads, (task / "comm").read_text()):
+                nanos += int((task / "schedstat").read_text().split()[0])
+    return nanos / 1e9
+
+
+def stolen_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 class Process:
     """A command in a process group of its own, whose output goes to a log."""
 
@@ -79,13 +93,7 @@ class Process:
         raise Failed(f"{self.log.name} lacks '{pattern}'")
 
     def cpu_seconds(self, threads: str) -> float:
-        """Of the living threads whose names begin with a match of this pattern."""
-        nanos = 0
-        for task in Path(f"/proc/{self.child.pid}/task").iterdir():
-            with contextlib.suppress(OSError):
-                if re.match(threads, (task / "comm").read_text()):
-                    nanos += int((task / "schedstat").read_text().split()[0])
-        return nanos / 1e9
+        return thread_seconds(self.child.pid, threads)
 
     def stop(self) -> None:
         """Waits for the whole group, since the next part may need its ports."""

@@ -1,11 +1,22 @@
 package quarry.meta.namespace;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import quarry.meta.namespace.store.Row;
 
 /** What a new cluster begins with, as parts that can be written side by side. */
 public interface BulkSource {
   /** Hands on every part, and returns the log index at which the cluster begins. */
   long writeTo(Target target) throws IOException;
+
+  /**
+   * Rows that {@link #writeTo} has written, unchanged, for a listener's store to take once more as
+   * writes. A benchmark gives them so that the store's levels are as full as after long service.
+   */
+  default Stream<List<Row>> rewrites() {
+    return Stream.empty();
+  }
 
   /** Takes parts in any order, on many threads at once. */
   interface Target {

@@ -18,6 +18,7 @@ import quarry.meta.storage.bulk.StoreFiles;
 import quarry.meta.storage.checkpoint.StateFolder;
 import quarry.meta.storage.rocks.NewTables;
 import quarry.meta.storage.rocks.Tables;
+import quarry.meta.storage.runs.Ageing;
 import quarry.meta.storage.runs.NewRuns;
 import quarry.meta.storage.runs.RunOptions;
 
@@ -109,9 +110,12 @@ public final class BulkLoad {
       NewFolder folder = folders.get(i);
       Path original = requireNonNull(originals.get(folder.options.engine()));
       Path store = stores.get(i);
+      RunOptions runs = folder.options.runs();
       if (!store.equals(original)) {
         List<Path> files = Disk.list(original);
         Parallel.run(files.size(), file -> passOn(files.get(file), store, folder.disk()));
+      } else if (runs != null) {
+        Ageing.apply(source, store, runs);
       }
       folder.disk().syncFolder(store);
     }

@@ -14,13 +14,13 @@ import quarry.meta.cli.Main;
 @ExtendWith(SharedCluster.Extension.class)
 class BenchTest {
   @Test
-  void theMainJobGetsRightAnswersOnNewKeysAndAgainOnTheSameKeysAndOverS3(SharedCluster cluster)
-      throws IOException {
-    for (int run = 0; run < 3; run++) {
+  void theMainJobGetsRightAnswersOnNewKeysAndAgainOnTheSameKeysAndOverS3AndAlone(
+      SharedCluster cluster) throws IOException {
+    for (int run = 0; run < 4; run++) {
       StringWriter out = new StringWriter();
       StringWriter err = new StringWriter();
       String options = "--keys 10000 --reads 1000 --writes 200 --seconds 2 --warm-up 0 --json";
-      String protocol = run == 2 ? " --protocol s3" : "";
+      String protocol = run == 2 ? " --protocol s3" : run == 3 ? " --protocol lone" : "";
       String[] arguments = ("bench " + options + protocol + " --dir DIR").split(" ", -1);
       arguments[arguments.length - 1] = cluster.dir().toString();
 

@@ -1,6 +1,10 @@
 package quarry.meta.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -24,9 +28,9 @@ import quarry.meta.bench.load.Plan;
 import quarry.meta.bench.load.Run;
 import quarry.meta.bench.load.Sessions;
 import quarry.meta.bench.load.Workload;
+import quarry.meta.bench.lone.LoneReaders;
 import quarry.meta.bench.report.Result;
 import quarry.meta.bench.report.Totals;
-import quarry.meta.bench.s3.S3Readers;
 import quarry.meta.client.routing.RoutingOptions;
 
 /** {@code quarry-meta bench}. Its options are stable, so that versions can be compared. */
@@ -51,7 +55,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin ProtocolOptions protocol;
 
   @Option(names = "--keys", paramLabel = "N", description = "Keys to load. Default: 1000000.")
-  int keys = 1_000_000;
+  long keys = 1_000_000;
 
   @Option(names = "--reads", paramLabel = "R", description = "Reads per second. Default: 20000.")
   int reads = 20_000;
@@ -90,6 +94,14 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--search",
       description = "Find the highest read rate that keeps every p99 limit, starting at --reads.")
   boolean search;
+
+  @Option(
+      names = "--steps",
+      description = "Run once for each line 'READS WARM-UP SECONDS' of standard input.")
+  boolean takesSteps;
+
+  @Option(names = "--steady", description = "Never double the rates.")
+  boolean steady;
 
   @Option(
       names = "--shard",
@@ -138,6 +150,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--result", paramLabel = "FILE", description = "Save everything measured.")
   @Nullable Path resultFile;
 
+  private int trials;
+
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     validate();
@@ -154,18 +168,25 @@ public final class BenchCommand implements Callable<Integer> {
       if (loadOnly) {
         return 0;
       }
-      try (S3Readers s3 = protocol.open(target, sessions.readNodes(), connections, ioThreads())) {
-        String bucket = plan.dataset().directoryOf(0).bucket();
-        return measure(
-            plan,
-            s3 == null ? sessions : sessions.overS3(s3.senders(), bucket),
-            ledgerview,
-            loaded);
+      try (LoneReaders lone = protocol.open(target, sessions, connections, ioThreads())) {
+        if (lone != null) {
+          err.println(lone.awaitOpen());
+          String bucket = plan.dataset().directoryOf(0).bucket();
+          sessions =
+              sessions.withLoneReaders(
+                  lone.senders(),
+                  protocol.isS3() ? Sessions.Answers.WITHOUT_LOCATIONS : Sessions.Answers.WHOLE,
+                  bucket);
+        }
+        return measure(plan, sessions, ledgerview, loaded);
       }
     }
   }
 
   private Clients openClients() throws IOException {
+    if (!protocol.usesClient()) {
+      return new Clients(target.builder(), 1);
+    }
     return smallClients == null
         ? new Clients(target.builder(), connections, maxListeners, ioThreads())
         : new Clients(target.builder(), smallClients);
@@ -175,22 +196,37 @@ public final class BenchCommand implements Callable<Integer> {
       Plan plan, Sessions sessions, @Nullable LedgerviewTables ledgerview, @Nullable Totals loaded)
       throws IOException, SQLException, InterruptedException {
     PrintWriter err = command.commandLine().getErr();
-    CpuUse cpu = new CpuUse(target.processes(), seconds, err::println);
     KeyShare read =
         ownedBy == null
             ? KeyShare.all(plan.dataset())
             : KeyShare.ownedBy(ownedBy, plan.dataset(), sessions);
-    RateSearch.Trial trial =
-        (rate, first) ->
-            new Run(plan.withReads(rate), sessions, ledgerview, err::println)
+    Steps steps = new Steps(new BufferedReader(new InputStreamReader(System.in, UTF_8)), plan);
+    int exitCode = 0;
+    Plan next = takesSteps ? steps.next() : plan;
+    while (next != null) {
+      Plan step = next;
+      RateSearch.Trial trial =
+          rate -> {
+            Totals known = trials == 0 ? loaded : null;
+            return new Run(
+                    step.with(rate, step.warmUpSeconds(), step.seconds()),
+                    sessions,
+                    ledgerview,
+                    err::println)
                 .reading(read)
-                .run(first ? loaded : null, cpu);
-    Result result =
-        search ? RateSearch.highest(reads, trial, err::println) : trial.run(reads, true);
-    if (resultFile != null) {
-      result.write(resultFile);
+                .asTrial(trials++)
+                .steady(steady)
+                .run(known, new CpuUse(target.processes(), step.seconds(), err::println));
+          };
+      Result result =
+          search ? RateSearch.highest(step.reads(), trial, err::println) : trial.run(step.reads());
+      if (resultFile != null) {
+        result.write(resultFile);
+      }
+      exitCode = output.present(result, command.commandLine().getOut());
+      next = takesSteps && exitCode == 0 ? steps.next() : null;
     }
-    return output.present(result, command.commandLine().getOut());
+    return exitCode;
   }
 
   private Plan plan() {
@@ -215,7 +251,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private void validate() {
     target.requireNamed(command.commandLine());
-    requireRange("--keys", keys, 1, Integer.MAX_VALUE);
+    requireRange("--keys", keys, 1, workload.layout().maxKeys());
     requireRange("--reads", reads, search ? 1 : 0, MAX_RATE);
     requireRange("--writes", writes, 0, MAX_RATE);
     requireRange("--seconds", seconds, 1, MAX_SECONDS);
@@ -228,10 +264,10 @@ public final class BenchCommand implements Callable<Integer> {
     var given = command.commandLine().getParseResult();
     require(
         smallClients == null
-            || !(protocol.isS3()
-                || given.hasMatchedOption("--connections")
-                || given.hasMatchedOption("--max-listeners")),
-        "--clients cannot be combined with --connections, --max-listeners or --protocol s3");
+            || (protocol.usesClient()
+                && !given.hasMatchedOption("--connections")
+                && !given.hasMatchedOption("--max-listeners")),
+        "--clients cannot be combined with --connections, --max-listeners or --protocol");
     requireRange("--threads", ioThreads(), 1, 256);
     require(
         Plan.Shard.parse(shard).count() == 1 || loadOnly || startAt != null,
@@ -240,9 +276,13 @@ public final class BenchCommand implements Callable<Integer> {
     require(problem == null, String.valueOf(problem));
     require(!protocol.isS3() || maxStalenessMs == null, "S3 has no bounded-stale reads");
     require(!search || startAt == null, "--search cannot be sharded or given a start time");
+    require(!takesSteps || startAt == null, "--steps cannot be sharded or given a start time");
+    require(
+        workload != Workload.ICEBERG || Plan.Shard.parse(shard).count() == 1,
+        "iceberg cannot be sharded, since another shard's delete would look like a lost key");
   }
 
-  private void requireRange(String option, int value, int min, int max) {
+  private void requireRange(String option, long value, long min, long max) {
     require(value >= min && value <= max, option + " must be from " + min + " to " + max);
   }
 

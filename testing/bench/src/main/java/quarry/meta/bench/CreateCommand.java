@@ -19,6 +19,7 @@ import quarry.meta.storage.BulkLoad;
     sortOptions = false,
     description = {
       "Create a cluster that already holds the keys, many times faster than a running one loads.",
+      "The listeners' store is aged: its upper levels are as full as after long service.",
       "Its nodes share their first files by hard links, so their folders need one file system."
     })
 final class CreateCommand implements Callable<Integer> {
@@ -26,7 +27,7 @@ final class CreateCommand implements Callable<Integer> {
   @Mixin NewNodesOptions nodes;
 
   @Option(names = "--keys", paramLabel = "N", description = "Default: 1000000.")
-  int keys = 1_000_000;
+  long keys = 1_000_000;
 
   @Option(names = "--workload", paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
   Workload workload = Workload.MIX;

@@ -22,6 +22,7 @@ final class OutputOptions {
     report.printTable(out);
     if (json) {
       out.println(report.json());
+      out.flush();
     }
     if (timeline != null) {
       report.writeTimeline(timeline);

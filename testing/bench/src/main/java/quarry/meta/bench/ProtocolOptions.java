@@ -13,10 +13,14 @@ import java.util.Locale;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import quarry.meta.bench.s3.S3Endpoint;
-import quarry.meta.bench.s3.S3Readers;
+import quarry.meta.bench.load.Sessions;
+import quarry.meta.bench.lone.Endpoint;
+import quarry.meta.bench.lone.LoneReaders;
+import quarry.meta.bench.lone.NativeDialect;
+import quarry.meta.bench.s3.S3Dialect;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.launcher.ClusterFile.S3Credentials;
+import quarry.meta.launcher.RequestSigner;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.security.Authority;
 import quarry.meta.server.net.Ports;
@@ -25,6 +29,7 @@ import quarry.meta.server.net.Ports;
 final class ProtocolOptions {
   enum Protocol {
     NATIVE,
+    LONE,
     S3;
 
     @Override
@@ -36,7 +41,9 @@ final class ProtocolOptions {
   @Option(
       names = "--protocol",
       paramLabel = "NAME",
-      description = "For reads: native, or s3 for signed requests like Hadoop's. Default: native.")
+      description =
+          "For reads: native; lone, for native with one read in flight on each connection; or s3,"
+              + " for signed requests like Hadoop's. Default: native.")
   Protocol protocol = Protocol.NATIVE;
 
   @Option(
@@ -56,6 +63,10 @@ final class ProtocolOptions {
     return protocol == Protocol.S3;
   }
 
+  boolean usesClient() {
+    return protocol == Protocol.NATIVE;
+  }
+
   /** Returns what is wrong with these options, or null. */
   @Nullable String problem() {
     if (!isS3() && !urls.isEmpty()) {
@@ -70,33 +81,47 @@ final class ProtocolOptions {
         .orElse(null);
   }
 
-  /** Returns null for the native protocol. Takes the addresses of the nodes that serve reads. */
-  @Nullable S3Readers open(TargetOptions target, List<String> nodes, int connections, int threads)
+  /** Returns null if the reads go through the client library. */
+  @Nullable LoneReaders open(TargetOptions target, Sessions sessions, int connections, int threads)
       throws IOException {
-    if (!isS3()) {
-      return null;
-    }
-    List<S3Endpoint> endpoints = urls.isEmpty() ? portsOf(nodes, target.credentials()) : named();
-    return new S3Readers(endpoints, keys(target), connections, threads);
+    Path folder = target.credentials();
+    return switch (protocol) {
+      case NATIVE -> null;
+      case LONE -> {
+        SslContext tls = folder == null ? null : new CredentialFolder(folder).clientTls().get();
+        yield new LoneReaders(
+            portsOf(sessions.readNodes(), 0, tls),
+            () -> new NativeDialect(sessions.historyId()),
+            connections,
+            threads);
+      }
+      case S3 -> {
+        SslContext tls =
+            folder == null ? null : trusting(folder.resolve(CredentialFolder.AUTHORITY_FILE));
+        S3Credentials keys = keys(target);
+        yield new LoneReaders(
+            urls.isEmpty() ? portsOf(sessions.readNodes(), Ports.S3, tls) : named(),
+            () -> new S3Dialect(new RequestSigner(keys)),
+            connections,
+            threads);
+      }
+    };
   }
 
-  private static List<S3Endpoint> portsOf(List<String> nodes, @Nullable Path credentials)
-      throws IOException {
-    SslContext tls =
-        credentials == null ? null : trusting(credentials.resolve(CredentialFolder.AUTHORITY_FILE));
+  private static List<Endpoint> portsOf(List<String> nodes, int offset, @Nullable SslContext tls) {
     return nodes.stream()
         .map(Addresses::parse)
-        .map(node -> new InetSocketAddress(node.getHostString(), node.getPort() + Ports.S3))
-        .map(port -> new S3Endpoint(port, tls == null ? "localhost" : Authority.ANY_NODE, tls))
+        .map(node -> new InetSocketAddress(node.getHostString(), node.getPort() + offset))
+        .map(port -> new Endpoint(port, tls == null ? "localhost" : Authority.ANY_NODE, tls))
         .toList();
   }
 
-  private List<S3Endpoint> named() throws IOException {
-    List<S3Endpoint> endpoints = new ArrayList<>();
+  private List<Endpoint> named() throws IOException {
+    List<Endpoint> endpoints = new ArrayList<>();
     for (URI url : urls) {
       SslContext tls = url.getScheme().equals("https") ? trusting(authority) : null;
       int port = url.getPort() < 0 ? url.toURL().getDefaultPort() : url.getPort();
-      endpoints.add(new S3Endpoint(new InetSocketAddress(url.getHost(), port), url.getHost(), tls));
+      endpoints.add(new Endpoint(new InetSocketAddress(url.getHost(), port), url.getHost(), tls));
     }
     return endpoints;
   }

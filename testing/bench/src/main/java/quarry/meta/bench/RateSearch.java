@@ -17,7 +17,7 @@ final class RateSearch {
 
   /** One run at a read rate. */
   interface Trial {
-    Result run(int rate, boolean first) throws IOException, SQLException, InterruptedException;
+    Result run(int rate) throws IOException, SQLException, InterruptedException;
   }
 
   private RateSearch() {}
@@ -30,7 +30,7 @@ final class RateSearch {
     int failed = 0;
     int rate = firstRate;
     for (int trials = 1; ; trials++) {
-      Result result = trial.run(rate, trials == 1);
+      Result result = trial.run(rate);
       progress.accept("%,d reads/s: %s".formatted(rate, new Report(result).verdict()));
       if (result.allWrong() > 0) {
         return result;

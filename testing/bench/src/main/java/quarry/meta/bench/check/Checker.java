@@ -37,15 +37,22 @@ public final class Checker {
   }
 
   /** Checks a stat of a loaded key. */
-  public void file(Directory directory, int key, @Nullable ObjectRecord record, long index) {
-    if (record == null) {
+  public void file(Directory directory, long key, @Nullable ObjectRecord record, long index) {
+    if (record != null) {
+      loaded(directory, key, Records.stampOf(record, key, !statsHaveLocations), index);
+    } else if (!mayBeDeleted(directory, key, index)) {
       throw new WrongAnswer(directory.fileKey(key) + " is missing at " + index);
     }
-    loaded(directory, key, Records.stampOf(record, key, !statsHaveLocations), index);
+  }
+
+  /** Whether this run may have deleted a loaded key by an index. */
+  boolean mayBeDeleted(Directory directory, long key, long index) {
+    TrackedKey tracked = history.find(directory, key);
+    return tracked != null && tracked.allows(TrackedKey.ABSENT, index, false);
   }
 
   /** Checks the size, etag and class of a loaded key. */
-  public void summary(Directory directory, int key, ObjectRecordOrBuilder record, long index) {
+  public void summary(Directory directory, long key, ObjectRecordOrBuilder record, long index) {
     loaded(directory, key, Records.stampOf(record, key, true), index);
   }
 
@@ -99,7 +106,7 @@ public final class Checker {
     return truncated;
   }
 
-  private void loaded(Directory directory, int key, long stamp, long index) {
+  private void loaded(Directory directory, long key, long stamp, long index) {
     TrackedKey tracked = history.find(directory, key);
     boolean predatesRun = stamp != Records.CORRUPT && !history.isOurs(stamp);
     if (tracked == null ? !predatesRun : !tracked.allows(stamp, index, predatesRun)) {

@@ -10,8 +10,8 @@ import quarry.meta.protocol.ObjectPages;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
- * Checks one page of objects while it is decoded. Each directory must show all its loaded files,
- * and then the task files that existed at the page's index.
+ * Checks one page of objects while it is decoded. Each directory must show its loaded files, and
+ * then the task files that existed at the page's index.
  */
 final class ListingCheck implements ObjectPages.Visitor {
   private static final long[] NO_SERIALS = {};
@@ -27,8 +27,8 @@ final class ListingCheck implements ObjectPages.Visitor {
   // The directory that the page has reached, and what the page has shown of it.
   private Directory directory;
   private int prefixLength;
-  private int nextKey;
-  private int endKey;
+  private long nextKey;
+  private long endKey;
   private String previousTask = "";
   private long[] serials = NO_SERIALS;
   private int tasks;
@@ -45,18 +45,24 @@ final class ListingCheck implements ObjectPages.Visitor {
   @Override
   public void object(byte[] key, int length, ObjectRecord.Builder record) {
     objects++;
-    if (nextKey == endKey) {
-      if (expected.cutTo(prefixLength).append(Directory.TASK).isPrefixOf(key, length)) {
-        task(new String(key, 0, length, UTF_8), record);
+    for (; nextKey < endKey; nextKey++) {
+      if (directory.appendFile(expected.cutTo(prefixLength), nextKey).is(key, length)) {
+        checker.summary(directory, nextKey++, record, index);
         return;
       }
-      unlistedTasks(false);
-      Directory next = wholeBucket ? directory.next() : null;
-      if (next == null) {
-        throw Checker.wrong("the listing has a key that cannot be there", directory, index);
-      }
-      enter(next);
+      require(checker.mayBeDeleted(directory, nextKey, index), "a listed key is wrong");
     }
+    if (expected.cutTo(prefixLength).append(Directory.TASK).isPrefixOf(key, length)) {
+      task(new String(key, 0, length, UTF_8), record);
+      return;
+    }
+    unlistedTasks(false);
+    Directory next = wholeBucket ? directory.next() : null;
+    if (next == null) {
+      throw Checker.wrong("the listing has a key that cannot be there", directory, index);
+    }
+    enter(next);
+    // No run deletes a directory's first file.
     directory.appendFile(expected.cutTo(prefixLength), nextKey);
     require(expected.is(key, length), "a listed key is wrong");
     checker.summary(directory, nextKey++, record, index);
@@ -70,6 +76,9 @@ final class ListingCheck implements ObjectPages.Visitor {
   /** Checks that the page may end here, and returns how many objects it held. */
   int end(String continuationToken, int maxKeys) {
     boolean truncated = Checker.checkSize(continuationToken, objects, prefixes, maxKeys);
+    while (!truncated && nextKey < endKey && checker.mayBeDeleted(directory, nextKey, index)) {
+      nextKey++;
+    }
     if (nextKey == endKey) {
       unlistedTasks(truncated);
     }

@@ -97,8 +97,8 @@ public final class TrackedKey {
   }
 
   /** A loaded key's number; negative for a task file. */
-  int number() {
-    return history.keys.getInt(id, PLACE);
+  public long number() {
+    return history.keys.get(id, PLACE);
   }
 
   /** The next in the directory's list of tracked task files, or of tracked loaded keys. */
@@ -123,7 +123,8 @@ public final class TrackedKey {
         version = versions.getInt(version, PREVIOUS)) {
       long at = versions.get(version, INDEX);
       boolean matches = versions.get(version, STAMP) == stamp;
-      if (at <= index || (at == IN_DOUBT && matches)) {
+      boolean mayShow = at == IN_DOUBT || (at != REFUSED && !history.indexesAreExact);
+      if (at <= index || (mayShow && matches)) {
         return matches;
       }
     }

@@ -21,6 +21,7 @@ public final class WriteHistory {
   /** The high half of this run's stamps, and of its task files' serial numbers. */
   private final long tag = new SecureRandom().nextInt(1, Integer.MAX_VALUE);
 
+  final boolean indexesAreExact;
   private final Dataset dataset;
 
   // By directory, the first in a list of keys.
@@ -34,6 +35,12 @@ public final class WriteHistory {
   private long nextForgetNanos = System.nanoTime();
 
   public WriteHistory(Dataset dataset) {
+    this(dataset, true);
+  }
+
+  /** Unless its index is exact, a read may also reflect writes after it. */
+  public WriteHistory(Dataset dataset, boolean indexesAreExact) {
+    this.indexesAreExact = indexesAreExact;
     this.dataset = dataset;
     tasks = new AtomicIntegerArray(dataset.directories());
     overwritten = new AtomicIntegerArray(dataset.directories());
@@ -62,7 +69,7 @@ public final class WriteHistory {
   }
 
   /** Tracks a loaded key, if it is not tracked already. */
-  public TrackedKey track(Directory directory, int key) {
+  public TrackedKey track(Directory directory, long key) {
     TrackedKey known = find(directory, key);
     return known != null ? known : add(overwritten, directory, key);
   }
@@ -73,7 +80,7 @@ public final class WriteHistory {
   }
 
   public TrackedKey key(int id) {
-    int place = keys.getInt(id, TrackedKey.PLACE);
+    long place = keys.get(id, TrackedKey.PLACE);
     return new TrackedKey(this, dataset.directoryOf(place < 0 ? ~place : place), id);
   }
 
@@ -89,7 +96,7 @@ public final class WriteHistory {
   @Nullable TrackedKey task(Directory directory, long serial) {
     int id = (int) serial;
     boolean isKnown = id > Table.NONE && id <= keys.last() && taskSerial(id) == serial;
-    return isKnown && keys.getInt(id, TrackedKey.PLACE) == ~directory.firstKey()
+    return isKnown && keys.get(id, TrackedKey.PLACE) == ~directory.firstKey()
         ? new TrackedKey(this, directory, id)
         : null;
   }
@@ -99,9 +106,9 @@ public final class WriteHistory {
     return keyOrNull(directory, tasks.get(directory.id()));
   }
 
-  @Nullable TrackedKey find(Directory directory, int number) {
+  @Nullable TrackedKey find(Directory directory, long number) {
     int id = overwritten.get(directory.id());
-    while (id != Table.NONE && keys.getInt(id, TrackedKey.PLACE) != number) {
+    while (id != Table.NONE && keys.get(id, TrackedKey.PLACE) != number) {
       id = keys.getInt(id, TrackedKey.NEXT);
     }
     return keyOrNull(directory, id);
@@ -111,7 +118,7 @@ public final class WriteHistory {
     return id == Table.NONE ? null : new TrackedKey(this, directory, id);
   }
 
-  private TrackedKey add(AtomicIntegerArray lists, Directory directory, int place) {
+  private TrackedKey add(AtomicIntegerArray lists, Directory directory, long place) {
     int id = keys.add();
     keys.set(id, TrackedKey.PLACE, place);
     keys.set(id, TrackedKey.NEXT, lists.get(directory.id()));

@@ -3,43 +3,46 @@ package quarry.meta.bench.data;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntUnaryOperator;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
  * The keys that are loaded before a run, numbered from 0 and spread over buckets by their layout.
- * Runs overwrite these keys but never remove them, so a dataset is loaded once and reused. Bucket
- * names carry the layout and the key count, so different datasets can share a cluster. Immutable.
+ * Runs overwrite these keys and put back any that they remove, so a dataset is loaded once and
+ * reused. Bucket names carry the layout and the key count, so different datasets can share a
+ * cluster. Immutable.
  */
 public final class Dataset {
   private final Layout layout;
-  private final int keys;
+  private final long keys;
   private final String bucketPrefix;
   private final List<String> buckets;
 
   /** The number of each bucket's first key, then the total. */
-  private final int[] firstKey;
+  private final long[] firstKey;
 
   /** The number of each bucket's first directory, then the total. */
   private final int[] firstDirectory;
 
-  public Dataset(Layout layout, int keys) {
-    if (keys < 1) {
-      throw new IllegalArgumentException("a dataset needs at least one key");
+  public Dataset(Layout layout, long keys) {
+    if (keys < 1 || keys > layout.maxKeys()) {
+      throw new IllegalArgumentException(
+          "this workload takes from 1 to " + layout.maxKeys() + " keys");
     }
     this.layout = layout;
     this.keys = keys;
     firstKey = layout.bucketBoundaries(keys);
     int count = firstKey.length - 1;
-    bucketPrefix = layout.name().toLowerCase(Locale.ROOT) + "-" + Integer.toString(keys, 36) + "-";
+    bucketPrefix = layout.name().toLowerCase(Locale.ROOT) + "-" + Long.toString(keys, 36) + "-";
+    int digits = Math.max(5, Integer.toString(count - 1).length());
     buckets =
         IntStream.range(0, count)
-            .mapToObj(b -> new Name().append(bucketPrefix).decimal(b, 5).toString())
+            .mapToObj(b -> new Name().append(bucketPrefix).decimal(b, digits).toString())
             .toList();
     firstDirectory = new int[count + 1];
     for (int b = 0; b < count; b++) {
       firstDirectory[b + 1] =
-          firstDirectory[b] + Math.ceilDiv(keysIn(b), layout.filesPerDirectory(b));
+          firstDirectory[b] + (int) Math.ceilDiv(keysIn(b), layout.filesPerDirectory(b));
     }
   }
 
@@ -47,7 +50,7 @@ public final class Dataset {
     return layout;
   }
 
-  public int keys() {
+  public long keys() {
     return keys;
   }
 
@@ -65,9 +68,10 @@ public final class Dataset {
   }
 
   /** The directory that holds a key. */
-  public Directory directoryOf(int key) {
+  public Directory directoryOf(long key) {
     int bucket = bucketOf(key);
-    return new Directory(this, bucket, (key - firstKey[bucket]) / layout.filesPerDirectory(bucket));
+    return new Directory(
+        this, bucket, (int) ((key - firstKey[bucket]) / layout.filesPerDirectory(bucket)));
   }
 
   /**
@@ -75,21 +79,21 @@ public final class Dataset {
    *
    * @param age maps the bucket's count of keys to a number below that count
    */
-  public int fromEndOfBucket(int key, IntUnaryOperator age) {
+  public long fromEndOfBucket(long key, LongUnaryOperator age) {
     int bucket = bucketOf(key);
-    return firstKey[bucket + 1] - 1 - age.applyAsInt(keysIn(bucket));
+    return firstKey[bucket + 1] - 1 - age.applyAsLong(keysIn(bucket));
   }
 
-  private int bucketOf(int key) {
+  private int bucketOf(long key) {
     int found = Arrays.binarySearch(firstKey, key);
     return found >= 0 ? found : -found - 2;
   }
 
-  int keysIn(int bucket) {
+  long keysIn(int bucket) {
     return firstKey[bucket + 1] - firstKey[bucket];
   }
 
-  int firstKey(int bucket) {
+  long firstKey(int bucket) {
     return firstKey[bucket];
   }
 

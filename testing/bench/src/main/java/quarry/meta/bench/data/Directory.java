@@ -47,50 +47,48 @@ public final class Directory {
   }
 
   /** The number of this directory's first loaded key. */
-  public int firstKey() {
-    return dataset.firstKey(bucket) + position * dataset.layout().filesPerDirectory(bucket);
+  public long firstKey() {
+    return dataset.firstKey(bucket) + (long) position * dataset.layout().filesPerDirectory(bucket);
   }
 
   /** How many loaded files it holds. */
   public int files() {
-    return Math.min(dataset.layout().filesPerDirectory(bucket), keysFromHere());
+    return (int) Math.min(dataset.layout().filesPerDirectory(bucket), keysFromHere());
   }
 
   /** How many loaded keys the bucket holds in this directory and after it. */
-  public int keysFromHere() {
+  public long keysFromHere() {
     return dataset.firstKey(bucket + 1) - firstKey();
   }
 
   /** The name of a loaded key, which must belong to this directory. */
-  public String fileKey(int key) {
+  public String fileKey(long key) {
     return fileName(key).toString();
   }
 
-  public Name fileName(int key) {
+  public Name fileName(long key) {
     return appendFile(appendPrefix(new Name()), key);
   }
 
   /** Appends what follows the prefix in the name of a loaded key. */
-  public Name appendFile(Name prefix, int key) {
+  public Name appendFile(Name prefix, long key) {
     return appendStem(prefix, key).append(".parquet");
   }
 
   /** A name beside a loaded key that no run ever writes. */
-  public Name missingName(int key) {
+  public Name missingName(long key) {
     return appendStem(appendPrefix(new Name()), key).append(".pending");
   }
 
-  private Name appendStem(Name prefix, int key) {
-    return prefix
-        .append("part-")
-        .decimal(key - firstKey(), 5)
-        .append('-')
-        .hex(Text.hash(key, -2), 16);
+  private Name appendStem(Name prefix, long key) {
+    return dataset.layout().appendStem(prefix, key, (int) (key - firstKey()));
   }
 
   /** The name of a task file. Serial numbers are never reused, so neither are names. */
   public String taskKey(long serial) {
-    return appendPrefix(new Name()).append(TASK).hex(serial, 16).append(".orc").toString();
+    Name name = appendPrefix(new Name()).append(TASK).hex(serial, 16);
+    dataset.layout().appendToTask(name, serial);
+    return name.append(".orc").toString();
   }
 
   /** The serial number in the name of one of this directory's task files, or else -1. */

@@ -1,6 +1,6 @@
 package quarry.meta.bench.data;
 
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * How a dataset names its directories. Within a bucket, directory numbers and names sort alike,
@@ -36,10 +36,10 @@ public enum Layout {
   /** A bucket for each table, of 1,000 to a million files, with 20 to 100 in each partition. */
   TABLES(40_000, 20, 20) {
     @Override
-    int[] bucketBoundaries(int keys) {
-      IntStream.Builder boundaries = IntStream.builder();
+    long[] bucketBoundaries(long keys) {
+      LongStream.Builder boundaries = LongStream.builder();
       for (long first = 0, table = 0; first < keys; table++) {
-        boundaries.add((int) first);
+        boundaries.add(first);
         double share = (Text.hash(table, -3) >>> 11) * 0x1p-53;
         first += (long) (SMALLEST_TABLE * Math.pow(LARGEST_TABLE / SMALLEST_TABLE, share));
       }
@@ -63,6 +63,34 @@ public enum Layout {
     @Override
     void appendChild(Name out, int directory) {
       LAKE.appendChild(out, directory);
+    }
+  },
+
+  /** As Iceberg lays out tables for an object store: hashed directories, and UUIDs for names. */
+  HASHED(40_000, 20, 20) {
+    @Override
+    void appendParent(Name out, long salt, int directory) {
+      int parent = directory / siblings;
+      out.append("warehouse/db/table/data/").hex(parent, 7).hex(Text.hash(salt, ~parent), 5);
+      out.append('/');
+    }
+
+    @Override
+    void appendChild(Name out, int directory) {
+      out.hex(directory % siblings, 2).hex(Text.hash(directory, -6), 6).append('/');
+    }
+
+    /** Each file's UUID is drawn from its own twentieth of all, which keeps them in order. */
+    @Override
+    Name appendStem(Name out, long key, int place) {
+      long share = Long.divideUnsigned(-1, filesPerDirectory(0));
+      long high = share * place + Long.remainderUnsigned(Text.hash(key, -2), share);
+      return appendUuid(out, high, Text.hash(key, -7));
+    }
+
+    @Override
+    void appendToTask(Name out, long serial) {
+      appendUuid(out.append('-'), Text.hash(serial, -8), Text.hash(serial, -9));
     }
   },
 
@@ -113,6 +141,7 @@ public enum Layout {
   /** Small datasets get fewer buckets, so that none is empty. */
   private static final int MEAN_KEYS_PER_BUCKET = 25;
 
+  private static final int MAX_DIRECTORIES = 1_000_000_000;
   private static final int LONGEST_KEY = 1024;
   private static final int[] EXTRA_LEVELS = {0, 0, 0, 0, 1, 1, 1, 1, 1, 2, 2, 2, 3, 4, 5, 6};
   private static final String[] PARTITIONS = {
@@ -131,18 +160,23 @@ public enum Layout {
     this.siblings = siblings;
   }
 
+  /** The names of directories have room for no more. */
+  public long maxKeys() {
+    return (long) filesPerDirectory * MAX_DIRECTORIES;
+  }
+
   /** The number of each bucket's first key, then the total. Sizes follow Zipf(1.0). */
-  int[] bucketBoundaries(int keys) {
+  long[] bucketBoundaries(long keys) {
     int count = Math.clamp(keys / MEAN_KEYS_PER_BUCKET, 1, maxBuckets);
     double harmonic = 0;
     for (int rank = 1; rank <= count; rank++) {
       harmonic += 1.0 / rank;
     }
-    int[] boundaries = new int[count + 1];
+    long[] boundaries = new long[count + 1];
     double share = 0;
     for (int rank = 1; rank < count; rank++) {
       share += 1.0 / rank / harmonic;
-      boundaries[rank] = (int) (share * keys);
+      boundaries[rank] = (long) (share * keys);
     }
     boundaries[count] = keys;
     return boundaries;
@@ -156,6 +190,19 @@ public enum Layout {
     out.decimal(dayOfYear / DAYS_PER_MONTH + 1, 2).append('-');
     out.decimal(dayOfYear % DAYS_PER_MONTH + 1, 2).append('/');
   }
+
+  private static Name appendUuid(Name out, long high, long low) {
+    out.hex(high >>> 32, 8).append('-').hex(high >>> 16, 4).append('-').hex(high, 4).append('-');
+    return out.hex(low >>> 48, 4).append('-').hex(low, 12);
+  }
+
+  /** A loaded file's name without its ending. Names ascend with their places in the directory. */
+  Name appendStem(Name out, long key, int place) {
+    return out.append("part-").decimal(place, 5).append('-').hex(Text.hash(key, -2), 16);
+  }
+
+  /** What follows the serial number in the name of a task file. */
+  void appendToTask(Name out, long serial) {}
 
   /** The part that a directory shares with its siblings. */
   void appendParent(Name out, long salt, int directory) {}

@@ -26,11 +26,13 @@ final class Arrivals implements Callable<Long> {
   private long due;
   private long started;
 
+  /** Lone callers do not wait for each other, so their stream may not gather requests. */
   Arrivals(
       Schedule schedule,
       Schedule.Curve curve,
       double perSecond,
       SplittableRandom random,
+      boolean mayGather,
       LongConsumer send) {
     this.schedule = schedule;
     this.curve = curve;
@@ -38,10 +40,12 @@ final class Arrivals implements Callable<Long> {
     this.random = random;
     this.send = send;
     this.shortestSleepNanos =
-        Math.clamp(
-            (long) (REQUESTS_PER_SLEEP * Schedule.SECOND_NANOS / perSecond),
-            MIN_SHORTEST_SLEEP_NANOS,
-            MAX_SHORTEST_SLEEP_NANOS);
+        !mayGather
+            ? 0
+            : Math.clamp(
+                (long) (REQUESTS_PER_SLEEP * Schedule.SECOND_NANOS / perSecond),
+                MIN_SHORTEST_SLEEP_NANOS,
+                MAX_SHORTEST_SLEEP_NANOS);
   }
 
   /**

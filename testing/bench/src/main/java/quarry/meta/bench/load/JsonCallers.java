@@ -46,7 +46,7 @@ record JsonCallers(Traffic traffic) implements Subject {
     }
   }
 
-  private void stat(URI url, int key) throws IOException {
+  private void stat(URI url, long key) throws IOException {
     Directory directory = traffic.dataset.directoryOf(key);
     long floor = traffic.history.acknowledgedIndex();
     JsonNode reply = post(url, Map.of("bucket", directory.bucket(), "key", directory.fileKey(key)));

@@ -10,13 +10,15 @@ import quarry.meta.bench.data.Directory;
 final class KeyPicker {
   private static final double ZIPF_EXPONENT = 0.99;
 
-  /** A prime above any key count, so multiplying by it scatters ranks over all keys. */
-  private static final long SCATTER = 2_654_435_761L;
+  private static final long PRIME = 2_654_435_761L;
+
+  /** Tries to find a recent file among the keys that are read, which may be a twentieth. */
+  private static final int RECENT_DRAWS = 1000;
 
   final SplittableRandom random;
   private final Dataset dataset;
   private final KeyShare share;
-  private final int keys;
+  private final long keys;
   private final long hottest;
   private final Workload.Skew skew;
   private final DiscreteSampler ranks;
@@ -30,38 +32,62 @@ final class KeyPicker {
     this.skew = skew;
     this.random = random;
     hottest = Math.floorMod(seed, keys);
-    ranks = RejectionInversionZipfSampler.of(random::nextLong, keys, ZIPF_EXPONENT);
+    ranks =
+        RejectionInversionZipfSampler.of(
+            random::nextLong, Math.clamp(keys, 1, Integer.MAX_VALUE), ZIPF_EXPONENT);
   }
 
-  int popular() {
+  /** Permutes the numbers below {@code count}, unless it is a multiple of the prime. */
+  static long scatter(long number, long count) {
+    long low = Math.floorMod(number, 1 << 20) * PRIME % count;
+    return (low + ((number >> 20) * PRIME % count << 20)) % count;
+  }
+
+  long popular() {
     return switch (skew) {
-      case ZIPF -> byRank();
-      case RECENT ->
-          dataset.fromEndOfBucket(
-              byRank(), files -> (int) Math.pow(files, random.nextDouble()) - 1);
+      case ZIPF, HALF_UNIFORM -> byRank();
+      case RECENT -> recent();
       case UNIFORM -> uniform();
       case ONE_KEY -> 0;
     };
   }
 
   /** A key in a directory that gets a new file: any, or one in the newest tenth of its table. */
-  int forNewFile() {
+  long forNewFile() {
     return skew == Workload.Skew.RECENT
-        ? dataset.fromEndOfBucket(uniform(), files -> random.nextInt(Math.ceilDiv(files, 10)))
+        ? dataset.fromEndOfBucket(uniform(), files -> random.nextLong(Math.ceilDiv(files, 10)))
         : uniform();
   }
 
-  private int byRank() {
-    return share.key((int) ((hottest + (ranks.sample() - 1) * SCATTER) % keys));
+  private long recent() {
+    for (int draw = 0; draw < RECENT_DRAWS; draw++) {
+      long key =
+          dataset.fromEndOfBucket(
+              byRank(), files -> (long) Math.pow((double) files, random.nextDouble()) - 1);
+      if (share.contains(key)) {
+        return key;
+      }
+    }
+    return byRank();
+  }
+
+  private long byRank() {
+    return share.key((hottest + scatter(ranks.sample() - 1, keys)) % keys);
   }
 
   /** A fifth of the mix's stats ignore popularity. */
-  int forStat() {
-    return skew == Workload.Skew.ZIPF && random.nextInt(5) == 0 ? uniform() : popular();
+  long forStat() {
+    boolean isUniform =
+        switch (skew) {
+          case ZIPF -> random.nextInt(5) == 0;
+          case HALF_UNIFORM -> random.nextBoolean();
+          case RECENT, UNIFORM, ONE_KEY -> false;
+        };
+    return isUniform ? uniform() : popular();
   }
 
-  int uniform() {
-    return share.key(random.nextInt(keys));
+  long uniform() {
+    return share.key(random.nextLong(keys));
   }
 
   boolean covers(Directory directory) {

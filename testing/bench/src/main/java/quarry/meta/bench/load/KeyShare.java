@@ -4,8 +4,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 import quarry.meta.bench.data.Dataset;
 import quarry.meta.bench.data.Directory;
 import quarry.meta.protocol.ScanPosition;
@@ -19,18 +20,18 @@ import quarry.meta.protocol.wire.Request;
 /** The loaded keys that reads ask for, in whole directories and numbered from 0. Immutable. */
 public final class KeyShare {
   /** For each stretch of consecutive keys, the first one's number in the dataset. */
-  private final int[] firstKeys;
+  private final long[] firstKeys;
 
   /** How many keys the stretches before each one hold, and then the total. */
-  private final int[] before;
+  private final long[] before;
 
-  private KeyShare(int[] firstKeys, int[] before) {
+  private KeyShare(long[] firstKeys, long[] before) {
     this.firstKeys = firstKeys;
     this.before = before;
   }
 
   public static KeyShare all(Dataset dataset) {
-    return new KeyShare(new int[] {0}, new int[] {0, dataset.keys()});
+    return new KeyShare(new long[] {0}, new long[] {0, dataset.keys()});
   }
 
   /** Returns the directories that begin in the key ranges which a listener now owns. */
@@ -53,27 +54,34 @@ public final class KeyShare {
         dataset,
         directory -> {
           ByteString prefix = ByteString.copyFromUtf8(directory.prefix());
-          int range = map.indexOf(ScanPosition.toArray(directory.bucket(), prefix));
-          return OwnerOrder.owns(own, map.get(range).id(), groups);
-        });
+          return map.indexOf(ScanPosition.toArray(directory.bucket(), prefix));
+        },
+        range -> OwnerOrder.owns(own, map.get(range).id(), groups));
   }
 
-  static KeyShare of(Dataset dataset, Predicate<Directory> isWanted) throws IOException {
-    IntStream.Builder firstKeys = IntStream.builder();
-    IntStream.Builder before = IntStream.builder();
-    int count = 0;
-    int end = -1;
-    for (int key = 0; key < dataset.keys(); ) {
-      Directory directory = dataset.directoryOf(key);
-      if (isWanted.test(directory)) {
-        if (key != end) {
-          firstKeys.add(key);
-          before.add(count);
+  /** The ranges of directories must ascend with their keys. */
+  static KeyShare of(Dataset dataset, ToIntFunction<Directory> rangeOf, IntPredicate isWanted)
+      throws IOException {
+    LongStream.Builder firstKeys = LongStream.builder();
+    LongStream.Builder before = LongStream.builder();
+    long count = 0;
+    for (long key = 0; key < dataset.keys(); ) {
+      int range = rangeOf.applyAsInt(dataset.directoryOf(key));
+      long end = dataset.keys();
+      for (long last = key; last + 1 < end; ) {
+        long middle = (last + end) / 2;
+        if (rangeOf.applyAsInt(dataset.directoryOf(middle)) == range) {
+          last = middle;
+        } else {
+          end = middle;
         }
-        count += directory.files();
-        end = key + directory.files();
       }
-      key += directory.files();
+      if (isWanted.test(range)) {
+        firstKeys.add(key);
+        before.add(count);
+        count += end - key;
+      }
+      key = end;
     }
     if (count == 0) {
       throw new IOException("the listener owns none of the loaded keys");
@@ -81,22 +89,22 @@ public final class KeyShare {
     return new KeyShare(firstKeys.build().toArray(), before.add(count).build().toArray());
   }
 
-  int size() {
+  long size() {
     return before[firstKeys.length];
   }
 
   /** Returns the dataset's number for one of these keys. */
-  int key(int number) {
+  long key(long number) {
     int stretch = lastUpTo(before, number);
     return firstKeys[stretch] + number - before[stretch];
   }
 
-  boolean contains(int key) {
+  boolean contains(long key) {
     int stretch = lastUpTo(firstKeys, key);
     return stretch >= 0 && key - firstKeys[stretch] < before[stretch + 1] - before[stretch];
   }
 
-  private static int lastUpTo(int[] sorted, int value) {
+  private static int lastUpTo(long[] sorted, long value) {
     int found = Arrays.binarySearch(sorted, value);
     return found >= 0 ? found : -found - 2;
   }

@@ -21,11 +21,8 @@ public final class Loader {
   /** Loading two billion keys takes about an hour. */
   private static final Duration LONGEST_LOAD = Duration.ofHours(4);
 
-  /** A prime above any key count, so multiplying by it permutes a bucket's keys. */
-  private static final long SCATTER = 2_654_435_761L;
-
   /** Up to a batch of a bucket's keys, starting from a position among them. */
-  private record Part(int firstKey, int bucketKeys, int from) {}
+  private record Part(long firstKey, long bucketKeys, long from) {}
 
   private final Dataset dataset;
   private final boolean shuffled;
@@ -34,7 +31,7 @@ public final class Loader {
   private final Consumer<String> progress;
   private final Totals totals = new Totals();
   private final long startNanos = System.nanoTime();
-  private int keysSoFar;
+  private long keysSoFar;
   private long nextProgressNanos = startNanos + PROGRESS_NANOS;
 
   /**
@@ -88,9 +85,9 @@ public final class Loader {
 
   private List<Part> parts() {
     List<Part> parts = new ArrayList<>();
-    for (int key = 0; key < dataset.keys(); ) {
-      int bucketKeys = dataset.directoryOf(key).keysFromHere();
-      for (int from = 0; from < bucketKeys; from += Limits.BATCH_KEYS) {
+    for (long key = 0; key < dataset.keys(); ) {
+      long bucketKeys = dataset.directoryOf(key).keysFromHere();
+      for (long from = 0; from < bucketKeys; from += Limits.BATCH_KEYS) {
         parts.add(new Part(key, bucketKeys, from));
       }
       key += bucketKeys;
@@ -104,8 +101,8 @@ public final class Loader {
   private void load(Part part) throws IOException, InterruptedException {
     List<ObjectRecord> batch = new ArrayList<>();
     Directory at = dataset.directoryOf(part.firstKey);
-    for (int i = part.from; i < part.bucketKeys && batch.size() < Limits.BATCH_KEYS; i++) {
-      int key = part.firstKey + (shuffled ? (int) (i * SCATTER % part.bucketKeys) : i);
+    for (long i = part.from; i < part.bucketKeys && batch.size() < Limits.BATCH_KEYS; i++) {
+      long key = part.firstKey + (shuffled ? KeyPicker.scatter(i, part.bucketKeys) : i);
       if (key < at.firstKey() || key >= at.firstKey() + at.files()) {
         at = dataset.directoryOf(key);
       }

@@ -50,7 +50,7 @@ record ManyConnections(Traffic traffic) implements Subject {
     }
   }
 
-  private void stat(Socket socket, DataInputStream in, int key) throws IOException {
+  private void stat(Socket socket, DataInputStream in, long key) throws IOException {
     Directory directory = traffic.dataset.directoryOf(key);
     long floor = traffic.history.acknowledgedIndex();
     long sent = System.nanoTime();

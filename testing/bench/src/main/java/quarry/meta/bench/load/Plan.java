@@ -42,19 +42,19 @@ public record Plan(
     }
 
     /** Only its owner overwrites a loaded key, so the owner knows the key's current version. */
-    boolean owns(int key) {
+    boolean owns(long key) {
       return key % count == index;
     }
   }
 
-  public Plan withReads(int rate) {
+  public Plan with(int rate, int newWarmUpSeconds, int newSeconds) {
     return new Plan(
         workload,
         dataset,
         rate,
         writes,
-        warmUpSeconds,
-        seconds,
+        newWarmUpSeconds,
+        newSeconds,
         seed,
         shard,
         senders,

@@ -61,7 +61,7 @@ final class Reads {
   }
 
   private void hit(long due) {
-    int key = picker.forStat();
+    long key = picker.forStat();
     Directory directory = traffic.dataset.directoryOf(key);
     read(
         Op.STAT,
@@ -98,7 +98,7 @@ final class Reads {
   }
 
   private void miss(long due) {
-    int key = picker.forStat();
+    long key = picker.forStat();
     Directory directory = traffic.dataset.directoryOf(key);
     ByteString name = directory.missingName(key).finish();
     read(

@@ -32,6 +32,8 @@ public final class Run {
   private final Consumer<String> progress;
   private final Marks marks;
   private KeyShare read;
+  private int trial;
+  private boolean isSteady;
 
   public Run(
       Plan plan,
@@ -52,6 +54,18 @@ public final class Run {
     return this;
   }
 
+  /** Later trials with one seed keep its hot keys, but do not repeat the requests, now cached. */
+  public Run asTrial(int number) {
+    trial = number;
+    return this;
+  }
+
+  /** Leaves out the seconds in which the rates double. */
+  public Run steady(boolean steady) {
+    isSteady = steady;
+    return this;
+  }
+
   /**
    * Runs the plan.
    *
@@ -67,7 +81,7 @@ public final class Run {
     // A bounded-stale read may lack the keys that were loaded last.
     Thread.sleep(Objects.requireNonNullElse(plan.maxStalenessMs(), 0));
     Instant begin = Objects.requireNonNullElseGet(plan.beginAt(), Instant::now);
-    Traffic traffic = new Traffic(plan, sessions, schedule(begin));
+    Traffic traffic = new Traffic(plan, sessions, schedule(begin), trial);
     Writes writes = new Writes(traffic, traffic.newPicker());
     progress.accept(
         "Running %s at %,d reads/s and %,d writes/s: %d s of warm-up, then %d s (seed %d)"
@@ -101,7 +115,8 @@ public final class Run {
     if (plan.beginAt() != null && wait.isNegative()) {
       throw new IOException("the start time passed " + -wait.toMillis() + " ms before being ready");
     }
-    return new Schedule(System.nanoTime() + wait.toNanos(), plan.warmUpSeconds(), plan.seconds());
+    return new Schedule(
+        System.nanoTime() + wait.toNanos(), plan.warmUpSeconds(), plan.seconds(), isSteady);
   }
 
   private void drive(Traffic traffic, Writes writes, IntConsumer eachSecond)
@@ -138,6 +153,7 @@ public final class Run {
                   : traffic.schedule.bursts(),
               rate,
               picker.random,
+              sessions.loneReaders().isEmpty(),
               new Reads(traffic, picker)::send));
     }
     if (plan.writes() > 0) {
@@ -148,6 +164,7 @@ public final class Run {
               traffic.schedule.bursts(),
               rate,
               traffic.newPicker().random,
+              true,
               writes::send));
     }
     for (var subject : plan.workload().subjects) {
@@ -175,6 +192,9 @@ public final class Run {
       long at = traffic.schedule.startNanos() + second * Schedule.SECOND_NANOS;
       Thread.sleep(Duration.ofNanos(at - System.nanoTime()));
       eachSecond.accept(second);
+      if (second == 0 || second == plan.seconds()) {
+        progress.accept(second == 0 ? "Timing begins" : "Timing ends");
+      }
       if (second % PROGRESS_SECONDS == 0) {
         long finished = recorder.finished();
         long rate = (finished - reported) / PROGRESS_SECONDS;

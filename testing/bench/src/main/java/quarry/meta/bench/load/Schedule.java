@@ -6,8 +6,9 @@ import java.util.function.LongToDoubleFunction;
  * A run's timing, on the {@link System#nanoTime} clock: a warm-up, then the timed seconds.
  *
  * @param beginNanos when the warm-up begins
+ * @param isSteady whether the rates never double
  */
-record Schedule(long beginNanos, int warmUpSeconds, int seconds) {
+record Schedule(long beginNanos, int warmUpSeconds, int seconds, boolean isSteady) {
   static final long SECOND_NANOS = 1_000_000_000;
 
   private static final int BURST_PERIOD_SECONDS = 30;
@@ -56,6 +57,6 @@ record Schedule(long beginNanos, int warmUpSeconds, int seconds) {
       double climbed = 2.0 * (nanos - beginNanos) / (warmUpSeconds * SECOND_NANOS);
       return Math.clamp(climbed, FIRST_SHARE, 1);
     }
-    return timed / SECOND_NANOS % BURST_PERIOD_SECONDS == BURST_SECOND ? 2 : 1;
+    return !isSteady && timed / SECOND_NANOS % BURST_PERIOD_SECONDS == BURST_SECOND ? 2 : 1;
   }
 }

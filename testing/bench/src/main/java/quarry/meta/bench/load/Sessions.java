@@ -14,30 +14,47 @@ import quarry.meta.protocol.wire.Request;
  *
  * @param readNodes where reads are served, for callers that do not use the client library
  * @param historyId of the cluster that the sessions are bound to
- * @param s3Readers send the open-loop reads in place of {@code readers}, unless there are none
+ * @param loneReaders send the open-loop reads in place of {@code readers}, unless there are none
+ * @param answers what the answers to the open-loop reads show
  */
 public record Sessions(
     List<Sender> readers,
     List<Sender> writers,
     List<String> readNodes,
     long historyId,
-    List<Sender> s3Readers) {
-  public Sessions(
-      List<Sender> readers, List<Sender> writers, List<String> readNodes, long historyId) {
-    this(readers, writers, readNodes, historyId, List.of());
+    List<Sender> loneReaders,
+    Answers answers) {
+  /** What a protocol leaves out of its answers, and the checks must do without. */
+  public enum Answers {
+    WHOLE,
+    /** As over S3. */
+    WITHOUT_LOCATIONS,
+    /** Another system's answer names only the least index that it must reflect. */
+    WITHOUT_INDEXES
   }
 
-  /** Returns sessions whose open-loop reads go over S3. Throws unless a first listing succeeds. */
-  public Sessions overS3(List<Sender> senders, String bucket) throws IOException {
+  public Sessions(
+      List<Sender> readers, List<Sender> writers, List<String> readNodes, long historyId) {
+    this(readers, writers, readNodes, historyId, List.of(), Answers.WHOLE);
+  }
+
+  /** Returns sessions with lone readers. Throws unless a first listing succeeds. */
+  public Sessions withLoneReaders(List<Sender> senders, Answers shown, String bucket)
+      throws IOException {
     Reply first = call(senders.getFirst(), Requests.list(bucket, "", "", "", 1));
     if (first.getError() != ErrorCode.OK) {
-      throw new IOException("an S3 read failed: " + first.getError() + " " + first.getMessage());
+      throw new IOException(
+          (shown == Answers.WITHOUT_LOCATIONS ? "an S3" : "a lone")
+              + " read failed: "
+              + first.getError()
+              + " "
+              + first.getMessage());
     }
-    return new Sessions(readers, writers, readNodes, historyId, senders);
+    return new Sessions(readers, writers, readNodes, historyId, senders, shown);
   }
 
   Sender openLoopReader() {
-    return anyOf(s3Readers.isEmpty() ? readers : s3Readers);
+    return anyOf(loneReaders.isEmpty() ? readers : loneReaders);
   }
 
   Sender reader() {

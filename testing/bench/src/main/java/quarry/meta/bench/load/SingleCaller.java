@@ -10,7 +10,7 @@ record SingleCaller(Traffic traffic) implements Subject {
   public void run() {
     KeyPicker picker = traffic.newPicker();
     for (long sent; (sent = System.nanoTime()) - traffic.schedule.endNanos() < 0; ) {
-      int key = picker.forStat();
+      long key = picker.forStat();
       Directory directory = traffic.dataset.directoryOf(key);
       long floor = traffic.history.acknowledgedIndex();
       Reply reply =

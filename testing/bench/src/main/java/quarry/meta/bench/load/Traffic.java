@@ -34,16 +34,19 @@ final class Traffic {
     int entries(Reply reply) throws InvalidProtocolBufferException;
   }
 
-  Traffic(Plan plan, Sessions sessions, Schedule schedule) {
+  Traffic(Plan plan, Sessions sessions, Schedule schedule, int trial) {
     this.plan = plan;
     this.sessions = sessions;
     this.schedule = schedule;
     dataset = plan.dataset();
     recorder = new Recorder(schedule.startNanos(), schedule.seconds());
-    history = new WriteHistory(dataset);
-    checker = new Checker(history, /* statsHaveLocations= */ sessions.s3Readers().isEmpty());
+    history = new WriteHistory(dataset, sessions.answers() != Sessions.Answers.WITHOUT_INDEXES);
+    checker =
+        new Checker(
+            history,
+            /* statsHaveLocations= */ sessions.answers() != Sessions.Answers.WITHOUT_LOCATIONS);
     recent = new RecentWrites(plan.writes() / plan.shard().count());
-    seeds = new SplittableRandom(Text.hash(plan.seed(), plan.shard().index()));
+    seeds = new SplittableRandom(Text.hash(plan.seed(), (long) trial << 32 | plan.shard().index()));
   }
 
   KeyPicker newPicker() {
@@ -79,7 +82,7 @@ final class Traffic {
   }
 
   /** The check for a stat of a loaded key. */
-  Check expectFile(Directory directory, int key) {
+  Check expectFile(Directory directory, long key) {
     return reply -> {
       checker.file(directory, key, record(reply), reply.getIndex());
       return 1;

@@ -5,10 +5,11 @@ import java.util.Locale;
 import java.util.function.Function;
 import quarry.meta.bench.data.Layout;
 
-/** The shapes of traffic that can be run. All but the first two stress one thing. */
+/** The shapes of traffic that can be run. All but the first three stress one thing. */
 public enum Workload {
   MIX(Layout.LAKE, Skew.ZIPF, ReadMix.PUBLIC),
   ENGINES(Layout.TABLES, Skew.RECENT, ReadMix.ENGINES),
+  ICEBERG(Layout.HASHED, Skew.HALF_UNIFORM, ReadMix.PUBLIC),
   FLAT(Layout.FLAT, Skew.UNIFORM, ReadMix.WITHOUT_SUBDIRECTORIES),
   HOT_KEY(Layout.LAKE, Skew.ONE_KEY, ReadMix.STATS),
   HERD(Layout.LAKE, Skew.ONE_KEY, ReadMix.ONE_DIRECTORY),
@@ -28,6 +29,8 @@ public enum Workload {
   /** Which keys are popular. */
   enum Skew {
     ZIPF,
+    /** As Zipf, but half of the stats ignore popularity. */
+    HALF_UNIFORM,
     /** Within a table, a file's chance falls in proportion to its age. */
     RECENT,
     UNIFORM,

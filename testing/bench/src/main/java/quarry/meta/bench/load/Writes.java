@@ -13,6 +13,7 @@ import quarry.meta.bench.data.Directory;
 import quarry.meta.bench.data.Records;
 import quarry.meta.bench.report.Op;
 import quarry.meta.bench.report.Totals;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
@@ -23,7 +24,8 @@ import quarry.meta.protocol.wire.Request;
  * conditional, 30% deletes and 10% renames. New keys are task files, scattered evenly over the
  * directories. Plain overwrites go to popular loaded keys, and the rest to this run's task files.
  * Cold writes all go to loaded keys. Half of them are deletes if nothing is read, since a reader
- * could not tell another shard's delete from a lost key.
+ * could not tell another shard's delete from a lost key. Iceberg's writes are 50% new keys, 40%
+ * deletes of loaded keys and 10% overwrites.
  */
 final class Writes {
   /** A fault can leave a hundred thousand writes in doubt, which one by one take ten minutes. */
@@ -33,7 +35,7 @@ final class Writes {
   private final KeyPicker picker;
   private final IdleTasks idle = new IdleTasks();
 
-  /** The ids of the loaded keys that cold writes have deleted. */
+  /** The ids of the loaded keys that have been deleted. */
   private final BitSet deleted = new BitSet();
 
   Writes(Traffic traffic, KeyPicker picker) {
@@ -45,6 +47,12 @@ final class Writes {
     int percentile = picker.random.nextInt(100);
     if (traffic.plan.workload() == Workload.COLD_WRITES) {
       sendCold(due, freeLoadedKey(), percentile < 50 && traffic.plan.reads() == 0);
+    } else if (traffic.plan.workload() == Workload.ICEBERG) {
+      if (percentile < 40) {
+        sendCold(due, oldKey(), true);
+      } else {
+        put(due, percentile < 50 ? freeLoadedKey() : newTask());
+      }
     } else if (percentile < 5) {
       put(due, freeLoadedKey());
     } else if (percentile < 55 || idle.isEmpty()) {
@@ -61,10 +69,19 @@ final class Writes {
   /** Puts back the loaded keys that were deleted. Call once every write has ended. */
   void restoreLoadedKeys() throws IOException, InterruptedException {
     BulkWriter writer = new BulkWriter(traffic.sessions);
-    for (int id : deleted.stream().toArray()) {
-      TrackedKey key = traffic.history.key(id);
-      writer.send(
-          Requests.put(bucket(key), Records.create(key.name(), key.owner(), Records.LOADED)));
+    long[] keys =
+        deleted.stream().mapToLong(id -> traffic.history.key(id).number()).sorted().toArray();
+    for (int next = 0; next < keys.length; ) {
+      String bucket = traffic.dataset.directoryOf(keys[next]).bucket();
+      List<ObjectRecord> batch = new ArrayList<>();
+      for (; next < keys.length && batch.size() < Limits.BATCH_KEYS; next++) {
+        Directory directory = traffic.dataset.directoryOf(keys[next]);
+        if (!directory.bucket().equals(bucket)) {
+          break;
+        }
+        batch.add(Records.create(directory.fileKey(keys[next]), keys[next], Records.LOADED));
+      }
+      writer.send(Requests.putAll(bucket, batch));
     }
     writer.finish();
   }
@@ -197,7 +214,22 @@ final class Writes {
     return newTask();
   }
 
-  private @Nullable TrackedKey trackIfOurs(int key) {
+  /** Any loaded key that is free, but a directory's first, so that no directory vanishes. */
+  private TrackedKey oldKey() {
+    for (int draw = 0; draw < 8; draw++) {
+      long number = picker.uniform();
+      Directory directory = traffic.dataset.directoryOf(number);
+      if (number != directory.firstKey()) {
+        TrackedKey key = traffic.history.track(directory, number);
+        if (!key.inDoubt() && !deleted.get(key.id())) {
+          return key;
+        }
+      }
+    }
+    return newTask();
+  }
+
+  private @Nullable TrackedKey trackIfOurs(long key) {
     return traffic.plan.shard().owns(key)
         ? traffic.history.track(traffic.dataset.directoryOf(key), key)
         : null;

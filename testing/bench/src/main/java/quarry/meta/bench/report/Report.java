@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -93,9 +94,12 @@ public final class Report {
   public String json() {
     ObjectNode line = Result.JSON.createObjectNode();
     line.put("readsPerSecond", perSecond(reads.answered()))
+        .put(
+            "readsEndedPerSecond", perSecond(Arrays.stream(tally.readTicks()).asLongStream().sum()))
         .put("writesPerSecond", perSecond(writes.answered()))
         .put("entriesPerSecond", perSecond(result.entries()))
         .put("failed", reads.failed() + writes.failed() + tally.of(Op.SUBJECT).failed())
+        .put("failedWrites", writes.failed())
         .put("wrong", result.allWrong())
         .put("withinLimits", result.withinLimits())
         .put("ledgerviewCompared", result.ledgerviewErrors() != null)

@@ -32,7 +32,7 @@ public record Result(
   /** What all shards of a run have in common. Rates are totals over all shards. */
   public record Settings(
       String workload,
-      int keys,
+      long keys,
       int reads,
       int writes,
       int seconds,

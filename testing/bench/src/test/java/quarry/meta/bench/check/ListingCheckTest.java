@@ -53,6 +53,25 @@ class ListingCheckTest {
   }
 
   @Test
+  void aLoadedKeyMustBeListedUntilThisRunDeletesItAndNotAfterwards() throws IOException {
+    for (int key : new int[] {1, 19, 39}) {
+      TrackedKey tracked = history.track(dataset.directoryOf(key), key);
+      tracked.begin(TrackedKey.ABSENT);
+      ObjectPage.Builder without = whole.toBuilder().removeObjects(key < 20 ? key : key + 2);
+      assertThat(check(whole.toBuilder(), 1000)).isEqualTo(OBJECTS);
+      assertThat(check(without, 1000)).isEqualTo(OBJECTS - 1);
+
+      tracked.tookEffectAt(1);
+      assertWrong(whole.toBuilder(), 1000);
+      assertThat(check(without, 1000)).isEqualTo(OBJECTS - 1);
+
+      tracked.tookEffectAt(2);
+      assertThat(check(whole.toBuilder(), 1000)).isEqualTo(OBJECTS);
+      assertWrong(without, 1000);
+    }
+  }
+
+  @Test
   void aListingOfOneDirectoryMustNotRunIntoTheNext() {
     assertThatThrownBy(
             () -> new Checker(history).objects(first, false, 1000, whole.toByteString(), 1))
@@ -60,7 +79,7 @@ class ListingCheckTest {
   }
 
   private ObjectPage.Builder fill(ObjectPage.Builder page, Directory directory) {
-    for (int key = directory.firstKey(); key < directory.firstKey() + directory.files(); key++) {
+    for (long key = directory.firstKey(); key < directory.firstKey() + directory.files(); key++) {
       page.addObjects(Records.create(directory.fileKey(key), key, Records.LOADED));
     }
     for (int i = 0; i < 2; i++) {

@@ -36,10 +36,26 @@ class DatasetTest {
     Dataset dataset = new Dataset(layout, layout == Layout.LAKE ? 2_000_000 : 20_000);
     List<String> names = new ArrayList<>();
     for (Directory at = dataset.directoryOf(0); at != null; at = at.next()) {
-      names.add(at.fileKey(at.firstKey()));
+      for (int file = 0; file < at.files(); file++) {
+        names.add(at.fileKey(at.firstKey() + file));
+      }
       names.add(at.taskKey(1));
     }
     assertThat(names).isSorted().allMatch(name -> name.length() <= 1024);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "WIDE")
+  void theLargestDatasetsKeepTheirOrderToo(Layout layout) {
+    Dataset dataset = new Dataset(layout, layout.maxKeys());
+    List<String> names = new ArrayList<>();
+    for (long key = 0; key < dataset.keys(); key += 999_983) {
+      Directory at = dataset.directoryOf(key);
+      assertThat(key - at.firstKey()).isBetween(0L, at.files() - 1L);
+      names.add(at.bucket() + "/" + at.fileKey(key));
+    }
+    assertThat(dataset.keys()).isEqualTo(20_000_000_000L);
+    assertThat(names).isSorted().doesNotHaveDuplicates();
   }
 
   @ParameterizedTest

@@ -42,6 +42,7 @@ class RunTest {
       names = {
         "MIX",
         "ENGINES",
+        "ICEBERG",
         "COLD_WRITES",
         "FLAT",
         "HOT_KEY",
@@ -167,6 +168,14 @@ class RunTest {
   void aLostDeleteIsWrong() throws Exception {
     load();
     assertThat(run(losing(request -> request.getWrite().hasDelete())).wrong()).isPositive();
+  }
+
+  @Test
+  void aLostDeleteOfAnOldKeyIsWrong() throws Exception {
+    dataset = new Dataset(Workload.ICEBERG.layout(), 8000);
+    load();
+    var service = losing(request -> request.getWrite().hasDelete());
+    assertThat(run(Workload.ICEBERG, service, Plan.Shard.ONLY, null).wrong()).isPositive();
   }
 
   @Test

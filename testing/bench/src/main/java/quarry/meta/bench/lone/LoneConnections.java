@@ -1,4 +1,4 @@
-package quarry.meta.bench.s3;
+package quarry.meta.bench.lone;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,29 +10,29 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.bench.load.Sender;
-import quarry.meta.launcher.RequestSigner;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * One thread's HTTP/1.1 connections. As with an SDK, each has one request in flight, and a read
- * waits for a free connection. Unlike an SDK, this repeats no read that fails.
+ * One thread's connections. As with an S3 SDK, each has one request in flight, and a read waits for
+ * a free connection. Unlike an SDK, this repeats no read that fails.
  */
-final class S3Connections implements Sender {
+final class LoneConnections implements Sender {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
-  private static final long TICK_MS = 200;
+  private static final long TICK_MS = 100;
+
+  /** More handshakes at once would only wait for each other, until they timed out. */
+  private static final int MAX_OPENING = 64;
 
   private record Read(Request request, Consumer<Reply> done, long sentNanos) {
     boolean isLate() {
@@ -41,16 +41,17 @@ final class S3Connections implements Sender {
   }
 
   private final EventLoop loop;
-  private final RequestSigner signer;
+  private final Dialect dialect;
   private final List<Connection> connections;
   private final ArrayDeque<Connection> free = new ArrayDeque<>();
   private final ArrayDeque<Read> waiting = new ArrayDeque<>();
+  private final AtomicInteger opened = new AtomicInteger();
   private String lastProblem = "none";
 
   /** Keeps one connection open for each element of the list. */
-  S3Connections(EventLoop loop, List<S3Endpoint> endpoints, RequestSigner signer) {
+  LoneConnections(EventLoop loop, List<Endpoint> endpoints, Dialect dialect) {
     this.loop = loop;
-    this.signer = signer;
+    this.dialect = dialect;
     this.connections = endpoints.stream().map(Connection::new).toList();
     loop.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
   }
@@ -65,6 +66,11 @@ final class S3Connections implements Sender {
         });
   }
 
+  /** How many connections are ready for reads, or have one in flight. Any thread. */
+  int opened() {
+    return opened.get();
+  }
+
   private void dispatch() {
     while (!waiting.isEmpty() && !free.isEmpty()) {
       free.removeFirst().send(waiting.removeFirst());
@@ -75,7 +81,14 @@ final class S3Connections implements Sender {
     while (!waiting.isEmpty() && waiting.getFirst().isLate()) {
       fail(waiting.removeFirst(), "no connection was free in time");
     }
-    connections.forEach(Connection::tick);
+    long opening = connections.stream().filter(each -> each.channel != null).count() - opened();
+    for (Connection connection : connections) {
+      if (connection.channel != null) {
+        connection.closeIfLate();
+      } else if (opening++ < MAX_OPENING) {
+        connection.open();
+      }
+    }
   }
 
   private void fail(Read read, String why) {
@@ -83,18 +96,17 @@ final class S3Connections implements Sender {
   }
 
   private final class Connection {
-    private final S3Endpoint endpoint;
+    private final Endpoint endpoint;
     private @Nullable Channel channel;
     private @Nullable Read inFlight;
+    private boolean isOpen;
 
-    Connection(S3Endpoint endpoint) {
+    Connection(Endpoint endpoint) {
       this.endpoint = endpoint;
     }
 
-    void tick() {
-      if (channel == null) {
-        open();
-      } else if (inFlight != null && inFlight.isLate()) {
+    void closeIfLate() {
+      if (channel != null && inFlight != null && inFlight.isLate()) {
         lastProblem = "a time-out";
         channel.close();
       }
@@ -103,8 +115,7 @@ final class S3Connections implements Sender {
     void send(Read read) {
       inFlight = read;
       Channel open = Objects.requireNonNull(channel);
-      open.writeAndFlush(
-          S3Messages.request(read.request, endpoint.name(), signer), open.voidPromise());
+      open.writeAndFlush(dialect.message(read.request, endpoint), open.voidPromise());
     }
 
     private void open() {
@@ -136,13 +147,14 @@ final class S3Connections implements Sender {
         int port = endpoint.address().getPort();
         fresh.pipeline().addLast(tls.newHandler(fresh.alloc(), endpoint.name(), port));
       }
-      // The aggregator applies its limit to the length that the answer to a HEAD states, too.
-      var whole = new HttpObjectAggregator(Integer.MAX_VALUE);
-      fresh.pipeline().addLast(new HttpClientCodec(), whole, new Responses());
+      dialect.install(fresh.pipeline());
+      fresh.pipeline().addLast(new Responses());
     }
 
     private void onClosed() {
       Read lost = inFlight;
+      opened.addAndGet(isOpen ? -1 : 0);
+      isOpen = false;
       channel = null;
       inFlight = null;
       free.remove(this);
@@ -152,26 +164,42 @@ final class S3Connections implements Sender {
       }
     }
 
-    private final class Responses extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final class Responses extends SimpleChannelInboundHandler<Object> {
       @Override
       public void channelActive(ChannelHandlerContext context) {
-        setFree(context);
+        Object greeting = dialect.greeting();
+        if (greeting == null) {
+          setOpen(context);
+        } else {
+          context.writeAndFlush(greeting, context.voidPromise());
+        }
       }
 
       @Override
-      protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      protected void channelRead0(ChannelHandlerContext context, Object response)
+          throws IOException {
         Read read = inFlight;
-        if (read == null || response.decoderResult().isFailure()) {
-          throw new IllegalStateException("a response is malformed, or answers no request");
+        if (!isOpen) {
+          dialect.requireWelcome(response);
+          setOpen(context);
+          return;
+        } else if (read == null) {
+          throw new IOException("a response answers no request");
         }
-        Reply reply = S3Messages.reply(read.request, response);
+        Reply reply = dialect.reply(read.request, response);
         inFlight = null;
-        if (HttpUtil.isKeepAlive(response)) {
+        if (dialect.staysOpen(response)) {
           setFree(context);
         } else {
           context.close();
         }
         read.done.accept(reply);
+      }
+
+      private void setOpen(ChannelHandlerContext context) {
+        isOpen = true;
+        opened.incrementAndGet();
+        setFree(context);
       }
 
       private void setFree(ChannelHandlerContext context) {
