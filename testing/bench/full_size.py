@@ -6,7 +6,7 @@ writes/s. The folder keeps an aged store for each workload, so give each build i
 cores, and the right to make a memory cgroup under the current one, or under PARENT_GROUP.
 
   prepare        make the stores of the rows that follow, all at once, and measure nothing
-  reads          short for: lone peak all own engines
+  reads          short for: all own lone peak engines
   lone           the mix, with one read in flight on each of 1,536 connections, and no doubled second
   peak           the most that those connections get
   all            the mix from a batching client, over all keys
@@ -47,7 +47,9 @@ CONNECTIONS = 1536
 WRITES, AGEING_WRITES, KEYS_PER_AGEING_WRITE = 20_000, 50_000, 5
 HOT_KEYS, HOT_SHARE = 50_000, 0.3
 # The rate doubles in the sixteenth second. A new generator needs less warm-up than a new listener.
-SECONDS, LONE_SECONDS, COLD_WARM_UP, NEW_GENERATOR_WARM_UP, WARM_UP = 18, 6, 24, 8, 2
+SECONDS, LONE_SECONDS, COLD_WARM_UP, NEW_GENERATOR_WARM_UP, WARM_UP = 17, 6, 40, 8, 2
+# TLS records and lone reads are new code for the compiler.
+LONE_WARM_UP = 16
 MOST_STEPS = 6
 
 
@@ -116,8 +118,10 @@ class Study:
             self.end_generator()
             self.generator = Generator(self.cluster, cores(18, 31), *words)
             warm_up = NEW_GENERATOR_WARM_UP if self.is_warm else COLD_WARM_UP
+            warm_up = max(warm_up, LONE_WARM_UP) if "lone" in arguments else warm_up
         self.is_warm = True
         step = self.generator.step(self.scaled(rate), warm_up, self.options.seconds or seconds)
+        self.cluster.settle()
         if writes == WRITES and not self.cluster.others:
             self.totals.update(step.used)
         return step
@@ -261,7 +265,7 @@ def parse_options() -> argparse.Namespace:
     add_step_options(parser)
     options = parser.parse_args()
     options.rows = [row for word in options.rows
-                    for row in ("lone peak all own engines" if word == "reads" else word).split()]
+                    for row in ("all own lone peak engines" if word == "reads" else word).split()]
     if unknown := [row for row in options.rows if row.partition(":")[0] not in [*WORKLOADS, "prepare"]]:
         parser.error(f"no row is called {unknown[0]}")
     return options

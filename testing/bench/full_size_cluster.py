@@ -21,12 +21,14 @@ from tables_part import CHECKOUT, cores, thread_seconds
 FULL_KEYS, FLEET = 2_000_000_000, 20
 # A listener's defaults in 16 GiB.
 FULL_HEAP_MIB, FULL_POOL_MIB = 2048, 10_600
-LEAST_HEAP_MIB, RUNTIME_MIB = 256, 256
+LEAST_OLD_MIB, RUNTIME_MIB = 256, 256
+# Garbage comes with requests, not with keys. A smaller young generation would add pauses to the tail.
+YOUNG_MIB = 248
 # A voter's heap, write buffers and log's tail do not grow with the keys, so they come on top of its share.
 VOTER_HEAP_MIB, VOTER_FIXED_MIB = 2048, 2816
 # With buffers under a megabyte, a store would do little but sync files.
-MAX_DIVISOR = 25
-NO_AUDIT_MS = 10**10
+MAX_DIVISOR = 50
+NO_AUDIT_MS, SETTLING_SECONDS = 10**10, 10
 COUNTERS = ("reads_total", "refused_reads_total", "pages_read_total", "store_written_bytes_total",
             "cpu_seconds_total")
 PORTS = {"mix": 0, "engines": 100, "iceberg": 200}
@@ -39,7 +41,8 @@ def run(*words: object, **env: str) -> str:
 
 def heap_and_pool_mib(options: argparse.Namespace) -> tuple[int, int]:
     share = options.keys / FULL_KEYS
-    return max(LEAST_HEAP_MIB, int(FULL_HEAP_MIB * share)), int(FULL_POOL_MIB * share * options.pool_times)
+    heap = YOUNG_MIB + max(LEAST_OLD_MIB, int((FULL_HEAP_MIB - YOUNG_MIB) * share))
+    return heap, int(FULL_POOL_MIB * share * options.pool_times)
 
 
 def listener_mib(options: argparse.Namespace) -> int:
@@ -57,6 +60,8 @@ class Cluster:
         self.heap_mib, self.pool_mib = heap_and_pool_mib(options)
         divisor = min(MAX_DIVISOR, round(self.heap_mib / (FULL_HEAP_MIB * options.keys / FULL_KEYS)))
         self.divisor = f"-Dquarry.storeDivisor={divisor}"
+        young = round(100 * YOUNG_MIB / self.heap_mib)
+        self.listener_flags = f"{self.divisor} -XX:G1NewSizePercent={young} -XX:G1MaxNewSizePercent={young}"
         self.shape: dict[str, object] | None = None
         self.others: list[Node] = []
         self.ledgerview: subprocess.Popen[bytes] | None = None
@@ -111,7 +116,7 @@ class Cluster:
         nodes = nodes or [*self.voters, self.first]
         if not (nodes[0].data / "identity").exists():
             # The command sizes a listener's write buffers by its own heap, and ages the store with them.
-            heap = f"-Xmx{self.heap_mib}m" if self.heap_mib >= 4 * LEAST_HEAP_MIB else ""
+            heap = f"-Xmx{self.heap_mib}m" if self.heap_mib >= FULL_HEAP_MIB / 2 else ""
             run(self.creator(), "bench", "create", "--keys", keys or self.options.keys,
                 "--workload", self.workload, *(f"--config={node.folder}/node.json" for node in nodes),
                 QUARRY_META_JAVA_OPTS=f"{heap} {self.divisor}")
@@ -139,7 +144,7 @@ class Cluster:
         listeners = [self.first, *self.others]
         for node in listeners:
             own = on(0, 3 if for_writes else 1) if node is self.first else cores(8, 17)
-            self.start(node, own, measured, self.heap_mib, f"{self.divisor} {absent}")
+            self.start(node, own, measured, self.heap_mib, f"{self.listener_flags} {absent}")
         for node in listeners:
             node.await_metric("ready")
             node.await_metric("kept_ranges", int(self.options.pool_times == 1))
@@ -177,7 +182,7 @@ class Cluster:
         """Returns the bytes, the seconds from the first to the last of them, and those until it served."""
         node = self.listener(2)
         self.others.append(node)
-        self.start(node, cores(2, 3), True, self.heap_mib, self.divisor)
+        self.start(node, cores(2, 3), True, self.heap_mib, self.listener_flags)
         last = first = node.await_metric("snapshot_received_bytes_total")
         size = 0.0
         while not node.metric("ready"):
@@ -187,6 +192,13 @@ class Cluster:
         ready = time.monotonic() - node.started
         self.drop_others()
         return size, max(last - first, 0.05), ready
+
+    def settle(self) -> None:
+        """Keeps a step that overloaded the listener from spoiling the next."""
+        self.first.await_metric("ready")
+        limit = time.monotonic() + SETTLING_SECONDS
+        while self.first.metric("merge_backlog_ratio") and time.monotonic() < limit:
+            time.sleep(0.2)
 
     def generator(self, *arguments: object) -> list[object]:
         keys = [] if "--keys" in arguments else ["--keys", self.options.keys]

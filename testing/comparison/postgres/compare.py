@@ -110,6 +110,9 @@ class Postgres:
         for _ in range(POOLERS):
             self.start("pooler", cores(0, 1), self.options.pgbouncer, "pooler.ini", capped=True)
 
+    def settle(self) -> None:
+        """Every write has waited for the standby, so that cannot be behind."""
+
     def generator(self, *arguments: object) -> list[object]:
         given = dict(zip(arguments[::2], arguments[1::2]))
         return [*self.java, self.primary, self.pooler, self.folder / "cert.pem", given["--connections"],

@@ -11,6 +11,7 @@ import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.BulkSource;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.storage.DiskStore;
 
 /** Fills the levels above a new store's base. The store's own merges decide where each row goes. */
@@ -29,6 +30,7 @@ public final class Ageing {
         RunStore store =
             RunStore.open(
                 new DiskFolder(folder), pool, options.limits(), new SecureRandom()::nextLong)) {
+      store.followFormatLevel(() -> FormatLevel.NEWEST);
       while (batches.hasNext()) {
         store.write(batches.next());
         settle(store);

@@ -80,7 +80,7 @@ public enum Layout {
       out.hex(directory % siblings, 2).hex(Text.hash(directory, -6), 6).append('/');
     }
 
-    /** Each file's UUID is drawn from its own twentieth of all, which keeps them in order. */
+    // Each file's UUID is drawn from its own twentieth of all, which keeps them in order.
     @Override
     Name appendStem(Name out, long key, int place) {
       long share = Long.divideUnsigned(-1, filesPerDirectory(0));

@@ -46,7 +46,7 @@ final class LoneConnections implements Sender {
   private final ArrayDeque<Connection> free = new ArrayDeque<>();
   private final ArrayDeque<Read> waiting = new ArrayDeque<>();
   private final AtomicInteger opened = new AtomicInteger();
-  private String lastProblem = "none";
+  private volatile String lastProblem = "none";
 
   /** Keeps one connection open for each element of the list. */
   LoneConnections(EventLoop loop, List<Endpoint> endpoints, Dialect dialect) {
@@ -69,6 +69,11 @@ final class LoneConnections implements Sender {
   /** How many connections are ready for reads, or have one in flight. Any thread. */
   int opened() {
     return opened.get();
+  }
+
+  /** Any thread. */
+  String lastProblem() {
+    return lastProblem;
   }
 
   private void dispatch() {

@@ -69,7 +69,8 @@ public final class LoneReaders implements AutoCloseable {
       grew = now > open ? Instant.now() : grew;
       open = now;
     }
-    return "%,d of %,d connections are open".formatted(open, connections);
+    return "%,d of %,d connections are open".formatted(open, connections)
+        + (open < connections ? "; the last error was " + groups.getFirst().lastProblem() : "");
   }
 
   public List<Sender> senders() {
