@@ -46,3 +46,8 @@ It would recover [the moments before a first base that began again](bugs/archive
 | Replay backwards where the digest happens to agree | It fails for any stretch with an upload, a counted blob or a replaced body, and `--status` could not say which moments it has |
 
 Both gaps are reported, and never give a wrong answer. [Going forwards](archive-keeps-what-any-node-has.md) recovers what any node still has.
+
+## A spool that Raft fills
+
+The first sweep of 4,000 seeds after the feed named its membership failed in eight. A voter that is copying a checkpoint [answers a roll call](../docs/concepts/voters.md), and then takes the winner's entries through Raft and not through a feed.
+Those files again named no membership. So a leader's `Append` now names it too, for a follower that is not verified. A verified follower has a state, and its messages are unchanged.

@@ -51,6 +51,8 @@ class SeedsTest {
     "428946, false",
     "931853, true",
     "932631, true",
+    "530, false",
+    "1929, false",
     "2071, false",
     "2174, false",
     "100628, false",

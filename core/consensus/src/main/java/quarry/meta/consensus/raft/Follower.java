@@ -157,6 +157,10 @@ final class Follower implements Role {
       return;
     }
     checkpointNeeded = null;
+    // Every file of a spool must name its membership, since the checkpoint may never arrive.
+    if (append.hasMembership() && log.lacksState() && previous.equals(log.entries().base())) {
+      log.entries().noteMembership(previous.getIndex(), append.getMembership());
+    }
     long matchedBefore = matchedIndex;
     matchedIndex = Math.max(matchedIndex, log.accept(previous, append.getEntriesList()));
     long commitBefore = log.commitIndex();

@@ -12,6 +12,7 @@ import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.consensus.wire.Heartbeat;
 import quarry.meta.consensus.wire.Incarnation;
+import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.RaftMessage;
 
 /**
@@ -273,6 +274,12 @@ final class Replicator {
             .setCommit(voter.log().commitIndex());
     if (sentIndex == baseIndex()) {
       builder.setCatchUpTo(log.positionAt(builder.getCommit()));
+    }
+    if (!entries.isEmpty() && (incarnation == null || !incarnation.getVerified())) {
+      Membership inForce = log.membershipAt(sentIndex);
+      if (inForce != null) {
+        builder.setMembership(inForce);
+      }
     }
     Append append = builder.build();
     voter.send(peer, message().setAppend(append));
