@@ -17,7 +17,8 @@ import quarry.meta.namespace.store.Row;
 // What a listener's merges cost once its levels are full, with the store alone.
 // Usage: java @node.flags --enable-native-access=ALL-UNNAMED \
 //   -cp 'cli/target/lib/internal/*:cli/target/lib/*' \
-//   testing/bench/MergeCost.java NEW_FOLDER mix|random|recent KEYS SCALED_TO WRITES
+//   testing/bench/MergeCost.java FOLDER mix|random|recent KEYS SCALED_TO WRITES
+// A run with no writes only loads the keys, so that copies of its folder can serve several runs.
 // The buffer and pool are to KEYS as those of a 16 GiB listener are to SCALED_TO. The keys are
 // stripes of the larger dataset, so that neighbours have as much in common as there, or with
 // -Dwhole=true a small dataset of their own. "mix" deletes its
@@ -51,10 +52,15 @@ void main(String[] args) throws IOException {
   long runBytes = Long.getLong("run", 32 << 10) << 10;
   StoreLimits limits =
       new StoreLimits((long) ((168 << 20) * share), runBytes, Integer.MAX_VALUE, 256, 1 << 20);
-  DiskFolder folder = new DiskFolder(Files.createDirectory(Path.of(args[0])));
-  int ranges = Runtime.getRuntime().availableProcessors();
-  IntStream.range(0, ranges).parallel().forEach(range -> load(folder, limits, range, ranges));
-  RangeWriter.assemble(folder, ranges);
+  DiskFolder folder = new DiskFolder(Files.createDirectories(Path.of(args[0])));
+  if (!RunStore.isStore(folder)) {
+    int ranges = Runtime.getRuntime().availableProcessors();
+    IntStream.range(0, ranges).parallel().forEach(range -> load(folder, limits, range, ranges));
+    RangeWriter.assemble(folder, ranges);
+  }
+  if (tasks.length == 0) {
+    return;
+  }
   version = keys;
   PagePool pool = new PagePool((long) (5.56 * keys));
   try (RunStore store = RunStore.open(folder, pool, limits, new Random(1)::nextLong)) {
