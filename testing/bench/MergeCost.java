@@ -44,7 +44,7 @@ long version;
 void main(String[] args) throws IOException {
   hasRandomNames = args[1].equals("random");
   keys = Integer.parseInt(args[2]);
-  int named = Boolean.getBoolean("whole") ? keys : (int) Math.min(2e9, Double.parseDouble(args[3]));
+  long named = Boolean.getBoolean("whole") ? keys : (long) Double.parseDouble(args[3]);
   data =
       args[1].equals("recent") ? new Dataset(Layout.TABLES, keys) : new Dataset(Layout.LAKE, named);
   tasks = new long[Integer.parseInt(args[4])];
@@ -171,7 +171,7 @@ void addWrite(List<Row> rows) {
 int anyLoaded() {
   int key = random.nextInt(keys);
   if (data.layout() == Layout.TABLES) {
-    return data.fromEndOfBucket(key, files -> random.nextInt(Math.ceilDiv(files, 10)));
+    return (int) data.fromEndOfBucket(key, files -> random.nextLong(Math.ceilDiv(files, 10)));
   }
   return gone.get(key) ? anyLoaded() : key;
 }
@@ -199,9 +199,9 @@ byte[] loadedKey(int key) {
   return Keys.object(directory.bucket(), directory.fileName(inDataset(key)).finish());
 }
 
-int inDataset(int key) {
+long inDataset(int key) {
   int length = Math.ceilDiv(keys, STRIPES);
-  int gap = Math.max(0, data.keys() / STRIPES - length);
+  long gap = Math.max(0, data.keys() / STRIPES - length);
   return key + gap / 2 + key / length * gap;
 }
 

@@ -258,9 +258,9 @@ final class Maintenance {
     Manifest.of(levels).write(folder, Manifest.NAME);
     contents.advance(files.setOf(levels), buffers);
     LOG.debug(
-        "{} into level {}: {} KiB; the levels hold {}",
-        column == null ? "Flushed" : "Merged level " + column.top(),
-        target,
+        "{} into {}: {} KiB; the levels hold {}",
+        column == null ? "Flushed" : column.isMove() ? "Moved" : "Merged",
+        target == RunSet.BASE ? "the base" : "level " + target,
         new Level(added).bytes() >> 10,
         levels.stream().map(each -> each.bytes() >> 10).toList());
   }

@@ -40,9 +40,9 @@ public final class Coverage implements AutoCloseable {
 
   private static final List<Route> PATHS =
       List.of(
-          new Route("flushes", "Flushed into level", false),
-          new Route("merges into the base", "Merged a run into level 2", false),
-          new Route("merges above the base", "Merged a run into level 1", true),
+          new Route("flushes", "Flushed into ", false),
+          new Route("merges into the base", "Merged into the base", false),
+          new Route("merges above the base", "Merged into level", true),
           new Route("buffers copied for pins", "Copied a pin's buffers", false),
           new Route("copies begun from voters", "copies the checkpoint .* from voter-", true),
           new Route("copies begun from listeners", "copies the checkpoint .* from listener-", true),
