@@ -116,7 +116,7 @@ Ledgerview's totals were exact after every run, and a history that was recorded 
 
 ## Data that does not fit in memory
 
-The table has single runs of **earlier builds**, for 14 to 30 s with [`ranges.py`](../docs/operations/benchmarking.md#a-listener-with-little-memory), without TLS. Each listener's pool held a tenth of its store. [The journal](routing-by-key-range.md#at-a-fiftieth-of-the-size) has the method.
+The table has single runs of **earlier builds**, for 14 to 30 s with `ranges.py`, without TLS. Each listener's pool held a tenth of its store. [The journal](routing-by-key-range.md#at-a-fiftieth-of-the-size) has the method.
 The rows for one listener are from [`6d1b077f` with 50 million keys on an idle machine](ten-minutes-and-the-peer.md#a-listener-with-little-memory). The others had 40 million keys and four cores of a busy machine.
 
 | | Measured | Floor |

@@ -44,7 +44,9 @@ from study import say
 from tables_part import CHECKOUT, cores, ms, stolen_seconds
 
 CONNECTIONS = 1536
-WRITES, AGEING_WRITES, KEYS_PER_AGEING_WRITE = 20_000, 50_000, 5
+WRITES, AGEING_WRITES = 20_000, 50_000
+# Putting iceberg's deleted keys back ages the store too.
+KEYS_PER_AGEING_WRITE = {"mix": 5, "engines": 5, "iceberg": 7}
 HOT_KEYS, HOT_SHARE = 50_000, 0.3
 # The rate doubles in the sixteenth second. A new generator needs less warm-up than a new listener.
 SECONDS, LONE_SECONDS, COLD_WARM_UP, NEW_GENERATOR_WARM_UP, WARM_UP = 17, 6, 40, 8, 2
@@ -98,7 +100,7 @@ class Study:
         if not done.exists():
             cluster.create()
             rate = self.scaled(AGEING_WRITES)
-            seconds = self.options.keys // KEYS_PER_AGEING_WRITE // rate if self.options.age else 0
+            seconds = self.options.keys // KEYS_PER_AGEING_WRITE[self.workload] // rate * self.options.age
             with closing(cluster):
                 cluster.serve(measured=False)
                 if seconds:
@@ -170,8 +172,9 @@ class Study:
         held = [each for each in steps if each[1].held]
         rate, best = max(held, key=lambda each: each[0]) if held else min(steps, key=lambda each: each[0])
         tried = ", ".join(f"{self.scaled(each) / 1000:g}k {describe(step)}" for each, step in steps)
-        busiest = f", busiest {best.used['busiest'] * FLEET / best.used['reads_total']:.2f}x" * (
-            row in ("fleet", "hot"))
+        busiest = ""
+        if self.cluster.others:
+            busiest = f", busiest {best.used['busiest'] * FLEET / best.used['reads_total']:.2f}x"
         self.note(f"{row} {self.scaled(rate) if held else 0} ({tried}) {costs(best)}{busiest}")
 
     def peak(self, offered: int = 100_000) -> None:
@@ -259,7 +262,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--build", type=absolute, default=CHECKOUT, help="a built checkout; default: this")
     parser.add_argument("--keys", type=int, default=50_000_000)
     parser.add_argument("--no-age", dest="age", action="store_false",
-                        help="prepare without writing, which takes 4 s for each million keys")
+                        help="leave ageing to the build's own 'bench create', which saves 6 s a million keys")
     parser.add_argument("--voter-data", type=absolute, help="another folder for the voters, such as a tmpfs")
     parser.add_argument("--base-port", type=int, default=7100, help="the first of 300, for a new folder")
     add_step_options(parser)

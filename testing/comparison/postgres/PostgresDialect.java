@@ -19,7 +19,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * Calls the statements of reads.sql, which the pooler has prepared, with one packet each and binary
+ * Calls the statements of schema.sql, which the pooler has prepared, with one packet each and binary
  * results. JDBC would need a thread for each connection.
  */
 final class PostgresDialect implements Dialect {

@@ -33,7 +33,7 @@ final class Rows {
             HexFormat.of().formatHex(record.getLocation().toByteArray()));
   }
 
-  /** Reads the binary columns of a stat or a list, in the order of reads.sql. */
+  /** Reads the binary columns of a stat or a list, in the order of schema.sql. */
   static ObjectRecord record(ByteBuf row, boolean hasLocation) {
     return ObjectRecord.newBuilder()
         .setKey(bytes(row))

@@ -105,8 +105,7 @@ class Postgres:
         for pid in run(*self.psql(self.standby), "-c", replaying).split():
             os.setpriority(os.PRIO_PROCESS, int(pid), REPLAY_NICENESS)
         (self.folder / "pooler.ini").write_text((HERE / "pgbouncer.ini").read_text().format(
-            folder=self.folder, standby=self.standby, port=self.pooler, pool=BACKENDS_PER_POOLER,
-            prepare=" ".join((HERE / "reads.sql").read_text().split())))
+            folder=self.folder, standby=self.standby, port=self.pooler, pool=BACKENDS_PER_POOLER))
         for _ in range(POOLERS):
             self.start("pooler", cores(0, 1), self.options.pgbouncer, "pooler.ini", capped=True)
 

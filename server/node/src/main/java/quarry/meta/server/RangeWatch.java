@@ -32,7 +32,7 @@ final class RangeWatch implements AutoCloseable {
   private static final long PLANNING_NANOS = TimeUnit.MILLISECONDS.toNanos(PERIOD_MS / 2);
 
   /**
-   * Owners that do not exist, with which testing/bench/ranges.py measures one listener of a fleet.
+   * Owners that do not exist, with which testing/bench/full_size.py measures one of a fleet.
    * They have no address, so clients do not route. Set it only for that: the listener caches only
    * its own share, though it gets all reads. See journal/routing-by-key-range.md.
    */

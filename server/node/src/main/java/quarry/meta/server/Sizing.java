@@ -90,7 +90,7 @@ final class Sizing {
 
   /** Listeners see the same writes, so with equal buffers they would all flush at one moment. */
   private RunOptions runs() {
-    // The fault rig and testing/bench/ranges.py set this, so that few rows reach every level. In
+    // The fault rig and bench/full_size.py set this, so that few rows reach every level. In
     // service it would only add flushes and merges. See journal/routing-by-key-range.md.
     int divisor = Integer.getInteger("quarry.storeDivisor", 1);
     long largest = divisor == 1 ? StoreLimits.MAX_BUFFER_BYTES : StoreLimits.DEFAULT.bufferBytes();

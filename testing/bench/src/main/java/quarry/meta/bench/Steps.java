@@ -12,7 +12,7 @@ public record Steps(BufferedReader input, Plan common) {
     String line = input.readLine();
     if (line == null) {
       return null;
-    } else if (!line.matches("\\d{1,8} \\d{1,3} [1-9]\\d{0,2}")) {
+    } else if (!line.matches("\\d{1,8} \\d{1,3} [1-9]\\d{0,3}")) {
       throw new IllegalArgumentException(
           "a step is 'READS WARM-UP SECONDS', such as '50000 2 30', and not '" + line + "'");
     }

@@ -72,6 +72,24 @@ class ListingCheckTest {
   }
 
   @Test
+  void withoutExactIndexesAWriteMayShowEarlyButNeverLate() {
+    WriteHistory loose = new WriteHistory(dataset, false);
+    Checker checker = new Checker(loose);
+    TrackedKey task = loose.newTask(first);
+    long stamp = loose.newStamp();
+    ObjectRecord record = Records.create(task.name(), task.owner(), stamp);
+    task.begin(stamp);
+    task.tookEffectAt(5);
+    checker.tracked(task, null, 4);
+    checker.tracked(task, record, 4);
+    checker.tracked(task, record, 5);
+    assertThatThrownBy(() -> checker.tracked(task, null, 5)).isInstanceOf(WrongAnswer.class);
+
+    task.certainlyFailed();
+    assertThatThrownBy(() -> checker.tracked(task, record, 4)).isInstanceOf(WrongAnswer.class);
+  }
+
+  @Test
   void aListingOfOneDirectoryMustNotRunIntoTheNext() {
     assertThatThrownBy(
             () -> new Checker(history).objects(first, false, 1000, whole.toByteString(), 1))
