@@ -276,12 +276,17 @@ class Generator:
         self.await_line("Timing begins")
 
     def step(self, reads: int, warm_up: int, seconds: int) -> Step:
+        unfinished = self.cluster.folder / "unfinished"
+        if unfinished.exists() and self.cluster.workload == "iceberg":
+            raise RuntimeError(f"a run ended before it put its keys back, so delete {self.cluster.folder}")
+        unfinished.touch()
         self.begin(reads, warm_up, seconds)
         before = self.cluster.counters()
         self.await_line("Timing ends")
         used = self.cluster.counters() - before
         used["busiest"] = max((used[name] for name in used if name.startswith("reads of")), default=0)
         result = json.loads(self.await_line("{"))
+        unfinished.unlink()
         if result["wrong"]:
             raise RuntimeError(f"{result['wrong']} WRONG answers; see {self.cluster.folder}/bench.log")
         used["answers"] = result["readsEndedPerSecond"] * used["seconds"]

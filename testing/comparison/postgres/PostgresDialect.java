@@ -19,8 +19,8 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
- * Calls the statements of schema.sql, which the pooler has prepared, with one packet each and binary
- * results. JDBC would need a thread for each connection.
+ * Calls the statements of schema.sql, which the pooler has prepared, with one packet each and
+ * binary results. JDBC would need a thread for each connection.
  */
 final class PostgresDialect implements Dialect {
   private static final int TLS_REQUEST = 80877103;

@@ -32,9 +32,9 @@ final class RangeWatch implements AutoCloseable {
   private static final long PLANNING_NANOS = TimeUnit.MILLISECONDS.toNanos(PERIOD_MS / 2);
 
   /**
-   * Owners that do not exist, with which testing/bench/full_size.py measures one of a fleet.
-   * They have no address, so clients do not route. Set it only for that: the listener caches only
-   * its own share, though it gets all reads. See journal/routing-by-key-range.md.
+   * Owners that do not exist, with which testing/bench/full_size.py measures one of a fleet. They
+   * have no address, so clients do not route. Set it only for that: the listener caches only its
+   * own share, though it gets all reads. See journal/routing-by-key-range.md.
    */
   private static final List<NodeInfo> ABSENT =
       IntStream.range(0, Integer.getInteger("quarry.absentListeners", 0))
