@@ -71,6 +71,13 @@ public final class ThreadPlacement {
       new Priority(15, List.of("read-stat", "read-list", "convert"));
 
   /**
+   * Each of thousands of connections gives the collector's refining thread work, which it does in
+   * runs of several milliseconds. Ahead of a pinned loop, it would stop half of the reads for that
+   * long. If it falls behind, the loops refine in short steps. See journal/lone-requests.md.
+   */
+  private static final Priority REFINING_ON_A_LISTENER = new Priority(7, List.of("G1 Refine"));
+
+  /**
    * Where the loops fill every core, they and all that is not ahead of them are this much nicer
    * than the core thread. Linux lets a waking thread go first only if it has had no more than its
    * share, so among equals that thread would wait as long as it has just run. See
@@ -83,7 +90,15 @@ public final class ThreadPlacement {
    * would inherit that.
    */
   private static final List<String> BESIDE_LOOPS =
-      List.of(REQUEST_LOOPS, "urgent-merge", "bulk", "changes", COMPILER, "C1 Compiler");
+      List.of(
+          REQUEST_LOOPS,
+          "urgent-merge",
+          "bulk",
+          "changes",
+          "credentials",
+          "disk-space",
+          COMPILER,
+          "C1 Compiler");
 
   private record Slice(int micros, List<String> namePrefixes) {}
 
@@ -158,12 +173,9 @@ public final class ThreadPlacement {
   }
 
   private void place(int thread, String name) throws Throwable {
-    Priority priority = isStarting && name.startsWith(COMPILER) ? null : priorityOf(name);
     BitSet cores = scheduler.ownCores();
     boolean loopsFillCores = loopsToPin > 1 && loopsToPin == cores.cardinality();
-    boolean isBehind =
-        loopsFillCores && (priority != null || BESIDE_LOOPS.stream().anyMatch(name::startsWith));
-    int niceness = (priority == null ? 0 : priority.niceness) + (isBehind ? LOOPS_NICENESS : 0);
+    int niceness = nicenessOf(name, isVoter, isStarting, loopsFillCores);
     if (niceness > 0) {
       scheduler.lowerPriority(thread, niceness);
     }
@@ -175,8 +187,16 @@ public final class ThreadPlacement {
     }
   }
 
-  private @Nullable Priority priorityOf(String name) {
-    return Stream.concat(Stream.ofNullable(isVoter ? READS_ON_A_VOTER : null), PRIORITIES.stream())
+  static int nicenessOf(String name, boolean isVoter, boolean isStarting, boolean loopsFillCores) {
+    Priority priority = isStarting && name.startsWith(COMPILER) ? null : priorityOf(name, isVoter);
+    boolean isBehind =
+        loopsFillCores && (priority != null || BESIDE_LOOPS.stream().anyMatch(name::startsWith));
+    return (priority == null ? 0 : priority.niceness) + (isBehind ? LOOPS_NICENESS : 0);
+  }
+
+  private static @Nullable Priority priorityOf(String name, boolean isVoter) {
+    Priority ofRole = isVoter ? READS_ON_A_VOTER : REFINING_ON_A_LISTENER;
+    return Stream.concat(Stream.of(ofRole), PRIORITIES.stream())
         .filter(priority -> priority.namePrefixes.stream().anyMatch(name::startsWith))
         .findFirst()
         .orElse(null);
