@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.launcher.LoopbackPorts;
 
@@ -153,6 +154,23 @@ class LauncherTest {
     assertThat(output().lines().filter(line -> line.matches(" *bool AOT\\w+Caching .*")))
         .isNotEmpty()
         .allMatch(line -> line.matches(".*= false .*command line.*"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "listener,64m,12",
+    "listener,256m,30",
+    "listener,1g,25",
+    "listener,2g,12",
+    "node,1g,12"
+  })
+  void aListenersSmallerHeapHasMoreOfItForNewObjects(String command, String heap, int percent)
+      throws Exception {
+    javaOptions = "-XX:+PrintFlagsFinal -XX:-AlwaysPreTouch -Xmx" + heap;
+    assertThat(exitCode(start(List.of(install().toString()), command, "--help"))).isZero();
+    assertThat(output().lines().filter(line -> line.matches(".* G1(Max)?NewSizePercent .*")))
+        .hasSize(2)
+        .allMatch(line -> line.contains("= " + percent + " "));
   }
 
   @ParameterizedTest
