@@ -1,0 +1,328 @@
+package quarry.meta.client.routing;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Directory;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
+
+/**
+ * Many real dispatchers against five modelled voters and some listeners, in virtual time. A node is
+ * one queue that charges for packets, reads and handshakes, and that pauses now and then. So unlike
+ * in {@link ScriptedCluster}, what clients send slows the nodes. Clients' processors are unlimited.
+ */
+final class Fleet {
+  private static final Request STAT = Request.newBuilder().setStat(Stat.newBuilder()).build();
+  private static final Reply OK = Replies.ok(1);
+  private static final List<String> VOTERS = List.of("v1", "v2", "v3", "v4", "v5");
+  private static final long READ_NANOS = MICROSECONDS.toNanos(4);
+  private static final long CHECK_GAP_NANOS = MILLISECONDS.toNanos(2);
+  private static final long ELECTION_NANOS = MILLISECONDS.toNanos(330);
+
+  /** A handshake costs a node as much as this many packets. */
+  private static final int HANDSHAKE_PACKETS = 8;
+
+  /** What the clients did in one period. A read counts in the period in which it began. */
+  static final class Counts {
+    long reads;
+    long unfinished;
+    long failed;
+    long attempts;
+    long pings;
+    long directories;
+    long dials;
+    long polls;
+    long slowestMs;
+
+    double exchangesPerRead() {
+      return (double) (attempts + pings + directories + dials) / reads;
+    }
+
+    @Override
+    public String toString() {
+      return "%d reads, %d failed, slowest %d ms; %d attempts, %d pings, %d directories, %d dials"
+          .formatted(reads, failed, slowestMs, attempts, pings, directories, dials);
+    }
+  }
+
+  private record Event(long at, long order, Runnable action) {}
+
+  final List<Node> listeners = new ArrayList<>();
+  private final Map<String, Node> nodes = new LinkedHashMap<>();
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
+  private final SplittableRandom random;
+  private final long packetNanos;
+  private Counts counts = new Counts();
+  private Reply directory;
+  private boolean reading = true;
+  private long now;
+  private long order;
+  private long checksResumeAt;
+
+  /** A listener takes {@code packetMicros} over each packet, and a voter a quarter of that. */
+  Fleet(int seed, int listenerCount, long packetMicros) {
+    random = new SplittableRandom(seed);
+    packetNanos = MICROSECONDS.toNanos(packetMicros);
+    VOTERS.forEach(name -> new Node(name).slowness = 0.25);
+    for (int i = 1; i <= listenerCount; i++) {
+      listeners.add(new Node("l" + i));
+    }
+    directory = directory("v1", 1);
+  }
+
+  /** Starts clients at random within a time. Each then reads at a steady rate. */
+  void addClients(int count, int readsPerSecond, int withinMs) {
+    for (int i = 0; i < count; i++) {
+      Client client = new Client(SECONDS.toNanos(1) / readsPerSecond);
+      client.nextReadAt = now + random.nextLong(MILLISECONDS.toNanos(withinMs));
+      at(client.nextReadAt, client::readWhatIsDue);
+    }
+  }
+
+  void stopReading() {
+    reading = false;
+  }
+
+  /** Cuts off the leader, a follower and a third of the listeners. */
+  void cutZone() {
+    List.of("v1", "v2").forEach(name -> node(name).cut = true);
+    listeners.subList(0, (listeners.size() + 2) / 3).forEach(node -> node.cut = true);
+    checksResumeAt = now + ELECTION_NANOS;
+    Reply elected = directory("v3", 2);
+    at(checksResumeAt, () -> directory = elected);
+  }
+
+  Counts run(int millis) {
+    counts = new Counts();
+    long end = now + MILLISECONDS.toNanos(millis);
+    while (events.element().at <= end) {
+      Event event = events.remove();
+      now = event.at;
+      event.action.run();
+    }
+    now = end;
+    return counts;
+  }
+
+  /** Runs until the reads of a period have all ended. */
+  Counts finish(Counts period) {
+    while (period.unfinished > 0) {
+      run(10);
+    }
+    return period;
+  }
+
+  private Reply directory(String leader, long term) {
+    Directory.Builder list = Directory.newBuilder().setTerm(term).setLeader(address(leader));
+    VOTERS.forEach(voter -> list.addVoters(address(voter)));
+    listeners.forEach(listener -> list.addListeners(address(listener.name)));
+    return Replies.ok(0, list.build());
+  }
+
+  private static NodeAddress address(String name) {
+    return NodeAddress.newBuilder().setId(name).setAddress(name).build();
+  }
+
+  private Node node(String name) {
+    return Objects.requireNonNull(nodes.get(name));
+  }
+
+  private void at(long time, Runnable action) {
+    events.add(new Event(time, order++, action));
+  }
+
+  private long aboutMs(double mean) {
+    return (long) (mean * 1e6 * random.nextExponential());
+  }
+
+  private long oneWayNanos() {
+    return MICROSECONDS.toNanos(700) + aboutMs(0.3);
+  }
+
+  final class Node {
+    /** By how much its work takes longer than a listener's usually does. */
+    double slowness = 1;
+
+    private final String name;
+    private final long checkTripNanos = MICROSECONDS.toNanos(random.nextLong(2000, 4500));
+    private long freeAt;
+    private long checkAt;
+    private boolean cut;
+
+    Node(String name) {
+      this.name = name;
+      nodes.put(name, this);
+      at(aboutMs(500), this::pause);
+    }
+
+    private void pause() {
+      freeAt = Math.max(freeAt, now) + aboutMs(random.nextInt(20) == 0 ? 25 : 4);
+      at(now + aboutMs(500), this::pause);
+    }
+
+    private void work(long nanos, Runnable done) {
+      freeAt = Math.max(freeAt, now) + (long) (nanos * slowness);
+      at(freeAt, done);
+    }
+
+    /** Waits for the leader to answer a read check that starts after now. */
+    private void afterCheck(Runnable checked) {
+      checkAt = checkAt > now ? checkAt : Math.max(now, checkAt + CHECK_GAP_NANOS);
+      at(Math.max(checkAt, checksResumeAt) + checkTripNanos, checked);
+    }
+  }
+
+  private final class Wire implements Network.Connection {
+    private final Node node;
+    private final Network.Events client;
+    private List<Long> gathered = new ArrayList<>();
+    private long flushAt;
+    private long arrivesAt;
+    private long returnsAt;
+    private boolean closed;
+
+    Wire(Node node, Network.Events client) {
+      this.node = node;
+      this.client = client;
+      counts.dials++;
+      forth(
+          () -> {
+            back(client::onQueued);
+            node.work(
+                HANDSHAKE_PACKETS * packetNanos, () -> back(() -> client.onOpen("one", node.name)));
+          });
+    }
+
+    private void forth(Runnable arrival) {
+      arrivesAt = Math.max(arrivesAt, now + oneWayNanos());
+      if (!node.cut) {
+        at(arrivesAt, arrival);
+      }
+    }
+
+    private void back(Runnable delivery) {
+      returnsAt = Math.max(returnsAt, now + oneWayNanos());
+      if (!node.cut) {
+        at(returnsAt, () -> deliver(delivery));
+      }
+    }
+
+    private void deliver(Runnable delivery) {
+      if (!closed) {
+        delivery.run();
+      }
+    }
+
+    @Override
+    public void send(long id, Request request) {
+      sendWithin(0, id, request);
+    }
+
+    @Override
+    public void sendWithin(long nanos, long id, Request request) {
+      if (request.hasDiscover()) {
+        boolean isPing = request.getDiscover().getPing();
+        counts.pings += isPing ? 1 : 0;
+        counts.directories += isPing ? 0 : 1;
+        forth(() -> answer(List.of(id), isPing ? OK : directory));
+        return;
+      }
+      counts.attempts++;
+      if (gathered.isEmpty() || now + nanos < flushAt) {
+        flushAt = now + nanos;
+        at(flushAt, this::flush);
+      }
+      gathered.add(id);
+    }
+
+    private void flush() {
+      if (now == flushAt && !gathered.isEmpty()) {
+        List<Long> packet = gathered;
+        gathered = new ArrayList<>();
+        forth(() -> node.afterCheck(() -> answer(packet, OK)));
+      }
+    }
+
+    private void answer(List<Long> ids, Reply reply) {
+      Runnable replies = () -> ids.forEach(id -> client.onReply(id, reply));
+      node.work(packetNanos + ids.size() * READ_NANOS, () -> back(replies));
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+
+  private final class Client {
+    private final Dispatcher dispatcher =
+        new Dispatcher(
+            RoutingOptions.of(VOTERS),
+            new ClusterIdentity(),
+            (address, to) -> new Wire(node(address), to),
+            () -> now,
+            random.split());
+    private final long gapNanos;
+    private long nextReadAt;
+    private long pollAt = Long.MAX_VALUE;
+
+    Client(long gapNanos) {
+      this.gapNanos = gapNanos;
+    }
+
+    /** A busy caller hands over its reads twice in a millisecond. */
+    private void readWhatIsDue() {
+      if (reading) {
+        for (; nextReadAt <= now; nextReadAt += gapNanos) {
+          read(counts, now);
+        }
+        pollBy(now + Dispatcher.BUSY_POLL_NANOS);
+        at(Math.max(nextReadAt, now + MICROSECONDS.toNanos(500)), this::readWhatIsDue);
+      }
+    }
+
+    private void read(Counts period, long beganAt) {
+      period.reads++;
+      period.unfinished++;
+      dispatcher.submit(
+          new Call(STAT, SECONDS.toNanos(10)) {
+            @Override
+            protected void complete(Reply reply, String from) {
+              period.unfinished--;
+              period.failed += reply.getError() == ErrorCode.OK ? 0 : 1;
+              period.slowestMs = Math.max(period.slowestMs, (now - beganAt) / 1_000_000);
+            }
+          });
+    }
+
+    private void pollBy(long time) {
+      if (time < pollAt) {
+        pollAt = time;
+        at(time, this::poll);
+      }
+    }
+
+    private void poll() {
+      if (now == pollAt) {
+        counts.polls++;
+        pollAt = Long.MAX_VALUE;
+        pollBy(now + dispatcher.poll());
+      }
+    }
+  }
+}
