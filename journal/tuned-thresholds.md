@@ -30,7 +30,7 @@ The manual says what the product does. This page keeps the reasons for some of i
 
 ## The Java client
 
-A client that only reads adds a listener for each 50 reads a second, more while its listeners fail, and up to two while they are slow. A connection closes after 30 s without use, or 2 s if it is spare after a stall. An idle client renews its list of nodes every five minutes.
+A client that only reads adds a listener for each 50 reads a second, and more while its listeners fail, as far as its [budget](retry-budget.md) allows. A connection closes after 30 s without use, or a voter's once reads have gone elsewhere for 5 s. An idle client renews its list of nodes every five minutes.
 
 With several I/O threads, a caller moves to the least busy other one after 256 reads, or sooner if recent replies have been long.
 

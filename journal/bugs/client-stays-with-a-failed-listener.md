@@ -27,7 +27,7 @@
 - A read of any kind that has waited a quarter of its timeout goes to another node as well, and the second time to a follower. Its node is avoided for 30 s. Only a late reply ends that sooner, because a node with a hung disk still answers from its cache.
 - `PinLease` turns `UNAVAILABLE` into `PIN_LOST` once a snapshot's calls have failed for its lease. It counts from the first failure, since another process may have renewed the pin.
 - `summarize`, `listBuckets`, `export` and `backup` take up to ten pins when a pin is lost or its node is away.
-- An idle client renews its list of nodes every five minutes. A small client dials at most two more listeners because its own are slow.
+- An idle client renews its list of nodes every five minutes. A small client dials no more listeners because its own are slow.
 - If a session fills up behind a stuck write, later writes get a new session, which opens only in the same history. The stuck write keeps its id, and its session is closed once it ends.
   A client keeps at most two such sessions, since each holds an eighth of the outcomes that the cluster remembers. Behind a third, writes still wait.
 

@@ -35,6 +35,8 @@ Slowing the first extra dials was rejected: a first silence may be a pause, and 
 In the case, a client had 9.5 connections before and 5.0 after, in one run each. Its first form held replies in a Python proxy, which also carried the nodes' own traffic and ran out of processor.
 Every node then refused reads, and clients kept 7.8 to 9.7 connections with parts or all of the fix.
 
+Since 0.6.0 a [budget](../retry-budget.md) does the work of `Lateness` and `SpareConnections`, which are gone. The same tests hold.
+
 ## Cost
 
 If a listener that has lately been slow stops, its clients take up to 3 s to call it silent. They still hedge. A client may find a freed place 2.5 s late.
@@ -45,4 +47,4 @@ If a listener that has lately been slow stops, its clients take up to 3 s to cal
 
 ## What remains
 
-While every node refuses reads, a client still dials them all, since any may be the first to serve. A new client keeps its seeds' connections for 30 s.
+While every node refuses reads, a client still dials them all, since any may be the first to serve.

@@ -190,6 +190,7 @@ final class FrontEnds {
             host.peers,
             host.replica,
             access,
+            discovery::version,
             host.outdatedCallers);
     ports.open(
         Ports.HTTP, http(access, new JsonApi(forwarder, credentials, metrics.registry())::install));

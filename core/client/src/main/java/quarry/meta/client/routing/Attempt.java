@@ -31,7 +31,7 @@ final class Attempt {
 
   /** Holds a long wait against the node, once. Returns {@link #overdue}. */
   boolean checkOverdue(long now) {
-    if (!overdue && call.isRead() && now - sentAt > patienceNanos(now)) {
+    if (!overdue && call.isRead() && now - sentAt > patienceNanos()) {
       overdue = true;
       call.overdueAttempts++;
       call.onFailedAt(link.remote);
@@ -40,8 +40,13 @@ final class Attempt {
     return overdue;
   }
 
-  private long patienceNanos(long now) {
+  /** Whether its node's last answer gave no reason to expect so long a wait. */
+  boolean isUnexplained() {
+    return link.remote.excusedNanos() < call.patienceNanos();
+  }
+
+  private long patienceNanos() {
     long usual = call.patienceNanos();
-    return Math.max(usual, Math.min(2 * usual, link.remote.lateness.excusedNanos(now)));
+    return Math.max(usual, Math.min(2 * usual, link.remote.excusedNanos()));
   }
 }

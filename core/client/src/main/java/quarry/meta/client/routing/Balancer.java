@@ -45,6 +45,9 @@ final class Balancer {
   /** Where it can, one member in this many is from another zone, in case the client's own fails. */
   private static final int ELSEWHERE_ONE_IN = 4;
 
+  /** A voter's connections are closed once reads have gone elsewhere for this long. */
+  private static final long VOTER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final RoutingOptions options;
   private final Remotes remotes;
   private final Discovery discovery;
@@ -52,7 +55,6 @@ final class Balancer {
   private final RandomGenerator random;
   private final ReadSpread spread;
   private final ListenerShortage shortage;
-  private final SpareConnections spares;
   private final List<Remote> subset = new ArrayList<>();
 
   /** The members of the subset that are in this client's zone. */
@@ -60,6 +62,7 @@ final class Balancer {
 
   private long answersSeen;
   private long updatedAt;
+  private long readAt;
   private @Nullable Link burstLink;
   private int burstLeft;
   private long burstAt;
@@ -76,10 +79,10 @@ final class Balancer {
     this.discovery = discovery;
     this.hedging = hedging;
     this.random = random;
-    this.spread = new ReadSpread(now);
+    this.spread = new ReadSpread(hedging.budget, now);
     this.shortage = new ListenerShortage(now);
-    this.spares = new SpareConnections(now);
     this.updatedAt = now;
+    this.readAt = now;
     options.readNodes().forEach(address -> subset.add(remotes.get(address, now)));
   }
 
@@ -90,29 +93,40 @@ final class Balancer {
   void onStarted(Call call, long now) {
     if (call.isRead() && call.node == null) {
       spread.onRead(now);
+      readAt = now;
     }
   }
 
   void poll(List<Remote> nodes, long now) {
-    if (options.readNodes().isEmpty()) {
-      spares.closeBeyond(spread.mostNeeded(now), nodes, now);
+    // Voters have few places, and a crowd that turned to them in an overload would keep them all.
+    for (Remote node : nodes) {
+      if (node.isUnusedSince(readAt - VOTER_IDLE_NANOS, now)
+          && node.servedWrites() == 0
+          && !subset.isEmpty()
+          && discovery.voters().contains(node.address)) {
+        node.closeIdle();
+      }
     }
     if (answersSeen > 0) {
       shortage.count(subset, now);
     }
   }
 
-  /** The addresses of the listeners that reads go to. */
-  List<String> serving(long now) {
-    List<Remote> near = needed(nearby, now).stream().filter(node -> canServe(node, now)).toList();
-    return (near.isEmpty() ? needed(subset, now) : near)
-        .stream().filter(node -> canServe(node, now)).map(node -> node.address).toList();
+  /** The listeners that reads go to. */
+  List<Remote> serving(long now) {
+    List<Remote> near = serving(nearby, now);
+    return near.isEmpty() ? serving(subset, now) : near;
   }
 
-  /** Whether reads may only be waiting for a new connection, and no listener seems cut off. */
-  boolean isConnecting(long now) {
-    return remotes.all().stream().anyMatch(node -> node.isForCalls() && isOpeningUp(node, now))
-        && subset.stream().noneMatch(node -> node.isUnresponsive(now));
+  private List<Remote> serving(List<Remote> nodes, long now) {
+    return needed(
+        nodes.stream().filter(node -> node.isForCalls() && canServe(node, now)).toList(), now);
+  }
+
+  /** Whether reads may only be waiting for a new connection, or for a node that is overloaded. */
+  boolean mayBeAnsweredSoon(long now) {
+    return remotes.all().stream()
+        .anyMatch(node -> node.isForCalls() && (node.isSilent() || isOpeningUp(node, now)));
   }
 
   private static boolean awaitsFirstAnswers(Remote node) {
@@ -191,10 +205,7 @@ final class Balancer {
   private boolean mayBeOverload(Call call, long now) {
     return subset.stream()
         .anyMatch(
-            node ->
-                node.isBusy(now)
-                    || (call.overdueAttempts > 0
-                        && node.hungWithMoreThan(MAX_OWED_BY_STAND_IN, now)));
+            node -> node.isBusy(now) || (call.overdueAttempts > 0 && node.hasHungWithBacklog(now)));
   }
 
   private static @Nullable Link linkUnlessOwing(@Nullable Remote node, int reads) {
@@ -257,19 +268,23 @@ final class Balancer {
     if (listener != null && listener.owedReads() < listener.window.promptSize()) {
       return null;
     }
-    List<Remote> followers = needed(followers(List.of(), now), now);
+    List<Remote> followers = neededFollowers(List.of(), now);
     Remote best = bestOf(followers, avoid, options.connectionsPerNode(), now);
     return unlessOwing(best, mostOwedBy(best));
   }
 
   private boolean isConnectingNearby(long now) {
-    return !nearby.isEmpty() && needed(nearby, now).stream().allMatch(node -> node.isStarting(now));
+    List<Remote> near = needed(nearby, now);
+    return !near.isEmpty() && near.stream().allMatch(node -> node.isStarting(now));
   }
 
   private List<Remote> needed(List<Remote> nodes, long now) {
-    return options.readNodes().isEmpty()
-        ? spread.needed(nodes, node -> hasRoom(node, now) && !isSlow(node), now)
-        : nodes;
+    return options.readNodes().isEmpty() ? spread.needed(nodes, subset, now) : nodes;
+  }
+
+  private List<Remote> neededFollowers(List<String> unfit, long now) {
+    List<Remote> followers = followers(unfit, now);
+    return spread.needed(followers, followers, now);
   }
 
   private boolean hasRoom(Remote node, long now) {
@@ -294,8 +309,11 @@ final class Balancer {
   private @Nullable Remote bestVoter(List<String> unfit, @Nullable Remote avoid, long now) {
     List<Remote> followers = followers(unfit, now);
     String leader = discovery.leader();
-    Remote best = bestOf(needed(followers, now), avoid, options.connectionsPerNode(), now);
+    Remote best = bestOf(neededFollowers(unfit, now), avoid, options.connectionsPerNode(), now);
+    // Silent listeners may be overloaded by a crowd, for which the leader has no places.
+    boolean isSpared = !followers.isEmpty() && subset.stream().anyMatch(Remote::isSilent);
     if (best == null
+        && !isSpared
         && leader != null
         && !unfit.contains(leader)
         && !isWorthWaitingFor(followers, now)) {

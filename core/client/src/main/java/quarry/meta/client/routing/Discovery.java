@@ -25,12 +25,18 @@ import quarry.meta.protocol.wire.Request;
 
 /**
  * Learns who leads, votes and listens. A new reader asks two seeds. While all is well it asks one
- * of the nodes that it reads from now and then, and spares the leader. While calls are stuck it
- * asks every seed and voter, often at first and less often as the trouble lasts. What it learns is
- * only a hint: a wrong one costs a refusal, never a wrong answer.
+ * of the nodes that it reads from once their replies tell of a change, and spares the leader. While
+ * calls are stuck it asks every seed and voter, often at first and less often as the trouble lasts.
+ * What it learns is only a hint: a wrong one costs a refusal, never a wrong answer.
  */
 final class Discovery {
   private static final long REFRESH_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** The directory's version leaves out what is drawn at random for each client, or is measured. */
+  private static final long UNCHANGED_REFRESH_NANOS = MILLISECONDS.toNanos(60_000);
+
+  /** Beside this many calls a refresh costs little, so a busy client does not wait that long. */
+  private static final int CALLS_PER_REFRESH = 100;
 
   /** An idle client asks this seldom, so that it still knows a node once all have been replaced. */
   private static final long IDLE_REFRESH_NANOS = MILLISECONDS.toNanos(300_000);
@@ -49,14 +55,8 @@ final class Discovery {
   /** A new reader that has had no answer for this long asks every seed. */
   private static final long FEW_SEEDS_NANOS = MILLISECONDS.toNanos(1000);
 
-  /**
-   * Silent nodes may only be overloaded. For this long a search for reads then dials neither the
-   * leader nor more listeners, though the reads themselves may.
-   */
-  private static final long SPARING_NANOS = MILLISECONDS.toNanos(3000);
-
-  /** Listeners may share a credential, so one refresh in this many asks a voter for revocations. */
-  private static final int VOTER_ONE_IN = 64;
+  /** Listeners may share a credential, so a voter is asked for revocations this often. */
+  private static final long VOTER_GAP_NANOS = MILLISECONDS.toNanos(128_000);
 
   private static final long ASK_TIMEOUT_NANOS = MILLISECONDS.toNanos(5000);
   private static final Request DISCOVER =
@@ -78,7 +78,9 @@ final class Discovery {
   private int spare;
 
   private List<String> compared = List.of();
-  private long refreshes;
+  private int version;
+  private long calls;
+  private long voterAskedAt;
   private long answers;
   private boolean searching;
   private long searchingSince;
@@ -207,8 +209,7 @@ final class Discovery {
    * @param awaitsGreeting whether a first connection is still worth waiting for
    */
   void search(boolean needsVoters, boolean awaitsGreeting, long now) {
-    boolean mayBeOverload = !needsVoters && remotes.isAnySilent() && !isInDoubt();
-    long gap = mayBeOverload ? MAX_SEARCH_GAP_NANOS : (now - searchingSince) / SEARCH_GAP_DIVISOR;
+    long gap = (now - searchingSince) / SEARCH_GAP_DIVISOR;
     gap = Math.max(MIN_SEARCH_GAP_NANOS, Math.min(MAX_SEARCH_GAP_NANOS, gap));
     if (searching && now - askedAt < gap) {
       return;
@@ -231,7 +232,9 @@ final class Discovery {
     Set<String> targets = seedsAndVoters();
     targets.addAll(topologies.leaders());
     targets.addAll(compared);
-    if (mayBeOverload && now - searchingSince < SPARING_NANOS) {
+    // Reads dial listeners and the leader themselves, and each further dial adds to an overload.
+    boolean isWide = needsVoters || isInDoubt() || now - searchingSince > REFRESH_NANOS;
+    if (!isWide && !followers().isEmpty()) {
       targets.removeIf(address -> address.equals(leader()) && !remotes.isReached(address));
     } else if (!listeners().isEmpty()) {
       targets.add(anyOf(listeners()));
@@ -245,17 +248,35 @@ final class Discovery {
    *
    * @param serving the listeners that are answering this client's reads
    */
-  void refresh(Supplier<List<String>> serving, long now) {
+  void refresh(Supplier<List<Remote>> serving, long now) {
     searching = false;
-    if (answers > 0 && now - askedAt > REFRESH_NANOS) {
-      askedAt = now;
-      answersWhenAsked = answers;
-      List<String> known = List.copyOf(sources(serving.get()));
-      if (known.isEmpty() || ++refreshes % VOTER_ONE_IN == 0) {
-        known = followers().isEmpty() ? voters() : followers();
-      }
-      ask(anyOf(known.isEmpty() ? seeds : known));
+    if (answers == 0 || now - askedAt <= REFRESH_NANOS) {
+      return;
     }
+    List<Remote> nodes = serving.get();
+    if (calls < CALLS_PER_REFRESH && now - askedAt < UNCHANGED_REFRESH_NANOS && isCurrent(nodes)) {
+      return;
+    }
+    calls = 0;
+    askedAt = now;
+    answersWhenAsked = answers;
+    List<String> known = List.copyOf(sources(nodes.stream().map(node -> node.address).toList()));
+    if (known.isEmpty() || now - voterAskedAt > VOTER_GAP_NANOS) {
+      voterAskedAt = now;
+      known = followers().isEmpty() ? voters() : followers();
+    }
+    ask(anyOf(known.isEmpty() ? seeds : known));
+  }
+
+  void onCall() {
+    calls++;
+  }
+
+  /** Whether enough nodes have said in their replies that the last directory still holds. */
+  private boolean isCurrent(List<Remote> nodes) {
+    return version != 0
+        && nodes.size() >= MIN_SOURCES
+        && nodes.stream().allMatch(node -> node.directoryVersion == version);
   }
 
   private Set<String> sources(List<String> serving) {
@@ -308,7 +329,8 @@ final class Discovery {
     }
     try {
       Directory directory = Directory.parseFrom(reply.getBody());
-      answers++;
+      voterAskedAt = answers++ == 0 ? askedAt : voterAskedAt;
+      version = remotes.get(address, askedAt).directoryVersion;
       topologies.onDirectory(address, directory);
       if (voters().contains(address)) {
         sweep.onVoterAnswered();

@@ -26,7 +26,11 @@ public final class Dispatcher {
   /** The gap between polls while there is work, and so the precision of hedges. */
   public static final long BUSY_POLL_NANOS = MILLISECONDS.toNanos(2);
 
-  private static final long IDLE_POLL_NANOS = MILLISECONDS.toNanos(100);
+  /** While only long polls, greetings or pings are unanswered. */
+  private static final long WAITING_POLL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A client without calls only closes idle connections, and keeps its directory from ageing. */
+  private static final long IDLE_POLL_NANOS = MILLISECONDS.toNanos(10_000);
 
   /** A leader that has answered no write for this long may have been replaced. */
   private static final long LEADER_STALL_NANOS = MILLISECONDS.toNanos(50);
@@ -40,6 +44,7 @@ public final class Dispatcher {
   private final ForeignNodes foreign = new ForeignNodes();
   private final ForeignNodes untrusted = new ForeignNodes();
   private final Remotes remotes;
+  private final RetryBudget budget;
   private final Hedging hedging;
   private final Router router;
   private long now;
@@ -58,8 +63,9 @@ public final class Dispatcher {
     this.identity = identity;
     this.now = nanoClock.getAsLong();
     this.submittedAt = now;
-    this.remotes = new Remotes(network, new LinkEvents(), random);
-    this.hedging = new Hedging(options.hedging(), now);
+    this.budget = new RetryBudget(now);
+    this.remotes = new Remotes(network, new LinkEvents(), budget, random);
+    this.hedging = new Hedging(options.hedging(), budget, now);
     this.router = new Router(options, identity, remotes, inFlight, hedging, random, now);
   }
 
@@ -85,7 +91,8 @@ public final class Dispatcher {
       return IDLE_POLL_NANOS;
     }
     readClock();
-    boolean busy = now - submittedAt < IDLE_POLL_NANOS;
+    boolean busy = now - submittedAt < WAITING_POLL_NANOS;
+    budget.poll(now);
     List<Remote> nodes = remotes.all();
     for (Remote remote : nodes) {
       remote.expect(router.discovery, now);
@@ -111,7 +118,14 @@ public final class Dispatcher {
     } else if (busy || router.discovery.isStale(now)) {
       router.discovery.refresh(() -> router.balancer.serving(now), now);
     }
-    return (busy && !inFlight.isEmpty()) || router.hasWaiting() ? BUSY_POLL_NANOS : IDLE_POLL_NANOS;
+    if (router.hasWaiting()) {
+      return BUSY_POLL_NANOS;
+    } else if (busy && !inFlight.isEmpty()) {
+      // A crowd whose reads have all waited long must not spend its processors on polls.
+      return Math.max(BUSY_POLL_NANOS, Math.min(WAITING_POLL_NANOS, (now - submittedAt) / 16));
+    }
+    boolean waits = !inFlight.isEmpty() || router.holdsCalls() || remotes.isAnyAwaited();
+    return waits ? WAITING_POLL_NANOS : IDLE_POLL_NANOS;
   }
 
   /** Ends a call early. It is sent no more, and its outcome says whether it may have happened. */
@@ -255,7 +269,9 @@ public final class Dispatcher {
           remote.onServed(attempt, now);
         } else if (call.isRead() && call.node == null) {
           remote.onReadNotRefused(now);
-          hedging.onSlowReadAnswered();
+        }
+        if (!call.done && !call.request.hasDiscover()) {
+          budget.onAnswered();
         }
         if (call.done && call.request.hasOpenPin()) {
           closeUnwantedPin(attempt, reply);
@@ -265,7 +281,7 @@ public final class Dispatcher {
           // Capped, so that one pause does not have the node shunned for long.
           remote.latency.add(Math.min(now - attempt.sentAt, hedging.delayNanos()), now);
           if (!call.done) {
-            hedging.onAnswered(now - attempt.sentAt);
+            hedging.onAnswered(now - attempt.sentAt, now);
           }
         }
         if (call.search != null) {

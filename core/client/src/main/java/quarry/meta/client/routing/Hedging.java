@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a read is slow enough to be sent to a second node as well. "Slow" follows the
- * latencies seen, however long, and every hedge is paid from a budget, so a cluster that is slow
- * everywhere gets little more work than it was asked for.
+ * latencies seen, however long, and hedges are paid from the {@link RetryBudget}, so a cluster that
+ * is slow everywhere gets little more work than it was asked for.
  */
 final class Hedging {
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -14,8 +14,11 @@ final class Hedging {
   /** A read is slow at this multiple of the recent mean. */
   private static final int SLOW_FACTOR = 3;
 
-  /** The mean covers about the last 256 reads. */
-  private static final int MEAN_SHIFT = 8;
+  /** The mean covers about this many reads, or fewer if they are spread over a longer time. */
+  private static final int MOST_SAMPLES = 256;
+
+  private static final int FEWEST_SAMPLES = 3;
+  private static final long MEAN_OVER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** Where reads take much the same time, a straggler shows sooner. TCP uses the same multiple. */
   private static final int DEVIATIONS = 4;
@@ -26,34 +29,30 @@ final class Hedging {
   /** Some twenty times what it costs to look at an attempt. */
   private static final long SEARCH_GAP_NANOS_PER_ATTEMPT = 500;
 
-  /** For reads that are slow on a node that is working. A loss of 1% of packets delays about 4%. */
-  private final Budget stragglers = new Budget(20, 200);
+  /** So at most 5% of reads are hedged at working nodes. A loss of 1% of packets delays 4%. */
+  private static final int STRAGGLER_TOKENS = 2;
 
-  /** Saved up for a node that stops, with all that it then holds. */
-  private final Budget rescues = new Budget(25, 4000);
-
+  final RetryBudget budget;
   private final boolean enabled;
   private long meanNanos = MIN_DELAY_NANOS;
   private long deviationNanos = MIN_DELAY_NANOS;
   private long searchedAt;
+  private long answeredAt;
 
-  Hedging(boolean enabled, long now) {
+  Hedging(boolean enabled, RetryBudget budget, long now) {
     this.enabled = enabled;
+    this.budget = budget;
     this.searchedAt = now;
+    this.answeredAt = now;
   }
 
-  void onAnswered(long latencyNanos) {
+  void onAnswered(long latencyNanos, long now) {
     // A few reads that sat out an election should not make the next failure slow to notice.
     long error = Math.min(latencyNanos, 2 * delayNanos()) - meanNanos;
-    meanNanos += error >> MEAN_SHIFT;
+    long samples = MEAN_OVER_NANOS / Math.max(1, now - answeredAt);
+    meanNanos += error / Math.max(FEWEST_SAMPLES, Math.min(MOST_SAMPLES, samples));
+    answeredAt = now;
     deviationNanos += (Math.abs(error) - deviationNanos) >> DEVIATION_SHIFT;
-    stragglers.earn();
-    rescues.earn();
-  }
-
-  /** How long a slow read takes says nothing of the quick ones. */
-  void onSlowReadAnswered() {
-    rescues.earn();
   }
 
   /** Over all nodes. */
@@ -91,7 +90,7 @@ final class Hedging {
     boolean affordable = false;
     for (Remote node : nodes) {
       attempts += node.load();
-      affordable |= budgetFor(node, now).allowsOne();
+      affordable |= node.isSilent() || node.owesFewReads() || budget.hasForHedge();
     }
     if (!enabled || !affordable || now - searchedAt < attempts * SEARCH_GAP_NANOS_PER_ATTEMPT) {
       return false;
@@ -110,45 +109,32 @@ final class Hedging {
     }
     Remote node = attempt.link.remote;
     if (isOverdue && !attempt.hedged) {
-      return budgetFor(node, now).allowsOne();
+      return canPayFor(attempt, now);
     }
     // Nodes that stop together all look well at first, so a hedge can need one of its own.
     if (call.liveAttempts > 1 && (attempt.hedged || !node.isSilent())) {
       return false;
     }
-    return (call.isPrompt() || node.isSilent()) && budgetFor(node, now).allowsOne();
+    return (call.isPrompt() || node.isSilent()) && canPayFor(attempt, now);
   }
 
   void onHedged(Attempt attempt, long now) {
+    budget.spend(priceOf(attempt, now));
     attempt.hedged = true;
-    budgetFor(attempt.link.remote, now).spend();
   }
 
-  private Budget budgetFor(Remote node, long now) {
-    return node.isSilent() || isStalled(node, now) ? rescues : stragglers;
+  private boolean canPayFor(Attempt attempt, long now) {
+    int price = priceOf(attempt, now);
+    return price == STRAGGLER_TOKENS ? budget.hasSpare() : price == 0 || budget.hasForHedge();
   }
 
-  private static final class Budget {
-    private final int readsPerHedge;
-    private final int maxCredit;
-    private int credit;
-
-    Budget(int readsPerHedge, int maxSavedHedges) {
-      this.readsPerHedge = readsPerHedge;
-      this.maxCredit = readsPerHedge * maxSavedHedges;
-      this.credit = maxCredit;
+  /** A read leaves a node that has stopped or hung for nothing, unless load may be the cause. */
+  private int priceOf(Attempt attempt, long now) {
+    Remote node = attempt.link.remote;
+    boolean hasStopped = attempt.call.isPrompt() ? node.hasStopped(now) : node.isSilent();
+    if (hasStopped || (attempt.overdue && attempt.isUnexplained() && node.owesFewReads())) {
+      return 0;
     }
-
-    void earn() {
-      credit = Math.min(maxCredit, credit + 1);
-    }
-
-    boolean allowsOne() {
-      return credit >= readsPerHedge;
-    }
-
-    void spend() {
-      credit -= readsPerHedge;
-    }
+    return isStalled(node, now) ? 1 : STRAGGLER_TOKENS;
   }
 }

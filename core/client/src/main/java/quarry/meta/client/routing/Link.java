@@ -26,8 +26,8 @@ final class Link implements Network.Events {
     boolean isNewClient();
   }
 
-  /** For one connection that is quiet while its node speaks on others. */
-  private static final long LONE_PING_AFTER_NANOS = MILLISECONDS.toNanos(1000);
+  /** For a connection whose node speaks on others, or whose client has spent its budget. */
+  private static final long FREE_PING_AFTER_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Reads and writes have moved elsewhere long before, so this can outlast a bad pause. */
   private static final long DEAD_AFTER_NANOS = MILLISECONDS.toNanos(3000);
@@ -87,6 +87,10 @@ final class Link implements Network.Events {
     return open || queued;
   }
 
+  boolean isQueued() {
+    return queued;
+  }
+
   /** Who answered the greeting. */
   String nodeId() {
     return nodeId;
@@ -136,9 +140,6 @@ final class Link implements Network.Events {
   }
 
   void heard(long now) {
-    if (probing) {
-      remote.lateness.onSilenceEnded(sinceProbeNanos(now), now);
-    }
     quietSince = now;
     probing = false;
     remote.onHeard(now);
@@ -154,29 +155,34 @@ final class Link implements Network.Events {
     return probing && !closed ? Math.max(0, now - probedAt - excusedNanos) : 0;
   }
 
-  void poll(long now) {
+  void poll(long now, long slowNanos) {
     if (arriving) {
       arriving = false;
       heard(now);
     }
     // A node that has been cut off or has moved is found sooner by a new dial.
     boolean isPatient = !open && (queued || !remote.hasBeenOpen());
-    long limit = isPatient ? SLOW_GREETING_NANOS : DEAD_AFTER_NANOS;
+    long limit = isPatient ? SLOW_GREETING_NANOS : Math.max(DEAD_AFTER_NANOS, slowNanos);
     if (silenceNanos(now) > limit) {
       timedOut = true;
       close("no answer for " + limit / 1_000_000 + " ms");
-    } else {
-      pingIfQuietFor(LONE_PING_AFTER_NANOS, now);
+    } else if (isQuietFor(Math.max(FREE_PING_AFTER_NANOS, slowNanos), now)) {
+      ping(now);
     }
   }
 
-  /** Returns whether a ping is now unanswered. */
-  boolean pingIfQuietFor(long nanos, long now) {
-    if (open && !probing && (owed > 0 || isFull()) && now - quietSince > nanos) {
-      probing = true;
-      probedAt = now;
-      sendUnheeded(PING);
-    }
+  /** Whether it has owed something and said nothing for this long, and has had no ping. */
+  boolean isQuietFor(long nanos, long now) {
+    return open && !probing && (owed > 0 || isFull()) && now - quietSince > nanos;
+  }
+
+  void ping(long now) {
+    probing = true;
+    probedAt = now;
+    sendUnheeded(PING);
+  }
+
+  boolean awaitsPing() {
     return open && probing;
   }
 
@@ -209,6 +215,9 @@ final class Link implements Network.Events {
 
   @Override
   public void onReply(long id, Reply reply) {
+    if (reply.getDirectoryVersion() != 0) {
+      remote.directoryVersion = reply.getDirectoryVersion();
+    }
     if (open) {
       observer.onReply(this, id, reply);
     }

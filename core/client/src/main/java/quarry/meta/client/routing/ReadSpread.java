@@ -1,8 +1,8 @@
 package quarry.meta.client.routing;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /**
  * How many nodes a client's reads need. A small client connects to two, so more listeners hold more
@@ -15,18 +15,17 @@ final class ReadSpread {
   /** A handshake costs a node about as much as this many single reads. */
   private static final int READS_PER_FURTHER_NODE = 50;
 
-  /** When so many more are slow too, all are, and further connections would add to their load. */
-  private static final int MAX_NODES_FOR_SPEED = 2;
+  private static final int DIAL_TOKENS = 2;
 
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private final RetryBudget budget;
   private long periodAt;
   private int reads;
   private int earlierReads;
-  private int mostReads;
-  private long mostReadsAt;
 
-  ReadSpread(long now) {
+  ReadSpread(RetryBudget budget, long now) {
+    this.budget = budget;
     periodAt = now;
   }
 
@@ -36,41 +35,39 @@ final class ReadSpread {
       reads = 0;
       periodAt = now;
     }
-    if (++reads >= mostReadsLately(now)) {
-      mostReads = reads;
-      mostReadsAt = now;
-    }
-  }
-
-  /** How many working nodes the busiest recent second may have needed. */
-  int mostNeeded(long now) {
-    return MIN_NODES + MAX_NODES_FOR_SPEED + mostReadsLately(now) / READS_PER_FURTHER_NODE;
-  }
-
-  private int mostReadsLately(long now) {
-    return now - mostReadsAt > Remotes.IDLE_NANOS ? earlierReads : mostReads;
+    reads++;
   }
 
   /**
-   * The shortest start of the list that has enough working nodes, with a quick node among them if a
-   * few more bring one. Valid until the list changes.
+   * The first of the nodes, up to enough working ones. It leaves out those that may not be dialled.
+   *
+   * @param peers all nodes of their kind, whose connections count against a further one
    */
-  List<Remote> needed(List<Remote> nodes, Predicate<Remote> isQuick, long now) {
+  List<Remote> needed(List<Remote> nodes, List<Remote> peers, long now) {
     int wanted = MIN_NODES + Math.max(reads, earlierReads) / READS_PER_FURTHER_NODE;
-    boolean hasQuick = false;
-    int working = 0;
-    for (int i = 0; wanted < nodes.size() && i < nodes.size(); i++) {
+    if (wanted >= peers.size()) {
+      return nodes;
+    }
+    List<Remote> needed = new ArrayList<>();
+    for (int i = 0, working = 0; working < wanted && i < nodes.size(); i++) {
       Remote node = nodes.get(i);
-      if (!node.isDown()
-          && !node.isUnresponsive(now)
-          && !node.isRefusing(now)
-          && !node.isHung(now)) {
-        hasQuick |= isQuick.test(node);
-        if (++working >= (hasQuick ? wanted : wanted + MAX_NODES_FOR_SPEED)) {
-          return nodes.subList(0, i + 1);
-        }
+      if (node.isForCalls() || dial(node, working == 0 ? wanted + MIN_NODES : wanted, peers, now)) {
+        needed.add(node);
+        working += node.isWorking(now) ? 1 : 0;
       }
     }
-    return nodes;
+    return needed;
+  }
+
+  /**
+   * Nodes that have stopped answering may only be overloaded, and a handshake would add to that.
+   */
+  private boolean dial(Remote node, int free, List<Remote> peers, long now) {
+    long held = peers.stream().filter(peer -> peer.mayBeLoaded(now)).count();
+    boolean allowed = held < free || budget.trySpend(DIAL_TOKENS);
+    if (allowed) {
+      node.connect(1, now);
+    }
+    return allowed;
   }
 }

@@ -17,10 +17,12 @@ final class Remotes {
 
   private final RandomGenerator random;
   private final Map<String, Remote> byAddress = new LinkedHashMap<>();
+  private final RetryBudget budget;
   private final Network network;
   private final Link.Observer observer;
 
-  Remotes(Network network, Link.Observer observer, RandomGenerator random) {
+  Remotes(Network network, Link.Observer observer, RetryBudget budget, RandomGenerator random) {
+    this.budget = budget;
     this.random = random;
     this.network = network;
     this.observer = observer;
@@ -29,7 +31,7 @@ final class Remotes {
   Remote get(String address, long now) {
     Remote remote = byAddress.get(address);
     if (remote == null) {
-      remote = new Remote(address, network, observer, random, now);
+      remote = new Remote(address, network, observer, budget, random, now);
       byAddress.put(address, remote);
     }
     return remote;
@@ -44,8 +46,8 @@ final class Remotes {
     return byAddress.values().stream().anyMatch(remote -> remote.isStarting(now));
   }
 
-  boolean isAnySilent() {
-    return byAddress.values().stream().anyMatch(Remote::isSilent);
+  boolean isAnyAwaited() {
+    return byAddress.values().stream().anyMatch(Remote::isAwaited);
   }
 
   /** Whether a machine has taken a connection to this address. */

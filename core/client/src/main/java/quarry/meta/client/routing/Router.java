@@ -90,6 +90,7 @@ final class Router {
     if (call.node == null && !call.request.hasDiscover()) {
       namedHistory = call.request.getHistoryId();
     }
+    discovery.onCall();
     discovery.seekBoundHistory();
   }
 
@@ -257,12 +258,16 @@ final class Router {
         || !others.isEmpty();
   }
 
+  boolean holdsCalls() {
+    return !held.isEmpty();
+  }
+
   /** Whether calls wait that a better picture of the cluster could help. */
   boolean needsDiscovery() {
     return needsVoters()
         || (!reads.isEmpty()
             && !balancer.isOverloaded(now)
-            && (discovery.isInDoubt() || !balancer.isConnecting(now)));
+            && (discovery.isInDoubt() || !balancer.mayBeAnsweredSoon(now)));
   }
 
   /** Whether calls wait that not just any listener can answer. */

@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +20,7 @@ import quarry.meta.client.routing.ClusterIdentity;
 import quarry.meta.client.routing.Dispatcher;
 import quarry.meta.client.routing.RoutingOptions;
 
-/** One event loop with a dispatcher and connections of its own. Lanes share no changing state. */
+/** A dispatcher and its connections, on one event loop. Other clients may share the loop. */
 final class IoThread implements ReadTurn.Lane {
   static final String CLOSED = "The client is closed";
 
@@ -44,6 +45,8 @@ final class IoThread implements ReadTurn.Lane {
 
   private final EventLoop loop;
   private final Dispatcher dispatcher;
+  private final Targets targets;
+  private final Runnable survey;
   private final int capacity;
 
   // Each has the whole capacity, so that reads which wait for listeners never shut out a write.
@@ -77,7 +80,10 @@ final class IoThread implements ReadTurn.Lane {
       RoutingOptions options,
       ClusterIdentity identity,
       Targets targets,
+      Runnable survey,
       int capacity) {
+    this.targets = targets;
+    this.survey = survey;
     this.loop = loop;
     this.capacity = capacity;
     NettyNetwork network = new NettyNetwork(loop, targets, options.seeds());
@@ -196,18 +202,23 @@ final class IoThread implements ReadTurn.Lane {
     admittedLike(call).getAndAdd(-call.weight);
   }
 
-  void close() {
+  /** The result completes once the loop has ended the calls and closed the connections. */
+  CompletableFuture<?> close() {
     closed = true;
+    CompletableFuture<?> done = new CompletableFuture<>();
     execute(
         () -> {
           try {
+            stopTimer();
             dispatcher.close();
             inbox.forEach(call -> withdraw(call, CLOSED));
           } finally {
             // No sooner: a loop that is stopping closes its sockets before it runs its tasks.
-            loop.shutdownGracefully(0, 5, TimeUnit.SECONDS);
+            SharedThreads.release(loop);
+            done.complete(null);
           }
         });
+    return done;
   }
 
   private AtomicInteger admittedLike(PendingCall<?> call) {
@@ -240,11 +251,10 @@ final class IoThread implements ReadTurn.Lane {
   private void take() {
     try {
       if (!pollingOften) {
-        if (timer != null) {
-          timer.cancel(false);
-        }
+        stopTimer();
         schedule(Dispatcher.BUSY_POLL_NANOS);
       }
+      targets.rereadTrustIfDue();
       takeBurst();
     } finally {
       takeScheduled.set(false);
@@ -297,14 +307,24 @@ final class IoThread implements ReadTurn.Lane {
         dispatcher.onTurnedAway();
       }
       delayNanos = dispatcher.poll();
+      if (inFlight() > 0) {
+        targets.rereadTrustIfDue();
+      }
+      survey.run();
     } finally {
       schedule(delayNanos);
     }
   }
 
+  private void stopTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
   private void schedule(long delayNanos) {
     pollingOften = delayNanos <= Dispatcher.BUSY_POLL_NANOS;
-    if (!loop.isShuttingDown()) {
+    if (!closed) {
       timer = loop.schedule(this::poll, delayNanos, NANOSECONDS);
     }
   }

@@ -1,14 +1,13 @@
 package quarry.meta.client.transport;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,21 +42,15 @@ public final class IoThreads implements AutoCloseable {
       int maxInFlight,
       @Nullable Supplier<SslContext> tls) {
     this.identity = identity;
-    EventLoopGroup group =
-        new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("quarry-client", true), NioIoHandler.newFactory());
-    ExecutorService helpers =
-        Executors.newCachedThreadPool(new DefaultThreadFactory("quarry-client-helper", true));
-    Targets targets = new Targets(helpers, tls);
-    lanes = new IoThread[threads];
-    for (int i = 0; i < threads; i++) {
-      lanes[i] =
-          new IoThread(
-              group.next(), options, identity, targets, Math.max(1, maxInFlight / threads));
-    }
-    new NettyNetwork(group.next(), targets, List.of()).watchRevocations(options.seeds());
-    watchdog = new Watchdog(List.of(lanes), group, helpers);
-    helpers.execute(watchdog);
+    Targets targets = new Targets(SharedThreads.HELPERS, tls);
+    List<EventLoop> loops = SharedThreads.acquire(threads);
+    Runnable survey = new NettyNetwork(loops.get(0), targets, List.of()).surveyOf(options.seeds());
+    int capacity = Math.max(1, maxInFlight / threads);
+    lanes =
+        loops.stream()
+            .map(loop -> new IoThread(loop, options, identity, targets, survey, capacity))
+            .toArray(IoThread[]::new);
+    watchdog = new Watchdog(List.of(lanes));
   }
 
   public ClusterIdentity identity() {
@@ -74,6 +67,8 @@ public final class IoThreads implements AutoCloseable {
       call.complete(Replies.error(ErrorCode.INVALID_ARGUMENT, message), "");
     } else if (!offer(call)) {
       call.refuse("The client has too many calls in flight; try again when some have finished");
+    } else {
+      watchdog.onCall();
     }
     return result;
   }
@@ -118,12 +113,14 @@ public final class IoThreads implements AutoCloseable {
     if (closed.getAndSet(true)) {
       return;
     }
-    for (IoThread lane : lanes) {
-      lane.close();
-    }
-    watchdog.close();
+    CompletableFuture<?>[] ends =
+        Arrays.stream(lanes).map(IoThread::close).toArray(CompletableFuture<?>[]::new);
+    watchdog.onClosed();
     if (!isEventLoop()) {
-      watchdog.awaitLoops();
+      // A callback may keep a loop from ending its calls.
+      CompletableFuture.allOf(ends)
+          .completeOnTimeout(null, Watchdog.CLOSE_WAIT_NANOS, NANOSECONDS)
+          .join();
     }
   }
 }

@@ -2,6 +2,7 @@ package quarry.meta.client.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -44,9 +45,13 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   /** What one flush may add to a socket that has room. A full one is tried again at each poll. */
   private static final int MAX_PENDING_BYTES = 1 << 20;
 
+  /** A disk that hangs holds replies up no longer, and only once. */
+  private static final long REREAD_PATIENCE_MS = 1000;
+
   private static final Reply NO_VOTER =
       Replies.unavailable("it has no voter's certificate, so cannot confirm a change");
 
+  private final Targets targets;
   private final @Nullable NodeTrust trust;
   private final FirstGreetings<NettyConnection> firstGreetings;
   private final Network.Events events;
@@ -67,12 +72,13 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   NettyConnection(
       Bootstrap bootstrap,
       CompletableFuture<Targets.Target> target,
-      @Nullable NodeTrust trust,
+      Targets targets,
       FirstGreetings<NettyConnection> firstGreetings,
       Network.Events events,
       Consumer<NettyConnection> flushSoon) {
     this.bootstrap = bootstrap;
-    this.trust = trust;
+    this.targets = targets;
+    this.trust = targets.trust();
     this.firstGreetings = firstGreetings;
     this.events = events;
     this.flushSoon = flushSoon;
@@ -126,7 +132,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
         Hello.newBuilder()
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
             .setNewestLevel(FormatLevel.NEWEST)
-            .setRelease(Release.CURRENT);
+            .setRelease(Release.CURRENT)
+            .setWantsNews(true);
     if (trust != null) {
       hello.setKnownRevocations(trust.revoked().size());
     }
@@ -141,6 +148,14 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
       throws IOException, InvalidNameException {
+    CompletableFuture<?> reread = targets.catchingUp();
+    if (welcomed && !reread.isDone()) {
+      var unusedResumption =
+          reread
+              .completeOnTimeout(null, REREAD_PATIENCE_MS, TimeUnit.MILLISECONDS)
+              .whenCompleteAsync((done, failure) -> decodeAgain(context), context.executor());
+      return;
+    }
     while (!closed && Frames.hasFrame(in, Limits.FRAME_BYTES)) {
       if (welcomed) {
         Frames.readInto(in, parsed);
@@ -156,6 +171,14 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
     }
     if (!closed && in.isReadable()) {
       events.onArriving();
+    }
+  }
+
+  private void decodeAgain(ChannelHandlerContext context) {
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+    } catch (Exception e) {
+      fail(e);
     }
   }
 

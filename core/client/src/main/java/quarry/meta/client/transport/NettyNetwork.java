@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import quarry.meta.client.routing.Network;
 import quarry.meta.protocol.wire.Reply;
 
@@ -20,10 +21,7 @@ import quarry.meta.protocol.wire.Reply;
  * behind the tasks already queued: at once for a lone caller, and in large writes under load.
  */
 final class NettyNetwork implements Network {
-  /** How long a revoked node may still be believed after its list is copied into the folder. */
-  private static final long REREAD_MS = 250;
-
-  private static final long SURVEY_MS = 1000;
+  private static final long SURVEY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** No call waits for the survey, so it can outlast a busy node's queue of handshakes. */
   private static final long SURVEY_PATIENCE_MS = 10_000;
@@ -81,27 +79,29 @@ final class NettyNetwork implements Network {
                     : CompletableFuture.failedFuture(new CancellationException("it has no news")));
   }
 
-  /** Keeps the client's revocations current. One of its loops does this for all. */
-  void watchRevocations(List<String> seeds) {
+  /**
+   * Returns a task for each of the client's loops to run whenever it polls. It has this loop ask
+   * the seeds for revocations, and needs no timer of its own.
+   */
+  Runnable surveyOf(List<String> seeds) {
     NodeTrust trust = targets.trust();
     if (trust == null) {
-      return;
+      return () -> {};
     }
     RevocationSurvey survey =
         new RevocationSurvey(
             seeds, targets::addressesBehind, seed -> hear(seed, trust), new SplittableRandom());
-    every(REREAD_MS, targets::rereadTrust);
-    every(SURVEY_MS, () -> survey.poll(System.nanoTime()));
-  }
-
-  /** The loop's own repetition would end at a task's first failure. */
-  private void every(long millis, Runnable task) {
-    Runnable turn =
-        () -> {
-          every(millis, task);
-          task.run();
-        };
-    var unused = loop.schedule(turn, millis, TimeUnit.MILLISECONDS);
+    AtomicLong polledAt = new AtomicLong();
+    return () -> {
+      long now = System.nanoTime();
+      long last = polledAt.get();
+      // A new client hears its seeds in its first greetings.
+      if ((last == 0 || now - last > SURVEY_NANOS)
+          && polledAt.compareAndSet(last, now)
+          && last != 0) {
+        loop.execute(() -> survey.poll(now));
+      }
+    };
   }
 
   /** Learns a node's revocations, and says whether it answered. */
@@ -152,7 +152,7 @@ final class NettyNetwork implements Network {
 
   private NettyConnection dial(CompletableFuture<Targets.Target> target, Events events) {
     return new NettyConnection(
-        bootstrap(), target, targets.trust(), firstGreetings, events, this::flushSoon);
+        bootstrap(), target, targets, firstGreetings, events, this::flushSoon);
   }
 
   private Bootstrap bootstrap() {

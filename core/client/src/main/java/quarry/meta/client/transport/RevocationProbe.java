@@ -54,8 +54,15 @@ final class RevocationProbe extends ByteToMessageDecoder {
   }
 
   private static void send(Channel socket, CompletableFuture<Integer> count) {
-    socket.closeFuture().addListener(closed -> count.complete(RevocationCount.UNKNOWN));
-    socket.eventLoop().schedule(() -> socket.close(), TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    var timeout =
+        socket.eventLoop().schedule(() -> socket.close(), TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    socket
+        .closeFuture()
+        .addListener(
+            closed -> {
+              timeout.cancel(false);
+              count.complete(RevocationCount.UNKNOWN);
+            });
     socket.writeAndFlush(RevocationCount.question(), socket.voidPromise());
   }
 

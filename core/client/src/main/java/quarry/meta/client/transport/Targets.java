@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Addresses;
@@ -30,6 +31,12 @@ final class Targets {
   /** In {@code name:port/ip}, which stands for one of a name's addresses. TLS sees the name. */
   private static final char ONLY_AT = '/';
 
+  /** How often a client with calls reads the revocations in its folder. */
+  private static final long REREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** After a longer pause, replies wait until it has read them again. */
+  private static final long OLD_TRUST_NANOS = 3 * REREAD_NANOS;
+
   private final Executor helpers;
   private final @Nullable Supplier<SslContext> tls;
 
@@ -41,7 +48,9 @@ final class Targets {
 
   private final Map<String, List<InetSocketAddress>> lastFound = new ConcurrentHashMap<>();
 
-  private volatile CompletableFuture<?> rereading = CompletableFuture.completedFuture(true);
+  private CompletableFuture<?> rereading = CompletableFuture.completedFuture(true);
+  private volatile CompletableFuture<?> catchingUp = rereading;
+  private volatile long rereadAt = System.nanoTime() - OLD_TRUST_NANOS;
 
   Targets(Executor helpers, @Nullable Supplier<SslContext> tls) {
     this.helpers = helpers;
@@ -54,11 +63,25 @@ final class Targets {
   }
 
   /** Never blocks, and a disk that hangs takes one thread. */
-  void rereadTrust() {
+  void rereadTrustIfDue() {
     NodeTrust trust = trust();
-    if (trust != null && rereading.isDone()) {
-      rereading = CompletableFuture.runAsync(trust::reread, helpers);
+    if (trust != null && System.nanoTime() - rereadAt > REREAD_NANOS) {
+      reread(trust);
     }
+  }
+
+  private synchronized void reread(NodeTrust trust) {
+    long now = System.nanoTime();
+    if (rereading.isDone()) {
+      rereading = CompletableFuture.runAsync(trust::reread, helpers);
+      catchingUp = now - rereadAt > OLD_TRUST_NANOS ? rereading.copy() : catchingUp;
+    }
+    rereadAt = now;
+  }
+
+  /** Done unless what is known of revocations is too old to judge a reply by. */
+  CompletableFuture<?> catchingUp() {
+    return catchingUp;
   }
 
   CompletableFuture<Target> find(String address) {
@@ -74,7 +97,8 @@ final class Targets {
 
   /** See {@link quarry.meta.client.routing.Network#addressesBehind}. */
   List<String> addressesBehind(String seed) {
-    var unused = find(seed); // For the next call, since the name may have gained addresses.
+    // For the next call, since the name may have gained addresses.
+    var unusedLookup = find(seed);
     return lastFound.getOrDefault(seed, List.of()).stream()
         .map(each -> seed + ONLY_AT + NetUtil.toAddressString(each.getAddress()))
         .toList();

@@ -2,18 +2,17 @@ package quarry.meta.client.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the calls that their event loop has not: a callback may be blocking it, or it may have run
- * out of memory. It runs on a thread of its own, and runs no callback there.
+ * out of memory. It runs only while there are calls, on a thread that runs no callback.
  */
-final class Watchdog implements Runnable {
+final class Watchdog {
   /** A loop that is working ends a call within this long of its deadline, and says more. */
   static final long GRACE_NANOS = MILLISECONDS.toNanos(200);
 
@@ -23,46 +22,54 @@ final class Watchdog implements Runnable {
   private static final long PERIOD_MS = 100;
 
   /** How long closing waits for the loops to end their calls. */
-  private static final long CLOSE_WAIT_MS = 1000;
+  static final long CLOSE_WAIT_NANOS = MILLISECONDS.toNanos(1000);
 
   private final List<IoThread> lanes;
-  private final EventLoopGroup loops;
-  private final ExecutorService helpers;
   private final Queue<Runnable> endings = new ConcurrentLinkedQueue<>();
-  private final CountDownLatch closing = new CountDownLatch(1);
+  private volatile @Nullable Future<?> sweeps;
+  private volatile @Nullable Long closedAt;
 
-  Watchdog(List<IoThread> lanes, EventLoopGroup loops, ExecutorService helpers) {
+  Watchdog(List<IoThread> lanes) {
     this.lanes = lanes;
-    this.loops = loops;
-    this.helpers = helpers;
   }
 
-  /** Call once the loops have been told to stop. Returns at once. */
-  void close() {
-    closing.countDown();
+  /** Call after a lane has taken the call. */
+  void onCall() {
+    if (sweeps == null) {
+      start();
+    }
   }
 
-  /** Waits for the loops to stop, but not for a callback that keeps one from stopping. */
-  void awaitLoops() {
-    loops.terminationFuture().awaitUninterruptibly(CLOSE_WAIT_MS);
+  /** Call once the lanes have been told to close. */
+  void onClosed() {
+    closedAt = System.nanoTime();
   }
 
-  @Override
-  public void run() {
-    try {
-      while (!closing.await(PERIOD_MS, MILLISECONDS)) {
-        sweep(false);
-      }
-      awaitLoops();
-      sweep(true);
-      while (!endings.isEmpty()) {
-        Thread.sleep(PERIOD_MS);
-        helpers.execute(this::runEndings);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      helpers.shutdown();
+  private synchronized void start() {
+    if (sweeps == null) {
+      sweeps =
+          SharedThreads.TIMER.scheduleWithFixedDelay(this::run, PERIOD_MS, PERIOD_MS, MILLISECONDS);
+    }
+  }
+
+  private void run() {
+    Long closed = closedAt;
+    sweep(closed != null && System.nanoTime() - closed > CLOSE_WAIT_NANOS);
+    stopIfIdle();
+  }
+
+  /** A caller counts its call and then reads {@link #sweeps}, so one of the two sees the other. */
+  private synchronized void stopIfIdle() {
+    Future<?> running = sweeps;
+    sweeps = null;
+    boolean isIdle = endings.isEmpty();
+    for (int i = 0; i < lanes.size(); i++) {
+      isIdle &= lanes.get(i).inFlight() == 0;
+    }
+    if (isIdle && running != null) {
+      running.cancel(false);
+    } else {
+      sweeps = running;
     }
   }
 
@@ -71,7 +78,7 @@ final class Watchdog implements Runnable {
     String why = all ? IoThread.CLOSED : STUCK;
     try {
       // Until the last ones have ended, the same calls would be found again.
-      for (IoThread lane : endings.isEmpty() || all ? lanes : List.<IoThread>of()) {
+      for (IoThread lane : endings.isEmpty() ? lanes : List.<IoThread>of()) {
         // A walk over a backlog's young calls would take them from the loop's processor cache.
         lane.forEachUnfinished(
             all ? now : lane.latestStartIfDueBy(now - GRACE_NANOS),
@@ -83,7 +90,7 @@ final class Watchdog implements Runnable {
       }
       // If callbacks block these threads too, each period adds one.
       if (!endings.isEmpty()) {
-        helpers.execute(this::runEndings);
+        SharedThreads.HELPERS.execute(this::runEndings);
       }
     } catch (OutOfMemoryError e) {
       // Calls are most likely to be lost just now, so the next period tries again.

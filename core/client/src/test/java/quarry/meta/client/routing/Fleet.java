@@ -72,17 +72,18 @@ final class Fleet {
   private boolean reading = true;
   private long now;
   private long order;
+  private int term;
   private long checksResumeAt;
 
   /** A listener takes {@code packetMicros} over each packet, and a voter a quarter of that. */
   Fleet(int seed, int listenerCount, long packetMicros) {
     random = new SplittableRandom(seed);
     packetNanos = MICROSECONDS.toNanos(packetMicros);
-    VOTERS.forEach(name -> new Node(name).slowness = 0.25);
+    VOTERS.forEach(name -> new Node(name));
     for (int i = 1; i <= listenerCount; i++) {
       listeners.add(new Node("l" + i));
     }
-    directory = directory("v1", 1);
+    directory = directory("v1", ++term);
   }
 
   /** Starts clients at random within a time. Each then reads at a steady rate. */
@@ -103,8 +104,11 @@ final class Fleet {
     List.of("v1", "v2").forEach(name -> node(name).cut = true);
     listeners.subList(0, (listeners.size() + 2) / 3).forEach(node -> node.cut = true);
     checksResumeAt = now + ELECTION_NANOS;
-    Reply elected = directory("v3", 2);
-    at(checksResumeAt, () -> directory = elected);
+    at(checksResumeAt, () -> elect("v3"));
+  }
+
+  void elect(String leader) {
+    directory = directory(leader, ++term);
   }
 
   Counts run(int millis) {
@@ -155,8 +159,8 @@ final class Fleet {
   }
 
   final class Node {
-    /** By how much its work takes longer than a listener's usually does. */
-    double slowness = 1;
+    /** The share of its time that other work takes, in the same queue. */
+    double otherLoad;
 
     private final String name;
     private final long checkTripNanos = MICROSECONDS.toNanos(random.nextLong(2000, 4500));
@@ -168,6 +172,12 @@ final class Fleet {
       this.name = name;
       nodes.put(name, this);
       at(aboutMs(500), this::pause);
+      doOtherWork();
+    }
+
+    private void doOtherWork() {
+      freeAt = Math.max(freeAt, now) + (long) (otherLoad * CHECK_GAP_NANOS);
+      at(now + CHECK_GAP_NANOS, this::doOtherWork);
     }
 
     private void pause() {
@@ -176,7 +186,7 @@ final class Fleet {
     }
 
     private void work(long nanos, Runnable done) {
-      freeAt = Math.max(freeAt, now) + (long) (nanos * slowness);
+      freeAt = Math.max(freeAt, now) + (VOTERS.contains(name) ? nanos / 4 : nanos);
       at(freeAt, done);
     }
 
@@ -191,6 +201,7 @@ final class Fleet {
     private final Node node;
     private final Network.Events client;
     private List<Long> gathered = new ArrayList<>();
+    private int toldTerm;
     private long flushAt;
     private long arrivesAt;
     private long returnsAt;
@@ -259,7 +270,14 @@ final class Fleet {
     }
 
     private void answer(List<Long> ids, Reply reply) {
-      Runnable replies = () -> ids.forEach(id -> client.onReply(id, reply));
+      Runnable replies =
+          () -> {
+            if (toldTerm != term) {
+              toldTerm = term;
+              client.onReply(0, Reply.newBuilder().setDirectoryVersion(term).build());
+            }
+            ids.forEach(id -> client.onReply(id, reply));
+          };
       node.work(packetNanos + ids.size() * READ_NANOS, () -> back(replies));
     }
 

@@ -18,10 +18,10 @@ class HedgingTest {
   @ParameterizedTest
   @CsvSource({"10, 10, 15", "8, 12, 18", "2, 18, 30", "1, 1, 4"})
   void theSteadierReadsAreTheSoonerOneIsHedged(int quickMs, int slowMs, double hedgeMs) {
-    Hedging hedging = new Hedging(true, 0);
+    Hedging hedging = new Hedging(true, new RetryBudget(0), 0);
     for (int i = 0; i < 10_000; i++) {
-      hedging.onAnswered(MILLISECONDS.toNanos(quickMs));
-      hedging.onAnswered(MILLISECONDS.toNanos(slowMs));
+      hedging.onAnswered(MILLISECONDS.toNanos(quickMs), 0);
+      hedging.onAnswered(MILLISECONDS.toNanos(slowMs), 0);
     }
 
     assertThat(hedging.hedgeAfterNanos() / 1e6).isCloseTo(hedgeMs, within(0.2));

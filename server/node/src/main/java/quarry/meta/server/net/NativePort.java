@@ -18,6 +18,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.Peer;
@@ -59,6 +60,7 @@ public final class NativePort {
   private final PeerNetwork peers;
   private final Replica replica;
   private final Access access;
+  private final IntSupplier directoryVersion;
   private final OldPrograms oldPrograms;
 
   public NativePort(
@@ -68,6 +70,7 @@ public final class NativePort {
       PeerNetwork peers,
       Replica replica,
       Access access,
+      IntSupplier directoryVersion,
       OutdatedCallers outdatedCallers) {
     this.welcome =
         Welcome.newBuilder()
@@ -84,6 +87,7 @@ public final class NativePort {
     this.peers = peers;
     this.replica = replica;
     this.access = access;
+    this.directoryVersion = directoryVersion;
     this.oldPrograms = new OldPrograms(peers::requiredLevel, outdatedCallers);
   }
 
@@ -236,8 +240,13 @@ public final class NativePort {
         peers.adopt(
             channel, caller, peer.getListener(), hello.getNewestLevel(), LANES.get(peer.getLane()));
       } else {
-        int known = hello.hasKnownRevocations() ? hello.getKnownRevocations() : Integer.MAX_VALUE;
-        RevocationNews news = new RevocationNews(access, known, handlerFor(channel, hello));
+        ClientNews news =
+            new ClientNews(
+                access,
+                hello,
+                directoryVersion,
+                reply -> sendFrame(channel, reply),
+                handlerFor(channel, hello));
         sendFrame(
             channel,
             welcome.toBuilder()

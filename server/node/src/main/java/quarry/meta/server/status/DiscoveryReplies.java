@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -50,6 +51,7 @@ public final class DiscoveryReplies {
 
   private @Nullable Peer leader;
   private volatile Reply notLeader = NO_LEADER;
+  private volatile int version;
 
   public DiscoveryReplies(Replica replica, Peer self, RangeOwnership ranges) {
     this.ranges = ranges;
@@ -64,10 +66,12 @@ public final class DiscoveryReplies {
       nextLookNanos = now + LOOK_NANOS;
       listeners.look(replica.directory(), now);
       ips.refresh(replica.status().voters());
+      version = hashOfDirectory();
     }
     Peer latest = replica.leader();
     if (!Objects.equals(latest, leader)) {
       leader = latest;
+      version = hashOfDirectory();
       joinedNanos = Objects.requireNonNullElse(joinedNanos, now);
       notLeader =
           latest == null || latest.equals(self)
@@ -76,6 +80,29 @@ public final class DiscoveryReplies {
                   .setBody(addressOf(latest).toByteString())
                   .build();
     }
+  }
+
+  /** Changes within a second of the {@link #directory}. 0 until the first poll. Any thread. */
+  public int version() {
+    return version;
+  }
+
+  /** Leaves out what is drawn at random or differs between nodes, such as addresses of names. */
+  private int hashOfDirectory() {
+    ReplicaStatus status = replica.status();
+    Set<String> nodes = new HashSet<>();
+    status.voters().forEach(voter -> nodes.add(voter.id() + " votes at " + voter.address()));
+    readNodes(replica.directory())
+        .forEach(node -> nodes.add(node.getId() + " " + node.getAddress() + " " + node.getZone()));
+    int hash =
+        Objects.hash(
+            nodes.stream().sorted().toList(),
+            status.leader() == null ? "" : status.leader().id(),
+            status.term(),
+            replica.gate().historyId(),
+            replica.appliedVotersAdded(),
+            ranges.routedRanges() > 0);
+    return hash == 0 ? 1 : hash;
   }
 
   /** Safe on any thread. */

@@ -1,0 +1,1 @@
+# One budget for the traffic that a client adds
