@@ -21,4 +21,4 @@ So neither a signed count nor a handshake with every seed would stop that party.
 
 ## Tests
 
-`RevokedNodeTest.aReaderLeavesRevokedSeedsThoughTheValidOnesCountIsLost`. `aReaderLeavesRevokedSeedsThoughTheValidOnesCountIsWrong` is expected to fail.
+`RevokedNodeTest.aReaderLeavesRevokedSeedsThoughTheValidOnesCountIsLost`. `aReaderLeavesRevokedSeedsThoughTheValidOnesCountIsWrong` is expected to fail. Both name a history in their seeds, since a reader with bare seeds greets them all, and then believes revoked ones only if the valid one is 100 ms late.

@@ -26,20 +26,25 @@ import quarry.meta.protocol.wire.WriteResult;
 final class PosingNode implements AutoCloseable {
   private final ServerSocket port;
   private final String clusterId;
+  private final long historyId;
   private final Function<Request, Optional<Reply>> reads;
   private final AtomicInteger confirmed = new AtomicInteger();
 
   PosingNode(SSLContext tls, String clusterId) throws IOException {
-    this(tls.getServerSocketFactory(), clusterId, _ -> Optional.empty());
+    this(tls.getServerSocketFactory(), clusterId, 0, _ -> Optional.empty());
   }
 
   /** Takes the replies to any reads that it serves. */
   PosingNode(
-      ServerSocketFactory sockets, String clusterId, Function<Request, Optional<Reply>> reads)
+      ServerSocketFactory sockets,
+      String clusterId,
+      long historyId,
+      Function<Request, Optional<Reply>> reads)
       throws IOException {
     this.port = sockets.createServerSocket(0, 16, InetAddress.getLoopbackAddress());
     this.reads = reads;
     this.clusterId = clusterId;
+    this.historyId = historyId;
     Thread.ofPlatform().daemon().start(this::accept);
   }
 
@@ -74,6 +79,7 @@ final class PosingNode implements AutoCloseable {
               .setNewestLevel(FormatLevel.NEWEST)
               .setKnowsEras(true)
               .setClusterId(clusterId)
+              .setHistoryId(historyId)
               .setNodeId("voter-3")
               .build());
       while (true) {

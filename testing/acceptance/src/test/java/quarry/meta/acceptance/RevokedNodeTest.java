@@ -32,6 +32,7 @@ import quarry.meta.client.UnavailableException;
 import quarry.meta.protocol.Addresses;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.Revocations;
+import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.security.Authority;
@@ -138,32 +139,40 @@ class RevokedNodeTest {
         reader -> assertThat(reader.stat("photos", "k").object()).isPresent());
   }
 
-  /** Half of the readers begin with two revoked seeds, which say that every key is missing. */
+  /**
+   * Half of the readers begin with two revoked seeds, which say that every key is missing. The
+   * seeds name their history, since a reader greets all bare seeds.
+   */
   private void withReadersOfRevokedSeeds(byte[] count, int readers, Consumer<QuarryClient> check)
       throws IOException {
+    long history;
     try (QuarryClient writer = cluster.client("writer")) {
       writer.put("photos", PUT);
+      history = writer.historyId();
     }
-    try (PosingNode a = poseAsEmpty();
-        PosingNode b = poseAsEmpty();
-        PosingNode c = poseAsEmpty();
+    String named = "history=" + Seeds.formatHistory(history);
+    try (PosingNode a = poseAsEmpty(history);
+        PosingNode b = poseAsEmpty(history);
+        PosingNode c = poseAsEmpty(history);
         CountRelay valid = new CountRelay(cluster.address("voter-1"), count)) {
       cluster.kill("voter-3");
       assumeThat(credentials("revoke", "voter-3", "--not-leaked").code()).isZero();
       Files.delete(cluster.folder("writer").resolve(Revocations.FILE));
       for (int i = 0; i < readers; i++) {
-        try (QuarryClient reader = client(a.address(), b.address(), c.address(), valid.address())) {
+        try (QuarryClient reader =
+            client(named, a.address(), b.address(), c.address(), valid.address())) {
           check.accept(reader);
         }
       }
     }
   }
 
-  private PosingNode poseAsEmpty() throws IOException {
+  private PosingNode poseAsEmpty(long history) throws IOException {
     Reply missing = Replies.error(ErrorCode.NO_SUCH_KEY, "").toBuilder().setIndex(1).build();
     return new PosingNode(
         cluster.jdkTls("voter-3").getServerSocketFactory(),
         new Authority(cluster.folder("")).clusterId(),
+        history,
         request -> request.hasStat() ? Optional.of(missing) : Optional.empty());
   }
 
