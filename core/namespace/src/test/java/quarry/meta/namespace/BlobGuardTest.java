@@ -7,6 +7,7 @@ import static quarry.meta.namespace.Requests.request;
 import static quarry.meta.namespace.Requests.utf8;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,21 @@ class BlobGuardTest {
     ok(asNew(put("a", "L")));
     ok(put("b", "L"));
     ok(part(begin("a"), "L"));
+  }
+
+  @Test
+  void aPlainPutBesideCountedBlobsNeedsOneRoundOfReads() {
+    ok(asNew(put("a", "L")));
+    ok(put("a", "M").setBucket(PLAIN));
+    List<Reply> replies = new ArrayList<>();
+
+    node.pipeline.submit(request(put("b", "N").setBucket(PLAIN)), replies::add);
+    node.pipeline.poll();
+    node.finishReads();
+
+    assertThat(node.reads).isEmpty();
+    node.settle();
+    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.OK);
   }
 
   @Test

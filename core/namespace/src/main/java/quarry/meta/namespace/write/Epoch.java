@@ -25,6 +25,7 @@ public final class Epoch {
   private final Surveys surveys;
   private final PartRemover parts;
   private final WithheldBlobs withheld;
+  private final UncountedHolders uncounted;
   private final BucketAccounts accounts;
   private final OldRecordBytes old;
   private final PendingRows pending = new PendingRows();
@@ -74,20 +75,14 @@ public final class Epoch {
             },
             accounts::closeEntry);
     this.withheld = new WithheldBlobs(state, host, limits, accounts);
+    this.uncounted = new UncountedHolders(state, host, accounts);
     this.parts = new PartRemover(state, host, withheld, this::submit);
     this.decider =
         new Decider(
             host,
             deadlines,
             new DecidedState(
-                drafts,
-                pending,
-                settings,
-                sessions,
-                answers,
-                accounts,
-                withheld,
-                new UncountedHolders(state, host, accounts)),
+                drafts, pending, settings, sessions, answers, accounts, withheld, uncounted),
             old,
             effect -> {
               buckets.onChanged(effect.key());
@@ -111,6 +106,7 @@ public final class Epoch {
     }
     heldKeys += attempt.weight();
     heldBytes += attempt.cost();
+    uncounted.declare(attempt);
     gathered.add(attempt);
     gatheredKeys += attempt.weight();
     if (gatheredKeys >= MAX_GATHERED_KEYS) {

@@ -36,6 +36,16 @@ final class UncountedHolders {
     this.mayHaveOldCounts = state.views().position().totals().digest() != 0;
   }
 
+  /** Has a single put read its location's count with its other rows, and not in a second round. */
+  void declare(PendingWrite attempt) {
+    if (hasNewCounts || (mayHaveOldCounts && hasSearched)) {
+      ByteString location = attempt.request.getWrite().getPut().getRecord().getLocation();
+      if (!location.isEmpty()) {
+        attempt.reads.unlocked(BlobRows.countKey(location));
+      }
+    }
+  }
+
   /** Call it once the write's own counts are among its changes, and before it is committed. */
   void check(List<Effect> changes, boolean mayShareBlobs, Transaction txn) throws WriteRefusal {
     if (mayShareBlobs && !hasNewCounts) {
