@@ -87,18 +87,10 @@ public final class ThreadPlacement {
 
   /**
    * These can be busy for long, and share the loops' priority. None starts the core thread, which
-   * would inherit that.
+   * would inherit that. {@code credentials} and {@code disk-space} may start it, so are not here.
    */
   private static final List<String> BESIDE_LOOPS =
-      List.of(
-          REQUEST_LOOPS,
-          "urgent-merge",
-          "bulk",
-          "changes",
-          "credentials",
-          "disk-space",
-          COMPILER,
-          "C1 Compiler");
+      List.of(REQUEST_LOOPS, "urgent-merge", "bulk", "changes", COMPILER, "C1 Compiler");
 
   private record Slice(int micros, List<String> namePrefixes) {}
 

@@ -17,14 +17,14 @@ class ThreadPlacementTest {
   }
 
   @Test
-  void onlyThreadsThatReadsWaitForGoAheadOfAListenersPinnedLoops() {
+  void aListenersPinnedLoopsGoAheadOfTheCollectorsConcurrentWorkButNotOfItsPauses() {
     ToIntFunction<String> niceness = name -> ThreadPlacement.nicenessOf(name, false, false, true);
     int loops = niceness.applyAsInt("request-15-1");
 
     assertThat(List.of("core-3-1", "apply", "log-writer", "GC Thread#0", "VM Thread"))
         .allMatch(name -> niceness.applyAsInt(name) < loops);
-    assertThat(List.of("G1 Refine#0", "G1 Conc#0", "credentials-1-1", "disk-space-11-1", "merge"))
-        .allMatch(name -> niceness.applyAsInt(name) >= loops);
+    assertThat(List.of("G1 Refine#0", "G1 Conc#0", "merge"))
+        .allMatch(name -> niceness.applyAsInt(name) > loops);
   }
 
   @Test
