@@ -2,6 +2,7 @@ package quarry.meta.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,6 +28,8 @@ import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LoopbackPorts;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The files in deploy/, in a real Prometheus that scrapes a cluster with credentials. */
 @Tag("slow")
@@ -46,7 +49,8 @@ class PrometheusTest {
   @Test
   void everyQueryHasDataAndALostListenerRaisesItsAlerts() throws Exception {
     try (SecureCluster cluster = new SecureCluster(temp);
-        QuarryClient client = cluster.client("admin")) {
+        QuarryClient client = cluster.client("admin");
+        S3Client s3 = cluster.s3("admin")) {
       client.createBucket("data");
       cluster.awaitReady("listener");
       port = LoopbackPorts.findFree(3);
@@ -89,6 +93,7 @@ class PrometheusTest {
                 client.put("data", PutOp.of("key", 1, "etag"));
                 IntStream.range(0, 200)
                     .forEach(_ -> client.at(cluster.listener()).stat("data", "key"));
+                readAsTheProxy(s3);
                 for (String query : queries) {
                   assertThat(query(query.replace("$__rate_interval", "1m")).findValues("value"))
                       .as(query)
@@ -120,6 +125,21 @@ class PrometheusTest {
                           "QuarryMetaNodeDown",
                           "QuarryMetaArchiveDown"));
     }
+  }
+
+  /** The listener counts the read, and refuses it, since the bucket is not complete. */
+  private static void readAsTheProxy(S3Client s3) {
+    assertThatExceptionOfType(S3Exception.class)
+        .isThrownBy(
+            () ->
+                s3.headObject(
+                    head ->
+                        head.bucket("data")
+                            .key("key")
+                            .overrideConfiguration(
+                                call ->
+                                    call.putHeader("x-quarry-require-complete", "1")
+                                        .putHeader("x-quarry-proxy", "none,"))));
   }
 
   /**
