@@ -1,6 +1,7 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -82,7 +84,16 @@ class JsonApiTest {
       JsonNode status = new ObjectMapper().readTree(get(node, "/v1/status?tree=true"));
       assertThat(status.path("id").asText()).isEqualTo(node.id());
       assertThat(status.path("parent").asText().isEmpty()).isEqualTo(node.role().equals("voter"));
-      assertThat(status.path("voters").findValuesAsText("verified")).contains("true");
+      // A node leaves the leader's view of the voters out if that is slow to come.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  new ObjectMapper()
+                      .readTree(get(node, "/v1/status?tree=true"))
+                      .path("voters")
+                      .findValuesAsText("verified")
+                      .contains("true"));
       assertThat(get(node, "/metrics"))
           .contains("quarry_meta_applied_index ", "quarry_meta_checks_total ");
     }
