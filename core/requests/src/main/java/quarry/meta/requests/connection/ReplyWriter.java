@@ -2,7 +2,6 @@ package quarry.meta.requests.connection;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
-import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -28,12 +27,6 @@ final class ReplyWriter {
 
   private static final VarHandle LENGTH =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-
-  private record SharedFields(Reply reply, ByteWriter encoded) {}
-
-  /** The reads that a loop answers together, on any connection, mostly share the same fields. */
-  private static final FastThreadLocal<@Nullable SharedFields> LAST_SHARED =
-      new FastThreadLocal<>();
 
   private final Loop loop;
   private final ClientSocket socket;
@@ -64,7 +57,9 @@ final class ReplyWriter {
    * @param unsent told the number of each attached read that has no reply, or no room for it
    */
   void writeAll(PlainReads batch, Reply shared, IntConsumer unsent) {
-    ByteWriter fields = encode(shared);
+    ByteString told = shared.toBuilder().clearIndex().build().toByteString();
+    ByteWriter fields =
+        new ByteWriter(told.size() + 1 + Words.SLACK).raw(told).varintTag(Reply.ID_FIELD_NUMBER);
     // Thousands of lone callers would otherwise each hold a whole buffer for a hundred bytes.
     int leastBytes = batch.count() == 1 && !flushPending ? 0 : BUFFER_BYTES;
     for (int next = 0; next < batch.count() && socket.isOpen(); ) {
@@ -81,18 +76,6 @@ final class ReplyWriter {
         unsent.accept(next++);
       }
     }
-  }
-
-  /** Returns the shared fields but for the index, which each reply has, and then the id's tag. */
-  private static ByteWriter encode(Reply shared) {
-    SharedFields last = LAST_SHARED.get();
-    if (last == null || !last.reply.equals(shared)) {
-      ByteString told = shared.toBuilder().clearIndex().build().toByteString();
-      ByteWriter fields = new ByteWriter(told.size() + 1 + Words.SLACK);
-      last = new SharedFields(shared, fields.raw(told).varintTag(Reply.ID_FIELD_NUMBER));
-      LAST_SHARED.set(last);
-    }
-    return last.encoded;
   }
 
   /** Appends replies while they fit, with one copy, and returns the number of the next read. */
