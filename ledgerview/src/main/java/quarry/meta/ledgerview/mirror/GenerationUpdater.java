@@ -34,12 +34,6 @@ final class GenerationUpdater {
   private long batchStartMs;
 
   /**
-   * The log's end when the batch began. Under heavy writes each page shows a later end, so a batch
-   * that waited to catch up with that would always take its longest time.
-   */
-  private long batchGoalIndex;
-
-  /**
    * Goes on from what is stored.
    *
    * @param scratch if not null, a build defers its changes there
@@ -85,9 +79,7 @@ final class GenerationUpdater {
   /** Whether a batch should be committed now. */
   boolean isDue(long nowMs) {
     return uncommitted
-        && (pending.isFull()
-            || (build == null && log.index() >= Math.min(batchGoalIndex, log.sourceIndex()))
-            || nowMs - batchStartMs >= pacing.batchMs());
+        && (pending.isFull() || isCaughtUp() || nowMs - batchStartMs >= pacing.batchMs());
   }
 
   /**
@@ -155,10 +147,7 @@ final class GenerationUpdater {
   }
 
   private void markUncommitted(long nowMs) {
-    if (!uncommitted) {
-      batchStartMs = nowMs;
-      batchGoalIndex = build == null ? log.sourceIndex() : Long.MAX_VALUE;
-    }
+    batchStartMs = uncommitted ? batchStartMs : nowMs;
     uncommitted = true;
   }
 
