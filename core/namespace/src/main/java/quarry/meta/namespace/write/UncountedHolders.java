@@ -10,6 +10,7 @@ import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.StoreCursor;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
@@ -36,12 +37,12 @@ final class UncountedHolders {
     this.mayHaveOldCounts = state.views().position().totals().digest() != 0;
   }
 
-  /** Has a single put read its location's count with its other rows, and not in a second round. */
+  /** Has a write of one location read its count with its other rows, not in a second round. */
   void declare(PendingWrite attempt) {
-    if (hasNewCounts || (mayHaveOldCounts && hasSearched)) {
-      ByteString location = attempt.request.getWrite().getPut().getRecord().getLocation();
-      if (!location.isEmpty()) {
-        attempt.reads.unlocked(BlobRows.countKey(location));
+    if ((hasNewCounts || (mayHaveOldCounts && hasSearched)) && attempt.isSingle()) {
+      List<Writes.NamedLocation> named = Writes.locations(attempt.request.getWrite());
+      if (named.size() == 1) {
+        attempt.reads.unlocked(BlobRows.countKey(named.getFirst().location()));
       }
     }
   }
