@@ -226,7 +226,7 @@ class Study:
         finally:
             self.end_generator()
             self.cluster.close()
-        if writes := self.totals["writes"]:
+        if (writes := self.totals["writes"]) and self.totals["merge_cpu"]:
             disk = self.cluster.disk_bytes() / self.options.keys
             self.note(f"merges of {self.workload}: {self.totals['store_written_bytes_total'] / writes:.0f}"
                       f" bytes a write, {self.totals['merge_cpu'] / writes * WRITES:.2f} core;"

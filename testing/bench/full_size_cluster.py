@@ -215,8 +215,7 @@ class Cluster:
             found.update(own | {f"reads of {node.address}": own["reads_total"]})
         found["merge_cpu"] = thread_seconds(self.first.process.pid, ".*merge")
         for voter in self.voters:
-            writes, cpu = voter.metrics(["writes_total", "cpu_seconds_total"])
-            found.update(writes=writes, voters_cpu=cpu, voters_pages=voter.disk_reads())
+            found.update(voters_cpu=voter.metric("cpu_seconds_total"), voters_pages=voter.disk_reads())
         return found
 
     def drop_others(self) -> None:
@@ -290,6 +289,7 @@ class Generator:
         if result["wrong"]:
             raise RuntimeError(f"{result['wrong']} WRONG answers; see {self.cluster.folder}/bench.log")
         used["answers"] = result["readsEndedPerSecond"] * used["seconds"]
+        used["writes"] = result["writesPerSecond"] * used["seconds"]
         return Step(result, used)
 
     def close(self) -> None:
