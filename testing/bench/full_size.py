@@ -263,6 +263,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--keys", type=int, default=50_000_000)
     parser.add_argument("--no-age", dest="age", action="store_false",
                         help="leave ageing to the build's own 'bench create', which saves 6 s a million keys")
+    parser.add_argument("--fresh", action="store_true", help="pass that to 'bench create', since 0.6.0")
     parser.add_argument("--voter-data", type=absolute, help="another folder for the voters, such as a tmpfs")
     parser.add_argument("--base-port", type=int, default=7100, help="the first of 300, for a new folder")
     add_step_options(parser)

@@ -119,7 +119,7 @@ class Cluster:
             heap = f"-Xmx{self.heap_mib}m" if self.heap_mib >= FULL_HEAP_MIB / 2 else ""
             run(self.creator(), "bench", "create", "--keys", keys or self.options.keys,
                 "--workload", self.workload, *(f"--config={node.folder}/node.json" for node in nodes),
-                QUARRY_META_JAVA_OPTS=f"{heap} {self.divisor}")
+                *["--fresh"] * self.options.fresh, QUARRY_META_JAVA_OPTS=f"{heap} {self.divisor}")
 
     def start(self, node: Node, on: str, capped: bool, heap_mib: int, flags: str = "") -> None:
         """LISTENER_JAVA_OPTS and VOTER_JAVA_OPTS add flags, such as a profiler's."""

@@ -16,6 +16,8 @@ rm -f "$dir/cluster.json"
 # A new cluster is made with the first run's keys in it, unless its build cannot do that, or they are to come in no order.
 if [[ ! -e $dir/shape.json && ${1:-} != *--shuffled* && $("$quarry" bench --help) == *$'\n  create '* ]]; then
   read -ra shape < <(grep -oE -- '--(keys|workload|voters|listeners|base-port)[ =][^ ]+' <<<"${1:-} ${UP_OPTIONS:-}" | xargs)
+  # Earlier releases cannot age a store, so no build does.
+  [[ $("$quarry" bench create --help) != *--fresh* ]] || shape+=(--fresh)
   "$quarry" bench create --dir "$dir" "${shape[@]}"
 fi
 

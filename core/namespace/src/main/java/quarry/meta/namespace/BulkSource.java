@@ -18,6 +18,21 @@ public interface BulkSource {
     return Stream.empty();
   }
 
+  /** Returns a source with these rewrites, whose parts another source hands on. */
+  default BulkSource writtenBy(BulkSource writer) {
+    return new BulkSource() {
+      @Override
+      public long writeTo(Target target) throws IOException {
+        return writer.writeTo(target);
+      }
+
+      @Override
+      public Stream<List<Row>> rewrites() {
+        return BulkSource.this.rewrites();
+      }
+    };
+  }
+
   /** Takes parts in any order, on many threads at once. */
   interface Target {
     void write(Part part) throws IOException;

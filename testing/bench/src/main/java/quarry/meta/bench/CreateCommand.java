@@ -32,10 +32,14 @@ final class CreateCommand implements Callable<Integer> {
   @Option(names = "--workload", paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
   Workload workload = Workload.MIX;
 
+  @Option(names = "--fresh", description = "Do not age the store, which takes one core.")
+  boolean fresh;
+
   @Override
   public Integer call() throws IOException {
     long start = System.nanoTime();
-    nodes.load(new DatasetRows(new Dataset(workload.layout(), keys)), BulkLoad.Sharing.HARD_LINKS);
+    DatasetRows rows = new DatasetRows(new Dataset(workload.layout(), keys));
+    nodes.load(fresh ? rows::writeTo : rows, BulkLoad.Sharing.HARD_LINKS);
     double seconds = (System.nanoTime() - start) / 1e9;
     command
         .commandLine()

@@ -102,10 +102,11 @@ final class ClusterFolder implements AutoCloseable {
     return Node.load(
         nodes,
         watermarkFolders,
-        target -> {
-          WholeFile.PRIVATE.writeText(dir.resolve(LOADING), "");
-          return source.writeTo(target);
-        },
+        source.writtenBy(
+            target -> {
+              WholeFile.PRIVATE.writeText(dir.resolve(LOADING), "");
+              return source.writeTo(target);
+            }),
         sharing);
   }
 
