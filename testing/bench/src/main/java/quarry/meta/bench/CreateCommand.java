@@ -38,8 +38,8 @@ final class CreateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long start = System.nanoTime();
-    DatasetRows rows = new DatasetRows(new Dataset(workload.layout(), keys));
-    nodes.load(fresh ? rows::writeTo : rows, BulkLoad.Sharing.HARD_LINKS);
+    DatasetRows rows = new DatasetRows(new Dataset(workload.layout(), keys), !fresh);
+    nodes.load(rows, BulkLoad.Sharing.HARD_LINKS);
     double seconds = (System.nanoTime() - start) / 1e9;
     command
         .commandLine()

@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
 
 /** A dataset as a new cluster's contents, marked as loaded. The same on every machine. */
-public record DatasetRows(Dataset dataset) implements BulkSource {
+public record DatasetRows(Dataset dataset, boolean isAged) implements BulkSource {
   /** Records get the times of a load at this rate from this moment, so they pack no better. */
   private static final int KEYS_PER_MS = 200;
 
@@ -59,6 +59,9 @@ public record DatasetRows(Dataset dataset) implements BulkSource {
    */
   @Override
   public Stream<List<Row>> rewrites() {
+    if (!isAged) {
+      return Stream.empty();
+    }
     return LongStream.iterate(
             KEYS_PER_FIRST_REWRITE,
             gap -> gap < dataset.keys() / STRETCHES,

@@ -30,7 +30,7 @@ class DatasetRowsTest {
   @ParameterizedTest
   @EnumSource(names = {"LAKE", "HASHED"})
   void ageingFillsUpperLevelsAndChangesNoRow(Layout layout, @TempDir Path dir) throws IOException {
-    DatasetRows source = new DatasetRows(new Dataset(layout, KEYS));
+    DatasetRows source = new DatasetRows(new Dataset(layout, KEYS), true);
     Path fresh = Files.createDirectory(dir.resolve("fresh"));
     Path aged = Files.createDirectory(dir.resolve("aged"));
     StoreBuilder.build(source, List.of(new NewRuns(fresh, LIMITS), new NewRuns(aged, LIMITS)));
