@@ -1,0 +1,67 @@
+# Measuring a listener at full size
+
+## The problem
+
+The figures that matter most, of a listener with 8.6 bytes of memory a key, came from three tools with three sets of keys: `ranges.py`, `capped.sh` and a prototype in C.
+The prototype alone had callers that do not batch, and PostgreSQL. None deleted old keys, a created store had empty upper levels, and the generator stopped at 2.1 billion keys.
+`testing/bench/full_size.py` now measures every such row, on 0.5.0 or any later build.
+
+## Lone callers: C or Java
+
+| Option | For | Against |
+|---|---|---|
+| Commit the C prototype | It had run, and is light | 953 lines, with its own keys, its own copy of the page decoder, and freshness checked on one key. `bench create` cannot make its data |
+| **Give the Java generator's S3 connections a native dialect** | The same keys, mix and checks as every other row, in about 100 new lines | A JVM's pauses count as latency |
+
+We chose Java. On an idle machine it opened all 1,536 TLS connections, offered 100,000 reads/s, and used 4.5 to 5 cores, of which four poll sockets.
+They poll because on loopback the listener would pay for waking them. Lone arrivals are not gathered into bursts of 32, as those of the client library are.
+Its traffic is the mix, with 20% of stats uniform where the prototype had half, so the two tools' figures do not compare. `s3-load.c` stays, since `s3.sh` times servers in turns with it.
+
+PostgreSQL is a third dialect. Its answers name no log index, so the checker has one looser mode: a read must show every write that was acknowledged before it was sent, and may show later ones.
+To be fair to it, we turned off what we suspected of its tails in the first study, which were checkpoints and whole pages in the log, and let replay prefetch. **We have not measured whether that helped.**
+It has run only with 100,000 keys on a busy machine, where none of 4,350 answers was wrong. The run on an idle machine opened no connection: PgBouncer 1.18 hung, without a message, on a `connect_query` of about 800 bytes. A short call of a procedure cured that.
+
+## Ageing
+
+| Option | Cost | Result |
+|---|---|---|
+| Real writes through the cluster, one for every five keys | 5 minutes for 50 million keys, so 100 for a billion | Works for every release, and leaves deletes in the levels |
+| Write each level's files directly | Not built | It would assume a shape, which was changing that day |
+| Random writes into the closed store | Not built. At 20 µs each, 67 minutes for a billion keys | |
+| **Sweeps in key order into the closed store** | About 1.1 µs of one core for each key, with 10 million, so an estimated 19 minutes for a billion | The store's own policy places the rows. There are no deletes |
+
+`bench create` sweeps. The first sweep rewrites a twelfth of the rows unchanged, and each further one a third as many. `full_size.py` adds real writes unless it is given `--no-age`, so that 0.5.0 gets the same store.
+With 0.5.0's merges and 50 million keys, single runs gave:
+
+| Aged by | Bytes a key | Bytes that merges write for a write | Their share of a core |
+|---|---|---|---|
+| Real writes, over a whole pass | 58.7 | 1,719 | 0.30 |
+| Sweeps alone, over one step of 18 s | 59.2 | 1,979 | 0.34 |
+
+Both are below the 2,440 to 2,630 of earlier studies. These runs divided by the voter's count of writes, and some steps overloaded the listener, which then flushes two buffers at once. We did not trace the rest.
+With the later merges, sweeps left 61.6 bytes a key.
+
+Our mistake: `bench create --dir` at first aged nothing, because the launcher wrapped the source in a lambda that dropped its rewrites. Only the store's size showed it.
+
+## The first pass, on 0.5.0
+
+One pass on an idle 32-core machine, with 50 million keys, took 281 s. No answer was wrong.
+
+| Row | Thousands of reads/s, and their p99 in ms | The best that held |
+|---|---|---|
+| Lone callers | 20 and 15: over 1% failed; 10: 8.5 | 10,000 |
+| Their peak | | 29,971, at 65 µs a read |
+| All keys | 40: 22.0; 30: 8.4 | 30,000 |
+| Its own twentieth | 90: 9.7; 120: 91.6 | 90,000 |
+| `engines` | 8: 20.1; 6: 12.0; 4: 9.0 | 4,000 |
+
+Lone callers and `engines` each came first after a start, with 24 s of warm-up, and did worse than in earlier studies. We changed three things afterwards, for every build alike, and have not timed them apart:
+
+- A new listener warms up for 40 s, and lone callers come after the batching ones.
+- A step waits until the last one's merges have caught up.
+- The young generation keeps its real 248 MiB. Scaled with the heap, it was collected four to eight times a second, which no real listener is. The memory limit grew by as much, and the pool did not.
+
+## Deleting old keys
+
+The `iceberg` workload deletes loaded keys, and the checker knows each delete. A run puts them back at its end, so the next run's checks stay exact.
+The alternative was to let any such key be absent, which would have hidden a lost one. The price showed at once: after we interrupted a run, the next reported 438 wrong answers, and two runs on a new store reported none. The script now refuses such a store.
