@@ -62,3 +62,24 @@ It shows that both kinds of read reach one listener for each key. **The pages th
 
 ## Measurements
 
+`testing/bench/s3.sh head list` ran both releases in turns on an idle machine, with 300,000 keys, one core for each HAProxy 2.6, and 256 connections at saturation.
+It was one run of three rounds, with about 2 s measured for each release in each, after a warm-up of only 6 s. No answer was wrong or failed. Routing by range was off, and nothing was forwarded.
+
+| µs, in each round | 0.5.0 | One pass | Medians' ratio | Floor |
+|---|---|---|---|---|
+| The proxy, a HEAD | 122, 127, 135 | 76, 66, 70 | **0.55** | 0.5, missed |
+| The proxy, a list of 20 | 302, 310, 287 | 153, 162, 136 | **0.51** | 0.65 |
+| The listener, a HEAD | 66, 73, 75 | 75, 64, 64 | 0.89 | |
+| The listener, a list of 20 | 231, 222, 183 | 146, 146, 141 | 0.66 | |
+
+The listener's figures include its other changes since 0.5.0, and fall as the rate rises. A list cost 0.5.0's proxy twice what the prototypes' study found, and we do not know why.
+On a machine at a load of 140 the proxy's ratios were 0.49 and 0.65. A warm-up there met a 503 from HAProxy itself, behind one of the two releases, which we did not trace.
+
+We expected about 0.46 for a HEAD, between the two prototypes. The gap was not profiled. Likely causes are the rules that remain, the secret's header, and the reads that take two passes each time a bucket's entry expires.
+Renewing the entry before it expires would remove the last. No change was timed by itself, and neither the cost of Lua nor of a forwarded read was measured.
+
+## Not done
+
+- The store that answers HEADs and listings itself was not compared at full size, so the manual does not say which to choose.
+- HTTP/2 for jobs is tested with curl, but its gain was not measured again.
+- With three test classes and a load of 155 on its cores, one thread of HAProxy timed out its own health checks in `ProxyTest`'s burst of 5,000 connections. That passed at loads of 50 to 120. We take it for starvation, but did not run 0.5.0 in the same way.
