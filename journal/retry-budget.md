@@ -1,1 +1,67 @@
 # One budget for the traffic that a client adds
+
+## The problem
+
+Twenty listeners collapsed under 21,000 clients that each read once a second, and a cut zone cost some reads 3.8 s. A model found two causes.
+
+- Each client began with 4,200 hedges in hand, so no limit ever bound a small one. Pings and dials had no limit at all. Once queues formed, a read cost about four exchanges, which kept the overload going.
+- A client judged a node's silence afresh at each poll, against a threshold that follows recent latencies. The slow reads of an election raised it, and listeners that were cut off looked alive again.
+
+## The design
+
+**Only hearing from a node ends its silence.**
+
+**`RetryBudget` pays for hedges, pings and extra dials.** An answer earns a tenth of a token, which expires in about ten seconds. A client has three tokens in reserve, and regains one in twenty seconds.
+
+| Extra traffic | Tokens |
+|---|---|
+| A hedge from a stalled node, or a ping | 1. Hedges leave enough for pings |
+| A hedge from a node that works | 2, from the top half of what is saved |
+| A dial in place of a node that may only be overloaded | 2. The first two are free if no node works |
+| Leaving a node that is silent, has hung without a backlog, or answers only pings | None. A silent node that answers after all costs 1 |
+| A ping after a second, for a long poll, or for a read's third node | None |
+
+A node is excused twice the time that its last reply took. The mean latency covers 256 reads or three seconds, so a small client's adapts within a few reads.
+`Lateness`, `SpareConnections`, the dials for speed and the second budget are gone. A voter's connection closes once reads have gone elsewhere for 5 s.
+
+## What it gains
+
+`FleetTest` runs real dispatchers against modelled nodes whose queues grow with what clients send.
+
+| In the model | Before | After |
+|---|---|---|
+| Slowest read after a zone is cut off with the leader, three seeds | 1,918 to 2,707 ms | 352 to 368 ms, by the rule on silence alone |
+| Exchanges a read, 300 clients at 105% load: the first 4 s | Not measured: the run did not end in 100 s | 2.65 |
+| The next 4 s, and later | | 1.09, and 1.00 |
+| The same three periods at 135% load | | 2.87, 1.47 and 1.04 |
+
+On real processes, `Crowd.java` ran 150 clients with TLS against one voter and four listeners of 0.6.0. To stall them, the listeners were stopped for 0.6 s in every 0.7 s.
+All shared four cores of a very busy machine, and each client ran once, so trust the counts more than the times. These figures include [the changes for idle clients](idle-clients.md). No read failed.
+
+| Real processes | Client of 0.5.0 | Now |
+|---|---|---|
+| Packets sent for a read, calm | 1.71 | 1.01 |
+| In the first 8 s of stalls | 5.38 | 1.90 |
+| In the next 14 s | Lost: the crowd had closed before the sample | 1.03 |
+| Read p99 in those two periods | 3,475 and 2,641 ms | 1,353 and 655 ms |
+
+The packets are those of connections that were open at the end of the period. So 1.3 exchanges a read holds once an overload has lasted some seconds, and **not at its start**.
+
+## What failed
+
+| Try | Result |
+|---|---|
+| A budget for hedges, pings and dials for speed, and nothing else | Still 2.6 to 2.9 exchanges a read. Most were dials: of searches, which ask every voter, and in place of silent nodes |
+| Keeping the dials for speed, at two tokens | One handshake for each client is seconds of a listener's queue, and began the collapse |
+| No excuse for late answers, in the belief that the budget and the mean were enough | With queues over 2.5 s every read counted as hung, and was sent twice for good |
+| Giving back the token of an unanswered ping | It paid for the next ping and dial: 3.6 exchanges in the first 4 s, against 2.65 |
+| Hedges that leave one token for pings | A client of thirty silent listeners could ping one. `SeededOutagesTest` lost up to 5,110 reads |
+| A model of 100 clients with 16 ms packets | Every client took one packet's time for silence. It showed an endless storm of dials, which the model of 300 does not |
+
+## What it costs, and what remains
+
+- A client that reads once a second can run out of tokens. After a cut zone its slowest read took 1.1 s in the model, against 0.4 s before. That was measured on a late draft.
+- A small client whose two listeners are slow no longer looks for quicker ones.
+- A connection that times out is dialled again for nothing. Queues of over ten seconds could feed on that.
+- `client.routing` was meant to shrink, and grew from 5,320 lines to about 5,600. `Remote` still tells stalled, stopped, silent, hung and unresponsive apart.
+- Letting unrouted reads share packets at a slow listener cut a doubled second's p99 by about two thirds in an earlier model. It has not run on real processes, so it is only [a patch](gather-unrouted-reads.patch).

@@ -1,0 +1,35 @@
+# Idle clients sleep, and share threads
+
+## The problem
+
+A client without calls woke 30 times a second: for the dispatcher's poll, the watchdog, its folder of credentials and the survey of revocations. It had about four threads. One that read once a second also asked for the directory every 2 s, which was a third of its requests.
+
+## The design
+
+- **The dispatcher** polls once in ten seconds while nothing is unanswered. The survey of revocations runs from those polls. The watchdog runs only while there are calls.
+- **The folder** is read only while there are calls. After a pause it is read beside the first request, and replies wait for it, for at most a second. Delaying the request was the other choice, and would have slowed every lone call.
+- **Event loops** are shared once a JVM has 16, or twice its processors. Below that each client keeps its own, so one client's callback cannot hold up another's calls.
+- **A node tells of changes.** If `Hello.wants_news` is set, it sends a frame with a hash of its directory before its first answer and after each change, and any new revocations.
+  A client skips its refresh while two or more listeners that serve it agree with its directory. It still asks after 100 calls or a minute, since owners of ranges and samples of listeners are not in the hash. Nodes of 0.5.0 tell nothing, and are asked every 2 s.
+
+The version was first meant to ride in a read's reply. But a batch of reads passes its filters to replies that may never be sent, so a change could have been lost. A frame of its own needs nothing of the read path.
+
+## What it gains
+
+`Crowd.java` ran 150 clients with TLS in one JVM, once for each release, on four cores of a very busy machine. Wake-ups are the voluntary context switches of the clients' threads.
+
+| | Client of 0.5.0 | Now |
+|---|---|---|
+| Idle: wake-ups a second for each client | 29.6 | 0.27 |
+| Idle: cores | 0.83 | 0.04 |
+| Threads | 593 | 24 |
+| Reading once a second: wake-ups | 34.0 | 5.8 |
+| Reading once a second: cores | 1.03 | 0.45 |
+
+Clients that share a loop can share a wake-up, so a lone client may show more. The changes were not measured apart.
+
+## What it costs
+
+- An idle client asks one seed for revocations every ten seconds, where it asked each within thirty.
+- A blocking callback can hold up other clients in a JVM that has very many. Their deadlines still hold.
+- On starved cores, 16 loops get less processor time than 200 did. In one such run 38 of 200 first reads timed out, against 7. The load differed between the runs, and the cause was not traced.
