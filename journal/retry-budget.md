@@ -47,6 +47,9 @@ All shared four cores of a very busy machine, and each client ran once, so trust
 
 The packets are those of connections that were open at the end of the period. So 1.3 exchanges a read holds once an overload has lasted some seconds, and **not at its start**.
 
+Against nodes of 0.5.0, the new client sent 1.56, 2.08 and 1.53 packets a read, as it then refreshes every 2 s.
+One run of `faults.sh` at 5,000 reads a second had no failed call and no wrong answer, and its slowest read took 498 ms. On that busy machine the last faults probably came after their periods. No zone was cut on real processes.
+
 ## What failed
 
 | Try | Result |
