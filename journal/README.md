@@ -27,6 +27,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [only-the-previous-release](only-the-previous-release.md) | Nodes run only beside 0.5.0, and older programs keep stats and lists | Yes |
 | [named-histories](named-histories.md) | Seeds name the history that a program expects | Yes |
 | [kept-segments-prove-themselves](kept-segments-prove-themselves.md) | A kept segment is served only on its own proof, by one judge | Yes |
+| [bare-seeds](bare-seeds.md) | A program uses no history on which its bare seeds disagree | Yes |
 
 ## Reads and the relay tree
 
@@ -47,6 +48,10 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [greedy-clients](greedy-clients.md) | Each connection gets a fair share of the read workers | Yes |
 | [memory-budget](memory-budget.md) | One budget bounds what callers hold on all three ports | Yes |
 | [node-threads](node-threads.md) | Which thread owns what, and reopening the folder after a failure | Mostly. Listeners no longer keep all rows in memory, and parked reads now have a timer |
+| [retry-budget](retry-budget.md) | One budget pays for a client's hedges, pings and dials | Yes |
+| [idle-clients](idle-clients.md) | Idle clients sleep and share threads, and nodes tell them of changes | Yes |
+| [waiting-in-batches](waiting-in-batches.md) | A read waits for the disk in its batch | Yes |
+| [lone-requests](lone-requests.md) | What the collector and the request path cost lone callers | Partly |
 
 ## Writes
 
@@ -91,6 +96,9 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [restart-under-load](restart-under-load.md) | How a restarted listener refills its copy in memory | No. There is no such copy |
 | [bulk-load](bulk-load.md) | A new cluster's stores are built in parallel parts, and what 500 million keys showed | Yes |
 | [backup](backup.md) | Backups are checked streams of records, and can come from a stopped folder | Yes |
+| [rows-and-hints](rows-and-hints.md) | A small pool holds rows, hints and filters | Yes |
+| [audit-without-a-pin](audit-without-a-pin.md) | The apply step keeps the digest of what an audit has read | Yes |
+| [archive-keeps-what-any-node-has](archive-keeps-what-any-node-has.md) | The archiver fetches any part of a gap, and replays a lost first base | Yes |
 
 ## Interfaces and credentials
 
@@ -127,6 +135,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [proving-the-mark](proving-the-mark.md) | A complete mark is proved through the store | Yes |
 | [import-admission](import-admission.md) | An import needs a migration, or a bucket without deletes | Yes |
 | [cut-over](cut-over.md) | Copying headers, and the checks before a store switches | Yes |
+| [one-pass-proxy](one-pass-proxy.md) | Listeners forward what they cannot answer, and the proxy routes by key range | Yes |
 
 ## Ledgerview
 
@@ -145,6 +154,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [one-copier](one-copier.md) | Views, backups, exports and bases scan without a pin, and patch from the log | Yes |
 | [ledgerview-lag](ledgerview-lag.md) | SQLite's log starts over after a number of pages, which bounds the wait for a checkpoint | Yes |
 | [outside-clock](outside-clock.md) | A mirror's or archiver's clock confirms the log's time | Yes |
+| [detached-pages-are-proved-by-hashes](detached-pages-are-proved-by-hashes.md) | A mirror follows a kept log's hashes before it uses it | Yes |
 
 ## Tests and reviews
 
@@ -185,6 +195,7 @@ The reviews are model-labelled.
 | [histories-of-0.5.0](histories-of-0.5.0.md) | Recorded histories with an upgrade, damaged disks and high write rates, and what checked each promise | Its case is |
 | [outside-cases-on-0.4.0](outside-cases-on-0.4.0.md) | The independent cases on this release, and which were adapted | No |
 | [ci-on-one-build](ci-on-one-build.md) | CI builds once, and runs its jobs side by side | Yes |
+| [outside-cases-on-0.6.0](outside-cases-on-0.6.0.md) | Which independent cases hold, and which are obsolete | Yes |
 
 ## Measurements
 
@@ -213,6 +224,7 @@ The reviews are model-labelled.
 | [twenty-listeners](twenty-listeners.md) | Separate machines with 50 million keys: ten minutes at full load, a failed leader, restarts, 8,000 clients, and why reads fail when listeners return | Yes |
 | [twenty-listeners-at-the-release](twenty-listeners-at-the-release.md) | The same cluster with the released build, and also 50,000 clients, a lost zone and `engines` | Yes |
 | [cost-of-the-first-fixes-for-0.5.0](cost-of-the-first-fixes-for-0.5.0.md) | Latency and processor time after those fixes, beside 0.4.0 | Yes |
+| [measuring-at-full-size](measuring-at-full-size.md) | How a listener with little memory is measured | Yes |
 
 ## Terms in the code and the journal
 
