@@ -27,3 +27,28 @@ Six million keys and 20,000 writes/s, three alternating runs of 10 s. The machin
 ## On an idle machine
 
 [Beside 0.3.0](the-number-in-0.4.0.md), at 300,000 reads/s, the lag's p99 fell from 83, 83 and 86 ms to 63, 63 and 64. That still misses the floor. The benchmark samples the lag every 10 ms, which adds up to that much.
+
+## The writer waited for the audit
+
+In 0.5.0 the p99 rose to between 104 and 285 ms. The checkpointer made every view wait up to 250 ms for any reader, and `ChecksumAudit` had begun to hold a transaction for up to 1% of the time.
+
+| Option | Verdict |
+|---|---|
+| Tell the checkpointer when an audit runs | Rejected. A user's query or an export would still stop the views |
+| Never wait | Rejected. Readers that overlap would let the log grow without end |
+| Wait 5 ms until the log is 16 times its usual length, and 250 ms only then | Chosen. A test counts the waits |
+
+**The lag at 20,000 writes/s has not been measured since**, so the audit is still only the probable cause. [At 100,000](five-times-the-writes.md) the floor of 1 s is missed.
+
+## Leaving a lagging listener
+
+Ledgerview's polls accept 2 s of staleness. So it shared the lag of starved listeners while sound followers stood idle, and a listener behind its cursor could hold a poll for 2 s.
+
+| Option | Verdict |
+|---|---|
+| A tighter bound | Rejected. The node would hold the poll until a check is confirmed, and the client does not hedge long polls |
+| A node over 250 ms stale refuses every poll | Rejected. A reader with no other node would stand still, and one that drains a backlog needs no freshness |
+| It refuses only a cursor beyond what it had applied when its last confirmed check began | Chosen |
+
+A reader with no other node is served once it is as far behind the node as the node is behind the cluster, so at worst its lag doubles. Polls without a staleness bound wait for their check as before.
+A listener over 150 ms from the voters is often that stale, and sends such readers to other nodes. The rule has a unit test and passed 600 simulator seeds. Its gain was not measured on real processes.
