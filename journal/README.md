@@ -70,6 +70,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [ambiguous-attempts](ambiguous-attempts.md) | What an attempt under an SDK's known id gets | Yes |
 | [birth-tokens](birth-tokens.md) | A new location needs a token, and dropping a blob needs the object model | Yes |
 | [kinds-of-change](kinds-of-change.md) | Readers name the kinds of change that they know | Yes |
+| [five-times-the-writes](five-times-the-writes.md) | What limits writes at 100,000 a second | Partly |
 
 ## Storage
 
@@ -99,6 +100,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [rows-and-hints](rows-and-hints.md) | A small pool holds rows, hints and filters | Yes |
 | [audit-without-a-pin](audit-without-a-pin.md) | The apply step keeps the digest of what an audit has read | Yes |
 | [archive-keeps-what-any-node-has](archive-keeps-what-any-node-has.md) | The archiver fetches any part of a gap, and replays a lost first base | Yes |
+| [merging-less](merging-less.md) | Each key range of a listener's store merges at its own pace | Yes |
 
 ## Interfaces and credentials
 
