@@ -113,3 +113,9 @@ The voters' tables are 10.4 MB, and converting them takes 21.1. The test left 9 
 We infer that it passed when the listener happened to be stopped in a merge, whose files were freed later: three of eight runs were.
 
 The room is now set from what the stopped listener holds, to 30 MB in all. A second copy still cannot fit, and the test still requires that the store is dropped.
+
+## The sweep and an abandoned conversion
+
+The sweep of 4,000 seeds fails if it never reaches a listed rare path. `CONVERSION_ABANDONED` was reached by 4, 3 and then 0 seeds at three commits, so any change to the product had about one chance in ten of failing it. No promise was broken in that run.
+Letting a quarter of the seeds convert for up to 8 s (`longer-conversions.patch`) reached it in 2 seeds. That would have passed, but only by another throw of the same dice.
+So the sweep no longer requires that one path. `CatchUpTest.aConversionThatTheLogOutrunsIsAbandonedForANewCopy` reaches it in every seed that it runs, under the same checkers. The next rarest path comes up in ten seeds.

@@ -292,6 +292,28 @@ class CatchUpTest {
     assertThat(Tree.statusOf(listener).counters().checkpointBytesReceived()).isZero();
   }
 
+  @OnManySeeds
+  void aConversionThatTheLogOutrunsIsAbandonedForANewCopy(long seed) {
+    Story story = new Story(seed, Setup.plain(3, 1).withCatchUp(200, CHUNK_BYTES, 1000));
+    Machine listener = story.cluster.machine("l1");
+    node(listener).checkpoints().leaveReleasedFolder();
+    listener.kill();
+    listener.start();
+    node(listener).checkpoints().slowConversions(40 * SECONDS);
+    keepWriting(story);
+    story.world.runFor(SECONDS);
+    story.isolate(List.of(listener));
+    story.world.runFor(30 * SECONDS);
+    node(listener).checkpoints().slowConversions(0);
+    story.heal();
+
+    story.read(listener);
+
+    assertThat(story.world.probes()).contains(Probe.CONVERSION_ABANDONED);
+    assertThat(Tree.statusOf(listener).counters().checkpointsInstalled()).isEqualTo(1);
+    assertThat(Tree.statusOf(listener).counters().checkpointBytesReceived()).isPositive();
+  }
+
   @ParameterizedTest
   @CsvSource({"l1, 700", "v3, 700", "l1, 1500"})
   @Tag("slow")
