@@ -118,4 +118,5 @@ The room is now set from what the stopped listener holds, to 30 MB in all. A sec
 
 The sweep of 4,000 seeds fails if it never reaches a listed rare path. `CONVERSION_ABANDONED` was reached by 4, 3 and then 0 seeds at three commits, so any change to the product had about one chance in ten of failing it. No promise was broken in that run.
 Letting a quarter of the seeds convert for up to 8 s (`longer-conversions.patch`) reached it in 2 seeds. That would have passed, but only by another throw of the same dice.
-So the sweep no longer requires that one path. `CatchUpTest.aConversionThatTheLogOutrunsIsAbandonedForANewCopy` reaches it in every seed that it runs, under the same checkers. The next rarest path comes up in ten seeds.
+We first excused that path, and added `CatchUpTest.aConversionThatTheLogOutrunsIsAbandonedForANewCopy`, which reaches it in every seed. A model-run second reader found that less strict: a story has no random faults, and none of the sweep's final checks.
+So the sweep requires every path again, and goes on for up to 8,000 further seeds, which must all pass, while one is unreached. The story stays. The next rarest path comes up in ten seeds.

@@ -23,13 +23,19 @@ class SeedsTest {
   /** The rarest paths come up a few times in this many. CI runs more. */
   private static final int SEEDS_TO_REACH_EVERY_PATH = 2000;
 
+  private static final int MOST_FURTHER_SEEDS = 8000;
+
   @Test
   void everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath() {
     long seeds = Long.getLong("seeds", DEFAULT_SEEDS);
-    Sweep sweep = assertAllPass(Long.getLong("seeds.first", 0), seeds);
+    long first = Long.getLong("seeds.first", 0);
+    List<Probe> unreached = new ArrayList<>(assertAllPass(first, seeds).unreached());
     if (seeds >= SEEDS_TO_REACH_EVERY_PATH) {
-      // About one seed in 2,000 abandons a conversion, so CatchUpTest makes sure of that path.
-      assertThat(sweep.unreached()).isSubsetOf(Probe.CONVERSION_ABANDONED);
+      // Any change of the product tells other stories, which may miss the rarest path by chance.
+      for (long more = 0; !unreached.isEmpty() && more < MOST_FURTHER_SEEDS; more += SLOW_SEEDS) {
+        unreached.retainAll(assertAllPass(first + seeds + more, SLOW_SEEDS).unreached());
+      }
+      assertThat(unreached).isEmpty();
     }
   }
 
