@@ -227,6 +227,7 @@ The reviews are model-labelled.
 | [twenty-listeners-at-the-release](twenty-listeners-at-the-release.md) | The same cluster with the released build, and also 50,000 clients, a lost zone and `engines` | Yes |
 | [cost-of-the-first-fixes-for-0.5.0](cost-of-the-first-fixes-for-0.5.0.md) | Latency and processor time after those fixes, beside 0.4.0 | Yes |
 | [measuring-at-full-size](measuring-at-full-size.md) | How a listener with little memory is measured | Yes |
+| [full-size-first-figures](full-size-first-figures.md) | 0.5.0 beside the first changes for a store on disk | Yes |
 
 ## Terms in the code and the journal
 
