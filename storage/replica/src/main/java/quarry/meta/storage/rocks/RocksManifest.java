@@ -2,6 +2,7 @@ package quarry.meta.storage.rocks;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.files.Presence;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.Disk;
@@ -26,6 +28,10 @@ public final class RocksManifest {
   private static final String NAME = "MANIFEST-[0-9]+";
 
   private final Path file;
+
+  /** An earlier copy, which is read in the place of the file's first bytes. */
+  private final @Nullable Path head;
+
   private final boolean mends;
   private final Deque<Long> lastEnds = new ArrayDeque<>();
   private boolean isMended;
@@ -46,11 +52,35 @@ public final class RocksManifest {
   }
 
   private RocksManifest(Path file, boolean mends) throws IOException {
+    this(file, /* head= */ null, mends);
+  }
+
+  private RocksManifest(Path file, @Nullable Path head, boolean mends) throws IOException {
     this.file = file;
+    this.head = head;
     this.mends = mends;
     StoreFolder.requireFile(file);
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in = open()) {
       walk(in);
+    }
+  }
+
+  /** Reads from a file only what has been appended since a copy was made of it. */
+  static RocksManifest continuing(Path copy, Path file) throws IOException {
+    return new RocksManifest(file, copy, /* mends= */ false);
+  }
+
+  private InputStream open() throws IOException {
+    InputStream rest = Files.newInputStream(file);
+    try {
+      if (head == null) {
+        return rest;
+      }
+      rest.skipNBytes(Files.size(head));
+      return new SequenceInputStream(Files.newInputStream(head), rest);
+    } catch (IOException e) {
+      rest.close();
+      throw e;
     }
   }
 
@@ -142,7 +172,7 @@ public final class RocksManifest {
   /** Durably makes its first bytes the manifest of a folder, which may be its own. */
   public void copyUpTo(long end, Path folder, Disk disk) throws IOException {
     Path copy = folder.resolve(file.getFileName());
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in = open()) {
       disk.replace(
           copy,
           Disk.temporaryOf(copy),

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.storage.Disk;
@@ -28,6 +29,9 @@ final class SpareManifest implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-spare").daemon().factory());
 
+  /** The last copy that this object made. */
+  private @Nullable Path copied;
+
   SpareManifest(Path store) {
     this.store = store;
     var _ = timer.scheduleWithFixedDelay(this::refresh, 1, 1, TimeUnit.SECONDS);
@@ -42,16 +46,32 @@ final class SpareManifest implements AutoCloseable {
       if (copy.toFile().length() == Files.size(file)) {
         return;
       }
-      RocksManifest manifest = new RocksManifest(store);
+      RocksManifest manifest = read(file, copy);
       if (manifest.isWhole()) {
         disk.createFolder(spare);
         manifest.copyUpTo(manifest.lastRecordEnds().getFirst(), spare, disk);
+        copied = copy;
         deleteOthers(spare, RocksManifest.fileIn(spare));
       }
     } catch (IOException e) {
       // RocksDB has just replaced the manifest, or the disk has a fault that the store will report.
       LOG.debug("Could not copy the manifest", e);
     }
+  }
+
+  /** Takes the older records from the copy, so that later damage to either file stops nothing. */
+  private RocksManifest read(Path file, Path copy) throws IOException {
+    if (copy.equals(copied)) {
+      try {
+        RocksManifest continued = RocksManifest.continuing(copy, file);
+        if (continued.isWhole()) {
+          return continued;
+        }
+      } catch (IOException e) {
+        LOG.debug("Could not continue the manifest's copy", e);
+      }
+    }
+    return new RocksManifest(store);
   }
 
   private static void deleteOthers(Path spare, Path manifest) throws IOException {
