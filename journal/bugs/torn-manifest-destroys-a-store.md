@@ -69,6 +69,7 @@ A conversion drops a torn last record of its source in place, since its result i
 Wider damage to a synced record left a sole voter down once its log was trimmed. `SpareManifest` now copies the manifest within a second of each change, and at a close.
 A start or a rescue gives the copy the same trial as the original: its tables must exist and pass their checksums, and the log must lead on from it. So an old copy is refused, and never believed.
 The first version read the whole manifest for each copy. Damage while the voter ran then stopped the copies, and the next trim made the last one useless. Now only new records are read from the original (`SpareManifestTest`).
+A sector that cannot be read is no proof of damage, so a start does not repair it, and sets the store aside once the fault has lasted. A rescue then takes the copy. At first it ended with the read's error.
 That leaves a crash within a second of a compaction, together with damage to the manifest. It is then the loss of a sole voter's only copy, as is damage to a table.
 
 `ManifestRepairTest.theSpareManifestRebuildsLostRecordsWhoseLogIsTrimmed` replaces a test that was expected to fail, whose store had never been opened by a node. `aSpareManifestThatLacksTrimmedWritesIsNotTaken` guards the refusal.

@@ -139,6 +139,24 @@ final class ManifestRepair {
     }
   }
 
+  /**
+   * For a rescue of a store that cannot be read, as with a bad sector in its manifest. Fills a new
+   * folder from the spare manifest, or else throws {@code unreadable}, which is no proof of damage.
+   */
+  static void spareCopy(Path store, Path log, Path copy, IOException unreadable)
+      throws IOException {
+    try {
+      DamagedDataException unproved = new DamagedDataException("no spare manifest fits");
+      RocksManifest spare = RocksManifest.spareOf(store).orElseThrow(() -> unproved);
+      Disk disk = new Disk();
+      linkTables(store, copy, disk, Files::createSymbolicLink);
+      provedCopy(spare, log, copy, disk, unproved);
+    } catch (IOException e) {
+      unreadable.addSuppressed(e);
+      throw unreadable;
+    }
+  }
+
   private static void linkTables(Path store, Path copy, Disk disk, Linker linker)
       throws IOException {
     Disk.deleteTree(disk.held(copy));

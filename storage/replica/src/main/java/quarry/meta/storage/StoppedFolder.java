@@ -160,15 +160,18 @@ public final class StoppedFolder implements AutoCloseable {
 
   private DiskStore openStore(Path store, Path scratch) throws IOException {
     if (!ListenerStore.isIn(store)) {
-      if (ManifestRepair.mendedCopy(store, scratch)) {
-        return LiveStore.inspect(scratch);
-      }
+      Path log = root.resolve(DataFolder.LOG);
       try {
+        if (ManifestRepair.mendedCopy(store, scratch)) {
+          return LiveStore.inspect(scratch);
+        }
         ClosedStore.in(store);
       } catch (DamagedDataException damage) {
-        Path log = root.resolve(DataFolder.LOG);
         ManifestRepair.provedCopy(
             store, log, scratch, new Disk(), Files::createSymbolicLink, damage);
+        return LiveStore.inspect(scratch);
+      } catch (IOException unreadable) {
+        ManifestRepair.spareCopy(store, log, scratch, unreadable);
         return LiveStore.inspect(scratch);
       }
     }

@@ -319,6 +319,19 @@ class ManifestRepairTest {
     assertHoldsEveryKey(data());
   }
 
+  /** A folder in its place stands for a bad sector: each read fails, and none says "damaged". */
+  @Test
+  void aRescueTakesTheSpareOfAManifestThatCannotBeRead() throws IOException {
+    try (TestReplica voter = new TestReplica(data(), true)) {
+      voter.storage.log().compact(LAST, 0);
+    }
+    Path file = manifestIn(data());
+    Files.delete(file);
+    Files.createDirectory(file);
+
+    assertRescuesEveryKey();
+  }
+
   /** As after release 0.5.0 has run on the folder, which keeps no spare. */
   @Test
   void aSpareManifestThatLacksTrimmedWritesIsNotTaken() throws IOException {
