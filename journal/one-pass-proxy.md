@@ -32,7 +32,7 @@ a site without the secret, and a listener that cannot reach the store. A mistake
 |---|---|
 | A shared secret in a header | A client certificate would make the S3 port ask every caller for one. A new role would be unknown to 0.5.0. The secret is compared only when it is needed |
 | The store's 500 and 503 travel as 590 and 593 | The proxy retries a listener's own, and would have sent a struggling store each request four times |
-| A reply is gathered, and not streamed | A page has at most a few MiB. A whole reply holds no connection to the store for a slow job, and is charged like any other. Replies in transit share 32 MiB |
+| A reply is gathered, and not streamed | A page has at most a few MiB. A whole reply holds no connection to the store for a slow job, and is charged like any other. Replies in transit share a sixteenth of the heap, up to 32 MiB. With a fixed 32 MiB, 30 pages of 1.1 MB ended listeners with heaps of 64 and 96 MiB |
 | The client has its own event loop | Looking up the store's name blocks, and a handshake takes as long as 25 reads |
 | No request with a token is forwarded, however it is spelt | The proxy sends the store's tokens straight to the store, so any that a listener sees may be ours |
 | The owner is the bucket's setting `s3-owner` | The bucket's `owner` is who is billed, and S3's owner is an id that only the store knows. Version 1 reads the bucket first, and always takes two passes |

@@ -56,6 +56,7 @@ class ProxiedReadTest {
   private static final String TWO_PASSES = SECRET + ",";
   private static final String STORES_REPLY = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
   private static final String WHOLE = "user_metadata { name: ':headers' value: 'whole' }";
+  private static final long SMALLEST_HEAP_BYTES = 64 << 20;
   private static final Reply INCOMPLETE =
       Reply.newBuilder()
           .setError(ErrorCode.PRECONDITION_FAILED)
@@ -83,7 +84,8 @@ class ProxiedReadTest {
         new StoreClient(
             new ForwardingConfig(address, null, List.of("o".repeat(32), SECRET)),
             Path.of(""),
-            new Bootstrap().group(loop).channel(NioSocketChannel.class));
+            new Bootstrap().group(loop).channel(NioSocketChannel.class),
+            SMALLEST_HEAP_BYTES);
     endpoint =
         node.listen(
             new S3Api(
@@ -295,6 +297,20 @@ class ProxiedReadTest {
     assertThat(slow).noneMatch(CompletableFuture::isDone);
     assertThat(client.isCrowded("a")).isTrue();
     assertThat(client.isCrowded("b")).isFalse();
+  }
+
+  @Test
+  void aSmallHeapRefusesAReplyThatItCannotHoldAndTakesTheNext() {
+    assertThat(listingOf(5 << 20).handle((_, failure) -> failure).join())
+        .isInstanceOfSatisfying(Refusal.class, e -> assertThat(e.code()).isEqualTo("BadGateway"));
+    assertThat(listingOf(3 << 20).join().status().code()).isEqualTo(200);
+  }
+
+  private CompletableFuture<Response> listingOf(int bytes) {
+    storeScript =
+        _ -> "HTTP/1.1 200 OK\r\nContent-Length: " + bytes + "\r\n\r\n" + "x".repeat(bytes);
+    var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/logs");
+    return client.send("a", request, Duration.ofHours(1));
   }
 
   private CompletableFuture<Response> ask(String tenant, String url) {

@@ -241,7 +241,10 @@ final class FrontEnds {
     }
     String json = new CredentialFolder(folder).readSecret(ForwardingConfig.FILE);
     return new StoreClient(
-        ForwardingConfig.parse(json), folder, Sockets.dialer(openParts.loops("store", 1).next()));
+        ForwardingConfig.parse(json),
+        folder,
+        Sockets.dialer(openParts.loops("store", 1).next()),
+        Runtime.getRuntime().maxMemory());
   }
 
   private S3Api.Node s3Node(Access access) {

@@ -49,6 +49,9 @@ public final class StoreClient {
   private static final Logger LOG = LoggerFactory.getLogger(StoreClient.class);
   private static final int MAX_BUFFERED_BYTES = 32 << 20;
 
+  /** A body takes up to three times its length, until it is whole and is charged to its caller. */
+  private static final int HEAP_BYTES_PER_BUFFERED_BYTE = 16;
+
   /** Half of the proxy's buffer. */
   private static final int MAX_HEAD_BYTES = 32 << 10;
 
@@ -72,13 +75,16 @@ public final class StoreClient {
    *
    * @param folder against which the path of the store's authority is resolved
    * @param dialer has one event loop, whose end closes all connections
+   * @param heapBytes the node's heap, which bounds the replies that are being received
    */
-  public StoreClient(ForwardingConfig config, Path folder, Bootstrap dialer) throws IOException {
+  public StoreClient(ForwardingConfig config, Path folder, Bootstrap dialer, long heapBytes)
+      throws IOException {
     this.config = config;
     this.secrets = config.proxySecrets().stream().map(each -> each.getBytes(ISO_8859_1)).toList();
     this.loop = dialer.config().group().next();
     SslContext tls = config.usesTls() ? tls(config.storeCa(), folder) : null;
-    Semaphore bufferBytes = new Semaphore(MAX_BUFFERED_BYTES);
+    Semaphore bufferBytes =
+        new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_BUFFERED_BYTE, 0, MAX_BUFFERED_BYTES));
     this.pool =
         new SimpleChannelPool(
             dialer.remoteAddress(config.host(), config.port()),
