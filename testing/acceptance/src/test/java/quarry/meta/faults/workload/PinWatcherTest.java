@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.archive.Archive;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.LogPoint;
@@ -97,6 +98,44 @@ class PinWatcherTest {
     assertThat(watcher.problems()).isEmpty();
   }
 
+  @Test
+  void aLaterBaseDoesNotExcuseAGapWhoseEndWasFetched() throws IOException {
+    PinWatcher watcher = new PinWatcher(folder, client);
+    write(withFirstBase().addFiles(file(20, 30)));
+    watcher.step();
+
+    write(withFirstBase().addFiles(part(15, 20)).addFiles(file(20, 30)).addBases(base(30)));
+
+    assertThat(watcher.problems()).singleElement().asString().contains("no base at index 20");
+  }
+
+  @Test
+  void thePartsOfAGapNeedNoBaseOfTheirOwn() throws IOException {
+    write(
+        withFirstBase()
+            .addFiles(part(13, 14))
+            .addFiles(part(15, 20))
+            .addFiles(file(20, 30))
+            .addBases(base(20)));
+
+    assertThat(new PinWatcher(folder, client).problems()).isEmpty();
+  }
+
+  @Test
+  void aGapThatFollowsAnothersPartIsJudgedByItself() throws IOException {
+    write(
+        withFirstBase()
+            .addFiles(part(13, 14))
+            .addFiles(part(15, 20))
+            .addFiles(file(20, 30))
+            .addBases(base(20))
+            .addFiles(file(40, 50)));
+
+    assertThat(new WholeGaps().in(Archive.open(folder)).entrySet())
+        .extracting(whole -> whole.getValue().from().index() + " to " + whole.getKey())
+        .containsExactly("12 to 20", "30 to 40");
+  }
+
   private PinWatcher watchAwaitedPin() throws IOException {
     write(withoutBase().addEarlierBases(NextBase.newBuilder().setAt(at(5)).setToken(pin.token())));
     PinWatcher watcher = new PinWatcher(folder, client);
@@ -112,6 +151,15 @@ class PinWatcherTest {
         .addBases(base(9));
   }
 
+  private static Manifest.Builder withFirstBase() {
+    return withoutBase().addBases(0, base(5));
+  }
+
+  /** Entries that were fetched from within a gap. */
+  private static ChangeFile part(long start, long end) {
+    return file(start, end).toBuilder().setStart(at(start).toBuilder().clearHash()).build();
+  }
+
   private static ChangeFile file(long start, long end) {
     return ChangeFile.newBuilder().setStart(at(start)).setEnd(at(end)).build();
   }
@@ -121,7 +169,7 @@ class PinWatcherTest {
   }
 
   private static LogPoint at(long index) {
-    return LogPoint.newBuilder().setIndex(index).build();
+    return LogPoint.newBuilder().setIndex(index).setHash(31 * index).build();
   }
 
   /** As docs/reference/formats.md describes it. */

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.Gap;
 import quarry.meta.archive.Point;
@@ -23,14 +26,14 @@ final class GapWatcher implements Actor {
   private final Session session;
   private final Recorder recorder;
   private final GapJudge judge = new GapJudge();
-
-  /** The archive's end at the last look. Every later gap begins there or after it. */
-  private long endedAt;
+  private final WholeGaps gaps;
+  private final Set<Long> judged = new HashSet<>();
 
   /** Where the archiver reaches the node, which may be through a link with faults. */
   private String advertised = "";
 
-  GapWatcher(Path folder, Target.Node node, Session session, Recorder recorder) {
+  GapWatcher(Path folder, WholeGaps gaps, Target.Node node, Session session, Recorder recorder) {
+    this.gaps = gaps;
     this.folder = folder;
     this.node = node;
     this.session = session.withTimeout(TIMEOUT);
@@ -42,19 +45,15 @@ final class GapWatcher implements Actor {
     long nowMs = recorder.nowUs() / 1000;
     Archive archive = open();
     judge.onLook(nowMs, archive.end().index(), isServing());
-    boolean followsPart = false;
-    for (Gap gap : archive.missingEntries()) {
-      // What remains after a part that the archiver is fetching was judged with the whole gap.
-      boolean isNew = gap.from().index() >= endedAt && !followsPart;
-      followsPart = gap.from().index() >= endedAt && gap.to().hash() == 0;
-      if (isNew) {
+    for (Map.Entry<Long, Gap> whole : gaps.in(archive).entrySet()) {
+      if (judged.add(whole.getKey())) {
+        Gap gap = whole.getValue();
         boolean isNeedless =
             judge.couldBeAskedAfter(gap.from().index()) && hasEntryAfter(archive, gap.from());
         String problem = isNeedless ? node.id() + " was in service, and has its first entry" : "";
         recorder.record(new Event.Audit("the archive's gap " + gap, problem));
       }
     }
-    endedAt = archive.end().index();
   }
 
   private boolean isServing() {

@@ -8,14 +8,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import quarry.meta.archive.Archive;
-import quarry.meta.archive.Gap;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 
@@ -29,9 +25,11 @@ final class PinWatcher implements Actor {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  /** This looks more often than a {@link GapWatcher}, so they share what it has seen. */
+  final WholeGaps gaps = new WholeGaps();
+
   private final Path folder;
   private final Session session;
-  private final NavigableSet<Long> pinned = new TreeSet<>();
   private final Map<Long, String> awaited = new HashMap<>();
   private final Map<Long, CompletableFuture<Boolean>> wasStillHeld = new TreeMap<>();
 
@@ -61,11 +59,7 @@ final class PinWatcher implements Actor {
             problems.add("the pin at index " + index + " was given up, and its node still had it");
           }
         });
-    Stream.concat(
-            Stream.of(archive.firstMoment().index()),
-            archive.missingEntries().stream()
-                .map(Gap::to)
-                .map(at -> at.hash() == 0 ? pinFrom(at.index()) : at.index()))
+    Stream.concat(Stream.of(archive.firstMoment().index()), gaps.in(archive).keySet().stream())
         .filter(at -> lacksBase(archive, at) && !wasStillHeld.containsKey(at))
         // Its node is gone, and the lease has not run out. See isWaiting.
         .filter(at -> !awaited.containsKey(at))
@@ -74,16 +68,10 @@ final class PinWatcher implements Actor {
     return problems;
   }
 
-  /** A part that was fetched from within a gap has no hash at its start, and precedes the pin. */
-  private long pinFrom(long index) {
-    return Objects.requireNonNullElse(pinned.ceiling(index), index);
-  }
-
   private synchronized Archive look() {
     Archive archive = open();
+    gaps.in(archive);
     Map<Long, String> now = archive.awaitedPins();
-    pinned.addAll(now.keySet());
-    archive.bases().forEach(base -> pinned.add(base.index()));
     awaited.forEach(
         (index, token) -> {
           if (!now.containsKey(index) && lacksBase(archive, index)) {

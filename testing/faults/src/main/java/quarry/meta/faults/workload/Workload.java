@@ -178,7 +178,8 @@ public final class Workload implements AutoCloseable {
       Path archive = requireNonNull(target.archive());
       for (Target.Node node : target.nodes()) {
         traffic.start(
-            new GapWatcher(archive, node, client.newSession(), recorder), GapWatcher.PERIOD);
+            new GapWatcher(archive, auditor.pins().gaps, node, client.newSession(), recorder),
+            GapWatcher.PERIOD);
       }
     }
     startPatientWriter();
