@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.PutOp;
@@ -116,9 +118,11 @@ class RevokedNodeTest {
     }
   }
 
-  @Test
-  void aReaderLeavesRevokedSeedsThoughTheValidOnesCountIsLost() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReaderLeavesRevokedSeedsThoughTheValidOnesCountIsLost(boolean areNamed) throws IOException {
     withReadersOfRevokedSeeds(
+        areNamed,
         new byte[0],
         5,
         reader ->
@@ -134,16 +138,18 @@ class RevokedNodeTest {
       withExceptions = AssertionError.class)
   void aReaderLeavesRevokedSeedsThoughTheValidOnesCountIsWrong() throws IOException {
     withReadersOfRevokedSeeds(
+        true,
         new byte[] {'Q', 0, 0, 0, 0},
         40,
         reader -> assertThat(reader.stat("photos", "k").object()).isPresent());
   }
 
   /**
-   * Half of the readers begin with two revoked seeds, which say that every key is missing. The
-   * seeds name their history, since a reader greets all bare seeds.
+   * The revoked seeds say that every key is missing. If the seeds name their history, half of the
+   * readers begin with two of those. A reader greets all bare seeds.
    */
-  private void withReadersOfRevokedSeeds(byte[] count, int readers, Consumer<QuarryClient> check)
+  private void withReadersOfRevokedSeeds(
+      boolean areNamed, byte[] count, int readers, Consumer<QuarryClient> check)
       throws IOException {
     long history;
     try (QuarryClient writer = cluster.client("writer")) {
@@ -160,7 +166,9 @@ class RevokedNodeTest {
       Files.delete(cluster.folder("writer").resolve(Revocations.FILE));
       for (int i = 0; i < readers; i++) {
         try (QuarryClient reader =
-            client(named, a.address(), b.address(), c.address(), valid.address())) {
+            areNamed
+                ? client(named, a.address(), b.address(), c.address(), valid.address())
+                : client(a.address(), b.address(), c.address(), valid.address())) {
           check.accept(reader);
         }
       }
