@@ -194,7 +194,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A jump of the log's time at an election left a wrong bill exact](jump-at-an-election-leaves-a-bill-exact.md) |
 | narrowed | [Ledgerview misjudges damage to its database](ledgerview-misjudges-damage.md) |
 | fixed | [Some answers through the proxy are not the store's](proxy-differs-from-the-store.md) |
-| fixed | [The proxy leaves Trino's listings to the store, and times out the store's slow ones](proxy-leaves-listings-to-the-store.md) |
+| narrowed | [The proxy leaves Trino's listings to the store, and times out the store's slow ones](proxy-leaves-listings-to-the-store.md) |
 | fixed | [The proxy fails reads that Quarry would answer](proxy-passes-on-a-listeners-refusal.md) |
 | fixed | [A refused copy stopped readers of the change stream](refused-copy-marks-its-bucket.md) |
 | fixed | [A rescue names a time after the lost writes](rescue-names-a-time-after-the-lost-writes.md) |

@@ -1,7 +1,7 @@
 # The proxy leaves Trino's listings to the store, and times out the store's slow ones
 
 - **Kind:** availability
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** model-run trials of the proxy
 - **Cases:** none in this repository
 
