@@ -10,7 +10,8 @@ The pin also ended after 12 hours. So the audit hurried when it was late, taking
 The digest is a sum over rows, so it can be kept for a prefix of the keys. `RunningDigest` holds the sum of the rows below the audit's cursor. Each apply step adds what its changes below the cursor gained, and each audit step adds the next few hundred rows from the newest view.
 When the cursor passes the last row, the sum must equal the digest that the leader logged at that very index.
 
-- Writes that are applied while a step reads are kept, up to 1 MiB, and added if they lie in its range. If more arrive, only that step is read again.
+- Writes that are applied while a step reads are kept, up to 1 MiB, and added if they lie in its range. If more arrive, only that step is read again, with half as many rows.
+  At first the step kept its size. So an audit stood still, without a word, if about 10,000 keys changed during each step, as they can while a voter reads 10,000 rows from a busy disk. Steps now grow back by an eighth at a time.
 - The audit's thread has the lowest priority, so the two sides share no lock. Each replaces an immutable state by compare-and-set.
 - A wrong verdict would make every node drop its store. So each apply step also checks that its changes add up to the change in the logged digest. If they do not, the audit ends with no verdict.
 

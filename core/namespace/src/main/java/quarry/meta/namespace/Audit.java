@@ -44,6 +44,9 @@ public final class Audit implements AutoCloseable {
   private long rows;
   private Verdict verdict = Verdict.RUNNING;
 
+  /** Halves whenever writes overtake a step, and grows slowly otherwise. */
+  private long rowsInTime = Integer.MAX_VALUE;
+
   Audit(AppliedState state) {
     this.state = state;
     this.running = state.startDigest();
@@ -115,7 +118,8 @@ public final class Audit implements AutoCloseable {
     if (verdict == Verdict.RUNNING) {
       byte[] from = running.end();
       try (NamespaceView view = state.views().acquire()) {
-        verdict = view == null || from == null ? Verdict.UNCHECKED : read(view, from, maxRows);
+        int most = (int) Math.min(maxRows, rowsInTime);
+        verdict = view == null || from == null ? Verdict.UNCHECKED : read(view, from, most);
       }
     }
     if (verdict != Verdict.RUNNING) {
@@ -138,11 +142,11 @@ public final class Audit implements AutoCloseable {
   private Verdict read(NamespaceView view, byte[] from, int maxRows) {
     index = view.index();
     long digest = 0;
+    int count = 0;
     try (StoreCursor cursor = view.rows().cursor(from, RowScope.DATA.end())) {
-      for (int count = 0; cursor.next(); count++) {
+      for (; cursor.next(); count++) {
         if (count == maxRows) {
-          // If the range is refused, the next step reads it again.
-          running.extend(cursor.copyKey(), digest, index);
+          extend(cursor.copyKey(), digest, count);
           return Verdict.RUNNING;
         }
         digest += digestOf(cursor);
@@ -151,7 +155,14 @@ public final class Audit implements AutoCloseable {
         }
       }
     }
-    return running.extend(RowScope.DATA.end(), digest, index) ? finish() : Verdict.RUNNING;
+    return extend(RowScope.DATA.end(), digest, count) ? finish() : Verdict.RUNNING;
+  }
+
+  /** If the range is refused, the next step reads its first half again. */
+  private boolean extend(byte[] to, long digest, int count) {
+    boolean isAdded = running.extend(to, digest, index);
+    rowsInTime = isAdded ? rowsInTime + 1 + count / 8 : Math.max(1, count / 2);
+    return isAdded;
   }
 
   private Verdict finish() {

@@ -88,6 +88,26 @@ class AuditTest {
         .isEqualTo(new RunningDigest.Result(node.namespace.appliedIndex(), true));
   }
 
+  /** Reading a dozen rows takes as long as the writes that overflow the recent changes. */
+  @Test
+  void stepsThatWritesKeepOvertakingGetShorter() {
+    write(new Random(1), 200);
+    Audit audit = node.namespace.startAudit();
+    node.store.beforeEachRow(
+        () -> {
+          for (int i = 0; i < 80; i++) {
+            node.write(Requests.put("x".repeat(1000), "etag-" + i));
+          }
+        });
+
+    Audit.Verdict verdict = Audit.Verdict.RUNNING;
+    for (int step = 0; step < 30 && verdict == Audit.Verdict.RUNNING; step++) {
+      verdict = audit.step(20);
+    }
+
+    assertThat(verdict).isEqualTo(Audit.Verdict.MATCHES);
+  }
+
   @Test
   void belowLevel4ARemovedInlineBodyLeavesItUncheckedAndALongRecordDoesNot() {
     node.formatLevel = FormatLevel.FOURTH - 1;

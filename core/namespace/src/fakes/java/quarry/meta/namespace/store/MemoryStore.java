@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryStore implements OrderedStore {
   private volatile RowTree rows;
   private volatile RowTree flushed;
+  private volatile Runnable beforeEachRow = () -> {};
 
   public MemoryStore() {
     this(RowTree.EMPTY);
@@ -34,6 +35,11 @@ public final class MemoryStore implements OrderedStore {
   /** Returns what a restart after a crash would find. */
   public MemoryStore crash() {
     return new MemoryStore(flushed);
+  }
+
+  /** Has every cursor run a task before it moves, as if that took time. */
+  public void beforeEachRow(Runnable task) {
+    beforeEachRow = task;
   }
 
   @Override
@@ -56,7 +62,7 @@ public final class MemoryStore implements OrderedStore {
 
   @Override
   public StoreView view() {
-    return new View(rows);
+    return new View(rows, () -> beforeEachRow.run());
   }
 
   @Override
@@ -91,7 +97,7 @@ public final class MemoryStore implements OrderedStore {
   @Override
   public void close() {}
 
-  private record View(RowTree rows) implements StoreView {
+  private record View(RowTree rows, Runnable beforeEachRow) implements StoreView {
     @Override
     public byte @Nullable [] get(byte[] key) {
       return rows.get(key);
@@ -99,7 +105,7 @@ public final class MemoryStore implements OrderedStore {
 
     @Override
     public StoreCursor cursor(byte[] from, byte[] to) {
-      return new TreeCursor(rows, from, to);
+      return new TreeCursor(this, from, to);
     }
 
     @Override
@@ -107,14 +113,14 @@ public final class MemoryStore implements OrderedStore {
   }
 
   private static final class TreeCursor implements StoreCursor {
-    private final RowTree rows;
+    private final View view;
     private final byte[] to;
     private byte[] nextFrom;
     private byte[] key = {};
     private byte[] value = {};
 
-    TreeCursor(RowTree rows, byte[] from, byte[] to) {
-      this.rows = rows;
+    TreeCursor(View view, byte[] from, byte[] to) {
+      this.view = view;
       this.nextFrom = from;
       this.to = to;
     }
@@ -126,7 +132,8 @@ public final class MemoryStore implements OrderedStore {
 
     @Override
     public boolean seek(byte[] target) {
-      Row row = rows.ceiling(target);
+      view.beforeEachRow.run();
+      Row row = view.rows.ceiling(target);
       if (row == null || Arrays.compareUnsigned(row.key(), to) >= 0) {
         return false;
       }
