@@ -2,10 +2,12 @@
 """Runs one machine's part of a benchmark on separate machines. See testing/bench/README.md.
 
 'plan' gives every address a role. Each other step is then the same command on every machine, with
---at naming that machine, and does nothing where it does not apply.
+--at naming that machine, and does nothing where it does not apply. Listeners that share a machine take
+each step side by side, and divide its cores.
 """
 import argparse
 import json
+import multiprocessing
 import os
 import shutil
 import signal
@@ -16,7 +18,8 @@ from pathlib import Path
 
 import machines_fleet
 import machines_report
-from machines_host import BARE, HERE, QUARRY, ROLES, Machine, Metrics, sleep_until, split, thread_seconds
+from machines_host import (BARE, HERE, PORTS, QUARRY, ROLES, Machine, Metrics, addresses_at, sleep_until,
+                           split, thread_seconds)
 
 # A JVM must start and connect before the warm-up begins, or that shard's traffic is lost.
 LEAST_NOTICE_SECONDS = 5
@@ -32,6 +35,8 @@ def plan(args, options):
         return [host if ":" in host else f"{host}:{args.port}" for host in hosts]
 
     roles = {role: addresses(getattr(args, role)) for role in ROLES}
+    roles["listeners"] = [":".join(split(address, PORTS * place)) for address in roles["listeners"]
+                          for place in range(args.listeners_per_machine)]
     everyone = sum(roles.values(), [])
     if len(set(everyone)) < len(everyone):
         sys.exit("an address has two roles")
@@ -39,7 +44,7 @@ def plan(args, options):
                     "--data-dir", "/unset", *options], check=True, stdout=subprocess.DEVNULL)
     subprocess.run(["gcc", "-O2", "-pthread", "-o", args.plan / "two-trips", HERE / "two-trips.c"],
                    check=True)
-    (args.plan / "plan.json").write_text(json.dumps({**roles, "port": args.port, "keys": args.keys}))
+    (args.plan / "plan.json").write_text(json.dumps({**roles, "keys": args.keys}))
 
 
 def voter_config(machine):
@@ -60,6 +65,8 @@ def create(machine, _, options):
 
 
 def start(machine, args, options):
+    if args.zone:
+        options += ["--zone", args.zone]
     if args.start_at:
         machine.spawn("start", *machine.step("start"), "--after", args.start_at, *options)
         return
@@ -72,6 +79,8 @@ def start(machine, args, options):
     bare = [machine.folder / "two-trips", "serve", *split(machine.address, BARE)]
     if machine.role == "voter":
         config, first = voter_config(machine)
+        if args.zone:
+            config.write_text(json.dumps({**json.loads(config.read_text()), "zone": args.zone}))
         node = ["node", "--config", config, *(["--create"] if first else [])]
     else:
         node = ["listener", "--credentials", machine.credentials("listener"), "--seeds", machine.seeds,
@@ -213,12 +222,14 @@ def parser():
     for role in ROLES:
         one.add_argument("--" + role, nargs="+", required=role != "observers", default=[],
                          metavar="HOST[:PORT]")
-    one.add_argument("--port", type=int, default=7100, help="the first of four on each machine")
+    one.add_argument("--port", type=int, default=7100, help="the first of four for each node")
+    one.add_argument("--listeners-per-machine", type=int, default=1, metavar="N")
     one.add_argument("--keys", type=int, required=True)
     step(create, "give each voter the keys before its first start, which is quicker than 'load'")
     one = step(start, "start the node and the recorder; other options go to 'listener'")
     one.add_argument("--start-at", type=int, metavar="EPOCH_SECONDS", help="return now, and start then")
     one.add_argument("--after", type=int, default=0, metavar="EPOCH_SECONDS", help="wait, and start then")
+    one.add_argument("--zone")
     step(ready, "wait until the node is ready").add_argument("--seconds", type=int, default=300)
     step(load, "load the keys, from the first generator")
     one = step(ledgerview, "start Ledgerview on the first generator, and await its build; runs then check it")
@@ -250,11 +261,30 @@ def parser():
     return top
 
 
+def take_step(args, options, address, cores):
+    os.sched_setaffinity(0, cores)
+    args.action(Machine(args, address), args, options)
+
+
+def take_steps(args, options):
+    addresses, cores = addresses_at(args.plan, args.at), sorted(os.sched_getaffinity(0))
+    if len(addresses) == 1:
+        return take_step(args, options, addresses[0], cores)
+    shares = [cores[place % len(cores)::len(addresses)] for place in range(len(addresses))]
+    steps = [multiprocessing.Process(target=take_step, args=(args, options, *each))
+             for each in zip(addresses, shares)]
+    for step in steps:
+        step.start()
+    for step in steps:
+        step.join()
+    sys.exit(any(step.exitcode for step in steps))
+
+
 def main():
     args, options = parser().parse_known_args()
     if args.local:
         os.environ["QUARRY_META_NO_BUILD"] = "1"
-        args.action(Machine(args), args, options)
+        take_steps(args, options)
     else:
         args.action(args, options)
 

@@ -16,6 +16,7 @@ QUARRY = os.environ.get("QUARRY", str(HERE / "../../quarry-meta"))
 
 # Above a node's native port.
 HTTP, BARE = 1, 3
+PORTS = 4
 
 ROLES = ("voters", "listeners", "generators", "observers")
 
@@ -34,16 +35,21 @@ def split(address, above=0):
     return [host, str(int(port) + above)]
 
 
+def addresses_at(folder, at):
+    """Returns the plan's addresses on a host, or the one that has a given host and port."""
+    plan = json.loads((folder / "plan.json").read_text())
+    found = [address for role in ROLES for address in plan[role] if at in (address, split(address)[0])]
+    return found or sys.exit(f"the plan has no machine at {at}")
+
+
 class Machine:
     """One address of the plan, with its folders."""
 
-    def __init__(self, args):
+    def __init__(self, args, address):
         self.folder = args.plan.resolve()
         self.plan = json.loads((self.folder / "plan.json").read_text())
-        self.address = args.at if ":" in args.at else f"{args.at}:{self.plan['port']}"
+        self.address = address
         roles = [role for role in ROLES if self.address in self.plan[role]]
-        if not roles:
-            sys.exit(f"the plan has no machine at {self.address}")
         self.role = roles[0][:-1]
         self.number = self.plan[roles[0]].index(self.address) + 1
         self.is_node = self.role in ("voter", "listener")
