@@ -32,4 +32,4 @@ A wrong guess was that the gap's end is the only position needed. The gap's last
 
 Take a kept log that ends at index 90, when every other log begins after 100. Nobody holds a hash between the fork and 90. Had the other copy of the voters survived with the same later state, the eras would be the same, and the kept log would be the true one.
 Comparing totals does not refute that, since the unknown entries 91 to 100 can make up any difference.
-So a reader can only take all such logs or none. A mirror takes none, since it can mark a period. The archiver takes all, since they are the last copy, and does not walk ahead, since the log's start is trimmed meanwhile.
+So a reader can only take all such logs or none. A mirror takes none, since it can mark a period. The archiver first took all, since they are the last copy, and [now takes none either](archiver-proves-kept-logs.md).

@@ -39,4 +39,4 @@ Six of the seven stories of `ClonedVotersTest` failed without that.
 ## What remains
 
 - Nodes of 0.5.0 mark no page, so only a gap's replay checks what they have kept.
-- The archiver and other readers still take a kept log on its eras, since it may be the last copy. A mirror that bills from such an archive follows it. [The guarantees](../../docs/concepts/guarantees.md#disks-and-copies) assume that running voters are not cloned.
+- A user's own reader takes a kept log on its eras, unless it asks `ChangeStream.wasDetached`. [The archiver proves it](../archiver-proves-kept-logs.md). [The guarantees](../../docs/concepts/guarantees.md#disks-and-copies) assume that running voters are not cloned.

@@ -104,11 +104,17 @@ public final class AsyncSession {
    * Cursor#of} the page's.
    */
   public CompletableFuture<Indexed<ChangePage>> readChanges(Cursor after, Duration wait) {
-    return new AsyncSession(scope.within(after)).readChanges(after, ReadChanges.newBuilder(), wait);
+    return new AsyncSession(scope.within(after))
+        .readChanges(
+            after,
+            ReadChanges.newBuilder(),
+            wait,
+            (reply, from) ->
+                new Indexed<>(reply.getIndex(), ChangePage.parseFrom(reply.getBody())));
   }
 
-  CompletableFuture<Indexed<ChangePage>> readChanges(
-      Cursor after, ReadChanges.Builder changes, Duration wait) {
+  <T> CompletableFuture<T> readChanges(
+      Cursor after, ReadChanges.Builder changes, Duration wait, Scope.Decoder<T> decoder) {
     int waitMs =
         (int) Math.max(0, Math.min(TimeUnit.MILLISECONDS.convert(wait), Integer.MAX_VALUE));
     changes.setAfterIndex(after.index()).setAfterHash(after.hash()).setWaitMs(waitMs);
@@ -118,12 +124,7 @@ public final class AsyncSession {
       // A request names one era. The cursor's comes first, until a page has given it a hash.
       request.setSeenIndex(after.eraIndex()).setSeenEra(after.era());
     }
-    return scope
-        .withLongerTimeout(Duration.ofMillis(waitMs))
-        .read(
-            request,
-            (reply, from) ->
-                new Indexed<>(reply.getIndex(), ChangePage.parseFrom(reply.getBody())));
+    return scope.withLongerTimeout(Duration.ofMillis(waitMs)).read(request, decoder);
   }
 
   /** See {@link Session#createBucket(String)}. */

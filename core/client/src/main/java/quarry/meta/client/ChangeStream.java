@@ -21,6 +21,8 @@ import quarry.meta.protocol.wire.ReadChanges;
  * For one thread at a time.
  */
 public final class ChangeStream {
+  private record Read(long index, ChangePage page, boolean isDetached) {}
+
   private final Scope scope;
 
   /** Says which changes to read, and in which form. */
@@ -33,6 +35,8 @@ public final class ChangeStream {
 
   /** How far the log went at the last read, or -1 before the first. */
   private long newestIndex = -1;
+
+  private boolean wasDetached;
 
   ChangeStream(Scope session, Cursor start, ReadChanges.Builder wanted) {
     this.wanted = wanted.build();
@@ -82,12 +86,33 @@ public final class ChangeStream {
 
   /** As {@link #next}, with the rest of the page. */
   public ChangePage nextPage(Duration wait) {
-    Indexed<ChangePage> page =
-        scope.await(() -> new AsyncSession(scope).readChanges(cursor(), wanted.toBuilder(), wait));
-    requireKnownKinds(page.value());
-    advance(page.value());
-    newestIndex = Math.max(newestIndex, page.index());
-    return page.value();
+    Read read =
+        scope.await(
+            () ->
+                new AsyncSession(scope)
+                    .readChanges(
+                        cursor(),
+                        wanted.toBuilder(),
+                        wait,
+                        (reply, from) ->
+                            new Read(
+                                reply.getIndex(),
+                                ChangePage.parseFrom(reply.getBody()),
+                                reply.getDetached())));
+    requireKnownKinds(read.page());
+    advance(read.page());
+    newestIndex = Math.max(newestIndex, read.index());
+    wasDetached = read.isDetached();
+    return read.page();
+  }
+
+  /**
+   * Whether the last page came from a log that a node kept from before it copied a checkpoint. If
+   * running voters were cloned, it may be the clone's, until a later page is not detached. Nodes of
+   * 0.5.0 do not tell.
+   */
+  public boolean wasDetached() {
+    return wasDetached;
   }
 
   /** A node of 0.5.0 is not told which kinds the reader knows. */

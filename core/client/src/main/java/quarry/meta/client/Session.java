@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import quarry.meta.protocol.Addresses;
+import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Reply;
@@ -224,8 +225,13 @@ public sealed class Session permits QuarryClient {
         ReadChanges.newBuilder().setSinceMs(time.toEpochMilli()).setCursorOnly(true);
     return Cursor.of(
         scope
-            .await(() -> async.readChanges(Cursor.ANYWHERE, search, Duration.ZERO))
-            .value()
+            .await(
+                () ->
+                    async.readChanges(
+                        Cursor.ANYWHERE,
+                        search,
+                        Duration.ZERO,
+                        (reply, from) -> ChangePage.parseFrom(reply.getBody())))
             .getCursor());
   }
 

@@ -60,6 +60,7 @@ public final class Archiver implements Closeable {
 
   private final ArchiveWriter writer;
   private final LogSource source;
+  private final ProvedChanges changes;
   private final ArchiveOptions options;
   private final OutsideClock clock;
   private final LongSupplier monotonicMs;
@@ -96,6 +97,7 @@ public final class Archiver implements Closeable {
       Executor gapThread) {
     this.writer = new ArchiveWriter(sink, monotonicMs);
     this.source = source;
+    this.changes = new ProvedChanges(source);
     this.options = options;
     this.clock = clock;
     this.baseThread = baseThread;
@@ -236,7 +238,7 @@ public final class Archiver implements Closeable {
     boolean patient = !wasQuick;
     wasQuick = false;
     try {
-      reply = source.changesAfter(cursor, patient);
+      reply = changes.after(cursor, patient);
       wasQuick = monotonicMs.getAsLong() - askedAtMs < QUICK_MS;
     } catch (QuarryException e) {
       if (e.code() != ErrorCode.CURSOR_COMPACTED) {

@@ -5,7 +5,6 @@ import java.util.Optional;
 import quarry.meta.backup.PinnedSource;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
-import quarry.meta.client.Indexed;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.protocol.UnwatchedTime;
@@ -46,10 +45,10 @@ final class ClusterSource implements LogSource {
   }
 
   @Override
-  public Indexed<ChangePage> changesAfter(Cursor cursor, boolean patient) {
+  public Page changesAfter(Cursor cursor, boolean patient) {
     Session from = patient ? session : session.withTimeout(CHANGES_TIMEOUT);
     ChangeStream stream = from.fullEntriesAfter(cursor).withObjectModel();
     ChangePage page = stream.nextPage(WAIT);
-    return new Indexed<>(page.getLastIndex() + stream.lag(), page);
+    return new Page(page.getLastIndex() + stream.lag(), page, stream.wasDetached());
   }
 }

@@ -19,9 +19,10 @@ import quarry.meta.sort.Background;
 
 /**
  * Keeps asking for the entries that an archive lacks, since a node that has them may return. It
- * takes any part of a gap, as the rest may be on a node that returns after this one has dropped its
- * part. It also asks for those before the archive was begun, which prove a cluster's first period.
- * It asks on another thread, as each question waits for the nodes that are down. For one thread.
+ * takes any proved part of a gap, as the rest may be on a node that returns after this one has
+ * dropped its part. It also asks for those before the archive was begun, which prove a cluster's
+ * first period. It asks on another thread, as each question waits for the nodes that are down. For
+ * one thread.
  */
 final class GapFiller {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
@@ -48,7 +49,7 @@ final class GapFiller {
 
   private final ArchiveWriter writer;
   private final Room room;
-  private final LogSource source;
+  private final ProvedChanges changes;
   private final Executor thread;
   private final Backoff retry;
   private @Nullable Question question;
@@ -76,7 +77,7 @@ final class GapFiller {
       Room room) {
     this.writer = writer;
     this.room = room;
-    this.source = source;
+    this.changes = new ProvedChanges(source);
     this.thread = thread;
     this.retry = new Backoff(RETRY_MS, LONGEST_RETRY_MS, monotonicMs);
   }
@@ -157,6 +158,12 @@ final class GapFiller {
     if (after >= gap.to().index()) {
       return;
     }
+    // The second helps if the first has no hash, or is an election, which pages leave out.
+    writer.current().files().stream()
+        .map(file -> Point.of(file.getStart()))
+        .filter(start -> start.index() >= gap.to().index())
+        .limit(2)
+        .forEach(changes::trust);
     Cursor cursor =
         writer.current().cursorAt(after, after == gap.from().index() ? gap.from().hash() : 0);
     question =
@@ -164,7 +171,7 @@ final class GapFiller {
             gap,
             after,
             otherwiseAfter,
-            CompletableFuture.supplyAsync(() -> source.changesAfter(cursor, true).value(), thread));
+            CompletableFuture.supplyAsync(() -> changes.after(cursor, true).value(), thread));
   }
 
   /** In log order. */

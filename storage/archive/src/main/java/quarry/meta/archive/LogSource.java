@@ -5,7 +5,6 @@ import java.util.Optional;
 import quarry.meta.archive.wire.NextBase;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.client.Cursor;
-import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ChangePage;
@@ -40,6 +39,13 @@ interface LogSource {
     }
   }
 
+  /**
+   * A node's answer.
+   *
+   * @param isDetached see {@link quarry.meta.client.ChangeStream#wasDetached}
+   */
+  record Page(long nodeIndex, ChangePage changes, boolean isDetached) {}
+
   /** Takes up the pin of this token if a node still has it, or else pins the newest namespace. */
   Pinned pin(Optional<String> token);
 
@@ -47,10 +53,10 @@ interface LogSource {
   Optional<Pinned> renew(String token);
 
   /**
-   * Returns a page of full entries, with the index that the node had reached. Fails with
-   * CURSOR_COMPACTED only if no node can be found that has them.
+   * Returns a page of full entries, for {@link ProvedChanges} alone. Fails with CURSOR_COMPACTED
+   * only if no node can be found that has them.
    *
    * @param patient whether to wait long enough for a slow link, or for a node to restart
    */
-  Indexed<ChangePage> changesAfter(Cursor cursor, boolean patient);
+  Page changesAfter(Cursor cursor, boolean patient);
 }

@@ -24,7 +24,7 @@ import quarry.meta.protocol.wire.Reply;
  * a node's present log, or to a position that the reader knows. Nothing else tells it from an entry
  * of cloned voters. Thread-safe.
  */
-final class DetachedPages {
+public final class DetachedPages {
   /** One for each page, so this covers 16 GiB. Forgetting them costs only another walk. */
   private static final int MAX_PROVED = 1 << 16;
 
@@ -38,7 +38,8 @@ final class DetachedPages {
   /** The hashes by index along the last walk that proved nothing. A later walk skips to its end. */
   private NavigableMap<Long, Long> lastWalk = new TreeMap<>();
 
-  synchronized void trust(LogPosition position) {
+  /** Tells a position of the cluster's log. */
+  public synchronized void trust(LogPosition position) {
     if (position.hash() != LogPosition.UNKNOWN && proved.add(position)) {
       // That walk may have passed it.
       lastWalk = new TreeMap<>();
@@ -46,7 +47,7 @@ final class DetachedPages {
   }
 
   /** One read of changes, and the reads after it that prove its page. */
-  final class Check {
+  public final class Check {
     private final long afterIndex;
     private final Function<LogPosition, CompletableFuture<Reply>> readAfter;
 
@@ -58,7 +59,7 @@ final class DetachedPages {
     private @Nullable Reply outcome;
 
     /** The function must send the position's hash, so that the node checks each link. */
-    Check(
+    public Check(
         long afterIndex,
         CompletableFuture<Reply> first,
         Function<LogPosition, CompletableFuture<Reply>> readAfter) {
@@ -77,7 +78,7 @@ final class DetachedPages {
     }
 
     /** Blocks for the part of the page that is proved, or an error. */
-    synchronized Reply join() {
+    public synchronized Reply join() {
       while (outcome == null) {
         take(latest.join());
       }
@@ -112,7 +113,9 @@ final class DetachedPages {
         boolean isDeadEnd =
             reply.getError() == ErrorCode.CURSOR_COMPACTED
                 || reply.getError() == ErrorCode.CURSOR_AHEAD;
-        return isDeadEnd ? UNPROVED : reply;
+        return isDeadEnd
+            ? UNPROVED.toBuilder().setLogResumesAfter(reply.getLogResumesAfter()).build()
+            : reply;
       }
       ChangePage page = pageOf(reply);
       if (!reply.getDetached() || lastIn(page, proved::contains) != null) {

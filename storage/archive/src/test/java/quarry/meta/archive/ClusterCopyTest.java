@@ -26,11 +26,9 @@ import quarry.meta.backup.ClusterCopy;
 import quarry.meta.backup.PartialBackup;
 import quarry.meta.backup.SmallCopies;
 import quarry.meta.client.Cursor;
-import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.BucketObjects;
-import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 
@@ -193,7 +191,7 @@ class ClusterCopyTest extends ArchiveFixture {
           }
 
           @Override
-          public Indexed<ChangePage> changesAfter(Cursor cursor, boolean patient) {
+          public Page changesAfter(Cursor cursor, boolean patient) {
             return cluster.changesAfter(cursor, patient);
           }
         };

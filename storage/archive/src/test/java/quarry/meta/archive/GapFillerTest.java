@@ -118,6 +118,74 @@ class GapFillerTest extends ArchiveFixture {
     }
   }
 
+  /** Some are a clone's. Each is away again before the next returns. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void aKeptLogIsTakenJustIfItsHashesLeadToWhatIsProved(int seed) throws IOException {
+    Random random = new Random(seed);
+    cluster.marksKept = true;
+    long heldAfter;
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      heldAfter = miss(archiver, 39).end().index();
+    }
+    for (int node = 0; node < 12; node++) {
+      cluster.keptAfter = random.nextLong(1, 40);
+      cluster.keptThrough = Math.min(40, cluster.keptAfter + random.nextInt(1, 25));
+      boolean isClone = random.nextBoolean();
+      cluster.keptForksAfter =
+          isClone ? random.nextLong(cluster.keptAfter, cluster.keptThrough) : Long.MAX_VALUE;
+      // A start within a gap has no hash, and the entry after it has.
+      long provedAt = Math.min(40, heldAfter + 1);
+      if (Math.min(cluster.keptThrough, cluster.keptForksAfter) >= provedAt) {
+        heldAfter = Math.min(heldAfter, cluster.keptAfter);
+      }
+      try (Archiver archiver = archiver()) {
+        withLogAfter(archiver, 40);
+        Archive archive = withLogAfter(archiver, 40);
+        for (int index = 1; index < 40; index++) {
+          assertThat(archive.holdsChangesAfter(index)).isEqualTo(index >= heldAfter);
+        }
+        assertExact(archive);
+      }
+    }
+  }
+
+  /** The clone's log ends before the present one begins, or goes on beside it. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 35})
+  void anArchiverThatIsBehindLeavesAClonesKeptLogAndTakesTheLogAfterIt(int keptThrough)
+      throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      cluster.churn(39);
+      cluster.marksKept = true;
+      cluster.keptAfter = 1;
+      cluster.keptForksAfter = 12;
+      cluster.keptThrough = keptThrough;
+      Archive archive = withLogAfter(archiver, 30);
+
+      assertExact(archive);
+      assertThat(archive.holdsChangesAfter(keptThrough == 20 ? 30 : 35)).isTrue();
+    }
+  }
+
+  @Test
+  void aKeptLogThatLeadsToThePresentOneLeavesNoGap() throws IOException {
+    try (Archiver archiver = archiver()) {
+      catchUp(archiver);
+      cluster.churn(39);
+      cluster.marksKept = true;
+      cluster.keptAfter = 1;
+      cluster.keptThrough = 30;
+      cluster.trimmedThrough = 30;
+      Archive archive = catchUp(archiver);
+
+      assertThat(archive.bases()).hasSize(1);
+      assertEveryMoment(archive);
+    }
+  }
+
   @Test
   void theLogsFirstEntriesAreAddedWhileANodeHasThemAndAreNoMoments() throws IOException {
     cluster.churn(20);

@@ -15,7 +15,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import quarry.meta.backup.BackupSource;
 import quarry.meta.client.Cursor;
-import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.namespace.Tally;
 import quarry.meta.protocol.FormatLevel;
@@ -83,6 +82,12 @@ final class ModelCluster implements LogSource, InstantSource {
   long keptAfter;
 
   long keptThrough;
+
+  /** That node says that those entries are detached, as one of 0.5.0 does not. */
+  boolean marksKept;
+
+  /** Its entries after this index are those of cloned voters. */
+  long keptForksAfter = Long.MAX_VALUE;
 
   /** How many more entries leave the logs while a search waits for a node that is down. */
   long trimmedDuringRefusal;
@@ -336,13 +341,20 @@ final class ModelCluster implements LogSource, InstantSource {
   }
 
   @Override
-  public Indexed<ChangePage> changesAfter(Cursor cursor, boolean patient) {
+  public Page changesAfter(Cursor cursor, boolean patient) {
     nowMs += patient ? pageMs : Math.min(pageMs, IMPATIENT_MS);
     refuseIf(down || (!patient && pageMs > IMPATIENT_MS), ErrorCode.UNAVAILABLE);
     refuseIf(cursor.historyId() != historyId, ErrorCode.WRONG_CLUSTER);
     boolean mayLackHash = cursor.hash() == 0 && hasToldWhereLogsResume;
     boolean isKept = keptAfter <= cursor.index() && cursor.index() < keptThrough;
-    refuseIf(cursor.hash() != 31 * cursor.index() && !mayLackHash, ErrorCode.WRONG_CLUSTER);
+    boolean isOfClone =
+        cursor.index() > keptForksAfter && cursor.hash() == keptHash(cursor.index());
+    boolean isOfThisLog = cursor.hash() == 31 * cursor.index() || mayLackHash;
+    hasToldWhereLogsResume |= isOfClone;
+    isKept &= cursor.index() <= keptForksAfter || isOfClone || mayLackHash;
+    refuseIf(
+        isOfClone ? !isKept && cursor.index() >= trimmedThrough : !isOfThisLog,
+        ErrorCode.WRONG_CLUSTER);
     if (cursor.index() < trimmedThrough && !isKept) {
       long resumes =
           keptAfter > cursor.index() ? Math.min(keptAfter, trimmedThrough) : trimmedThrough;
@@ -354,14 +366,21 @@ final class ModelCluster implements LogSource, InstantSource {
               .build());
     }
     long last = Math.min(isKept ? keptThrough : index(), cursor.index() + PAGE_ENTRIES);
-    return new Indexed<>(
-        index(),
-        ChangePage.newBuilder()
-            .addAllEntries(entries.subList((int) cursor.index(), (int) last))
-            .setLastIndex(last)
-            .setCursor(
-                LogCursor.newBuilder().setHistoryId(historyId).setIndex(last).setHash(31 * last))
-            .build());
+    ChangePage.Builder page = ChangePage.newBuilder().setLastIndex(last);
+    for (ChangeEntry entry : entries.subList((int) cursor.index(), (int) last)) {
+      page.addEntries(
+          isKept ? entry.toBuilder().setHash(keptHash(entry.getIndex())).build() : entry);
+    }
+    page.setCursor(
+        LogCursor.newBuilder()
+            .setHistoryId(historyId)
+            .setIndex(last)
+            .setHash(isKept ? keptHash(last) : 31 * last));
+    return new Page(index(), page.build(), isKept && marksKept);
+  }
+
+  private long keptHash(long index) {
+    return 31 * index + (index > keptForksAfter ? 1 : 0);
   }
 
   private static void refuseIf(boolean refused, ErrorCode code) {

@@ -6,13 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.Cursor;
-import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.Source;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.ScanPosition;
 import quarry.meta.protocol.wire.BucketObjects;
-import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
@@ -70,7 +68,7 @@ final class ModelSource implements Source {
     }
     long after = request.getReadChanges().getAfterIndex();
     long hash = request.getReadChanges().getAfterHash();
-    Indexed<ChangePage> page =
+    LogSource.Page page =
         cluster.changesAfter(
             new Cursor(
                 clusterId(),
@@ -78,7 +76,7 @@ final class ModelSource implements Source {
                 after,
                 hash != 0 ? hash : cluster.entries.get((int) after - 1).getHash()),
             true);
-    return Replies.ok(page.index(), page.value());
+    return Replies.ok(page.nodeIndex(), page.changes());
   }
 
   private ScanPage page(long index, Scan range) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
@@ -103,8 +104,9 @@ class ReturningListenerTest {
       cluster.awaitReady();
       client.at(listener).withTimeout(PATIENCE).listBuckets("");
 
-      assertThatCode(() -> client.fullEntriesAfter(cursor).nextPage(Duration.ZERO))
-          .doesNotThrowAnyException();
+      ChangeStream stream = client.fullEntriesAfter(cursor);
+      assertThatCode(() -> stream.nextPage(Duration.ZERO)).doesNotThrowAnyException();
+      assertThat(stream.wasDetached() || !isOutrun).isTrue();
       assertServedWithoutAHash(client, cursor, isOutrun);
     } finally {
       cluster.discard();
