@@ -17,6 +17,8 @@ cores, and the right to make a memory cgroup under the current one, or under PAR
                  voters that have as little memory, and Ledgerview. writes:RATE is another write rate
   audit          the listener's disk while it audits for two minutes, beside the writes
   fill           an empty listener copies the store from the first, beside the writes
+  restart        the listener is killed and started again, beside the writes and 10,000 reads/s
+  ledgerview     Ledgerview builds its totals beside the same traffic, and is then checked
   fleet, hot     twenty listeners with the mix; in 'hot', one small table takes 30% of the reads
 
 A row of reads goes up through its rates until one misses, or down until one holds. ROW:RATE,RATE tries
@@ -73,7 +75,7 @@ LADDERS = {
     "fleet": Ladder(6, 400, (400,)),
     "hot": Ladder(6, 400, (400,)),
 }
-WORKLOADS = dict.fromkeys([*LADDERS, "peak", "audit", "fill"], "mix") | {
+WORKLOADS = dict.fromkeys([*LADDERS, "peak", "audit", "fill", "restart", "ledgerview"], "mix") | {
     "engines": "engines", "iceberg": "iceberg", "writes": "iceberg"}
 
 
@@ -209,10 +211,29 @@ class Study:
         ended = "one ended" if self.cluster.first.metric("audited_index") else "none ended"
         self.note(f"audit {most / self.options.keys:.1f} bytes of disk a key at most; {ended}")
 
-    def fill(self) -> None:
+    def traffic(self) -> "closing[Generator]":
         self.serve()
         self.end_generator()
-        with closing(Generator(self.cluster, cores(18, 31), "--writes", self.scaled(WRITES))) as traffic:
+        return closing(Generator(self.cluster, cores(18, 31), "--writes", self.scaled(WRITES)))
+
+    def restart(self) -> None:
+        with self.traffic() as traffic, ThreadPoolExecutor(1) as thread:
+            traffic.begin(self.scaled(10_000), 4, 40)
+            ending = thread.submit(traffic.result)
+            seconds = self.cluster.first.restart()
+            self.note(f"restart: ready after {seconds:.1f} s; {ending.result()['failed']} calls failed")
+
+    def ledgerview(self) -> None:
+        with self.traffic() as traffic:
+            traffic.begin(self.scaled(10_000), 4, 3600)
+            began = time.monotonic()
+            self.cluster.start_ledgerview(cores(14, 17))
+            seconds = time.monotonic() - began
+        result = self.step(10_000, SECONDS, "--ledgerview", self.cluster.database).result
+        self.note(f"ledgerview built in {seconds:.0f} s; lag p99 {ms(result['ledgerviewLagP99Ms'])}")
+
+    def fill(self) -> None:
+        with self.traffic() as traffic:
             traffic.begin(self.scaled(10_000), 4, 999)
             size, seconds, ready = self.cluster.fill_another()
         self.note(f"fill {size / 1e6 / seconds:.0f} MB/s; ready {ready:.1f} s after its start")

@@ -274,6 +274,12 @@ class Generator:
         print(reads, warm_up, seconds, file=self.process.stdin, flush=True)
         self.await_line("Timing begins")
 
+    def result(self) -> dict:
+        result = json.loads(self.await_line("{"))
+        if result["wrong"]:
+            raise RuntimeError(f"{result['wrong']} WRONG answers; see {self.cluster.folder}/bench.log")
+        return result
+
     def step(self, reads: int, warm_up: int, seconds: int) -> Step:
         unfinished = self.cluster.folder / "unfinished"
         if unfinished.exists() and self.cluster.workload == "iceberg":
@@ -284,10 +290,8 @@ class Generator:
         self.await_line("Timing ends")
         used = self.cluster.counters() - before
         used["busiest"] = max((used[name] for name in used if name.startswith("reads of")), default=0)
-        result = json.loads(self.await_line("{"))
+        result = self.result()
         unfinished.unlink()
-        if result["wrong"]:
-            raise RuntimeError(f"{result['wrong']} WRONG answers; see {self.cluster.folder}/bench.log")
         used["answers"] = result["readsEndedPerSecond"] * used["seconds"]
         used["writes"] = result["writesPerSecond"] * used["seconds"]
         return Step(result, used)

@@ -119,8 +119,7 @@ class Study:
         self.serve(self.listener)
         traffic = self.mix(10_000, 30)
         time.sleep(35)
-        self.kill_and_start(self.listener)
-        say(f"ready after {self.listener.await_metric('ready'):.1f} s")
+        say(f"ready after {self.listener.restart():.1f} s")
         traffic.wait()
 
     def ledgerview(self) -> None:

@@ -7,6 +7,7 @@ import subprocess
 import time
 import uuid
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from machines_host import Metrics
@@ -83,6 +84,7 @@ class Node:
     def start(self, *arguments: str, capped: bool = True, env: dict[str, str] | None = None) -> None:
         if self.process:
             return
+        self.last_start = partial(self.start, *arguments, capped=capped, env=env)
         self.group = memory_group(self.name, self.cap if capped else 1 << 50)
         uncache(self.data)
         self.started = time.monotonic()
@@ -98,6 +100,12 @@ class Node:
             self.process.wait()
             self.process = None
             self.group.rmdir()
+
+    def restart(self) -> float:
+        """Kills the node, and returns the seconds until it is ready again."""
+        self.stop(kill=True)
+        self.last_start()
+        return self.await_metric("ready")
 
     def credentials(self, _: str) -> Path | None:
         return self.admin

@@ -27,7 +27,7 @@ final class TuningOptions {
       converter = SizeConverter.class,
       description =
           "Memory outside the heap. A listener keeps its store's pages there, and a voter its"
-              + " write buffers. Default: 3/4 of what the JVM leaves, up to 16 GiB.")
+              + " write buffers. Default: 3/4 of what the JVM leaves, up to 64 GiB.")
   private long memory;
 
   @Option(
