@@ -44,6 +44,7 @@ One regular expression remains, for the form of our tokens. The proxy needs it w
 - In two passes a read that every listener fails goes on to the store. In one pass it gets 503. So jobs see 503s for about a second when the last listener dies.
 - A listener that has the wrong address fails a few reads with 503 each minute, when it tries again.
 - Reads that the proxy sends straight to the store are in no listener's counts. For an incomplete bucket only the probes are, a few every 3 s.
+- HAProxy's parser drops `:443` from a host that came over HTTP/2, in every release up to 3.5, and no rule sees the original. So a signature that fails is tried again with that port, and a store must do the same or go without HTTP/2.
 
 ## Routing by key range
 

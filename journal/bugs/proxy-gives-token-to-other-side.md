@@ -24,8 +24,12 @@ again. So objects' tokens are unchanged, and are known by what they decode to. B
 The first version looked only at the first byte and the alphabet. Independent model-run testing of the fix showed that this took the store's token
 `Accounts_2026_part_009` for ours, so that listing failed during an outage. The proxy now also requires that the name in the token is UTF-8.
 
+The rule also asked for `list-type=2`, spelt plainly, so `list-type=%32` took our token to the store. So did an escaped name, and a repeated token, since HAProxy stops at the first value that it cannot decode.
+Now the token alone decides, and the proxy refuses a query in which it could miss one. Decoding the whole query first was rejected: one bad escape makes `url_dec` give nothing, and a prefix could pass for a token.
+
 ## Tests
 
+`ForwardingTest.norDoesOneInAQueryThatIsSpeltOddly`,
 `ProxyTest.aListingStaysWithTheSideOnWhichItBegan`, `aListenersTokenIsKnownWhateverNameItHolds`, and `S3ReadTest.aTokenOfAnotherServiceIsNotTakenForABucketsName`.
 
 ## Cost

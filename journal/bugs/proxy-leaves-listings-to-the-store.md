@@ -1,7 +1,7 @@
 # The proxy leaves Trino's listings to the store, and times out the store's slow ones
 
 - **Kind:** availability
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** model-run trials of the proxy
 - **Cases:** none in this repository
 
@@ -21,9 +21,18 @@ The backend for two passes waits 15 minutes, as the store's does. HAProxy 3.5's 
 
 ## Cost
 
-If an archived object's headers are not whole, its status is unknown. The store then answers a first page. A later page has a listener's token, and gets 503, where the store used to answer the whole listing.
-Leaving the element out would make a restored object look archived, and Trino can be set to skip those without a word.
+If an object's headers are not whole, its status is unknown, and the store answers. The first fix got two things wrong, which testers found.
+It took a missing header of an `INTELLIGENT_TIERING` object for no restore, since most such objects are not archived. And a later page, which has a listener's token, got a lasting 503 at an unknown status.
+
+| For that later page | Verdict |
+|---|---|
+| Leave the element out | A restored object would look archived, and Trino can be set to skip those without a word |
+| Look ahead from the first page | It reads the whole prefix twice, and a record can arrive afterwards |
+| The listener signs a new request with `start-after`, and forwards that | It needs forwarding, has only 4 s, and has the store serve what no job signed |
+| **A listener begins only a listing that it can finish** | Kept. That is one page, or any listing of a bucket with the setting `s3-restores` |
+
+So without the setting, a long listing goes to the store as in 0.5.0, after a listener has read one page in vain. With it, the first page is read twice.
 
 ## Tests
 
-`StoreContractTest.trinosListingsReachAListener` and `aSlowListingOfABucketThatIsNotMarkedSucceeds`, and `ProxiedReadTest.aRestoreStatusComesFromTheRecordOrIsLeftToTheStore`.
+`StoreContractTest.trinosListingsReachAListener` and `aSlowListingOfABucketThatIsNotMarkedSucceeds`, `ProxiedReadTest.aRestoreStatusComesFromTheRecordOrIsLeftToTheStore` and `aListingWithRestoresBeginsOnlyIfEveryLaterPageCanBeGiven`.

@@ -1,5 +1,6 @@
 """The Python side of ForwardingTest. The first argument names a function, and the rest are its own."""
 
+import http.client
 import os
 import signal
 import subprocess
@@ -9,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import boto3
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
@@ -100,6 +103,53 @@ def later_pages():
         print(outcome(ask(s3.list_objects_v2, ContinuationToken=token, **more)))
 
 
+def signed_headers(method, url, **sent):
+    request = AWSRequest(method, url, sent)
+    S3SigV4Auth(boto3.Session().get_credentials(), "s3", REGION).add_auth(request)
+    return dict(request.headers)
+
+
+def later_pages_spelt_oddly():
+    token = from_listener(TENANT.list_objects_v2, MaxKeys=1)["NextContinuationToken"]
+    signed = signed_headers("GET", f"{PROXY}/{BUCKET}?list-type=2&continuation-token={token}")
+    for query in (
+        "list-type=%32&continuation-token=TOKEN",
+        "list%2Dtype=2&continuation-token=TOKEN",
+        "list-type=2&continuation-token=ENCODED",
+        "list-type=2&%63ontinuation-token=TOKEN",
+        "list-type=2&continuation%2dtoken=TOKEN",
+        "list-type=2&continuation-token=!&continuation-token=TOKEN",
+        "list-type=2&continuation-token=&continuation-token=TOKEN",
+        "list-type=1&list-type=2&continuation-token=TOKEN",
+        "list-type=2&prefix=%zz&continuation-token=TOKEN",
+        "continuation-token=TOKEN",
+        "versions&continuation-token=TOKEN",
+    ):
+        sent = query.replace("TOKEN", token).replace("ENCODED", "%" + token.encode().hex("%"))
+        # Without the first header, only the token keeps the request from the store.
+        sides = set()
+        for more in ({"x-amz-security-token": "a"}, {}):
+            proxy = http.client.HTTPSConnection(DOMAIN, int(PORT))
+            proxy.request("GET", f"/{BUCKET}?{sent}", headers=signed | more)
+            reply = proxy.getresponse()
+            sides.add(reply.getheader("x-amz-id-2", "proxy").split("-")[0])
+        print(f"{query}: {reply.status}", *sorted(sides))
+
+
+def sign_port_443():
+    for method, options in (("HEAD", ["-I"]), ("GET", [])):
+        url = f"{PROXY}/{BUCKET}/top"
+        signed = signed_headers(method, url, Host=f"{DOMAIN}:443")
+        options += [f"-H{name}: {value}" for name, value in signed.items()]
+        print(method, curl(url, "-o", "out", *options))
+
+
+def curl(url, *options):
+    return subprocess.check_output(
+        ["curl", "-sS", "--http2", "--path-as-is", "--cacert", os.environ["AWS_CA_BUNDLE"], "--resolve",
+         f"{DOMAIN}:{PORT}:127.0.0.1", "-w", "%{http_version} %{http_code}", *options, url], text=True)
+
+
 def compare_version_1():
     given = from_listener(TENANT.list_objects, Marker="a")
     assert given["Contents"] == ask(client(STORE).list_objects, Marker="a")["Contents"]
@@ -117,9 +167,7 @@ def over_http2():
         ("list", "list_objects_v2", {}, ["-o", "out"]),
     ):
         url = TENANT.generate_presigned_url(call, {"Bucket": BUCKET} | request)
-        print(name, subprocess.check_output(
-            ["curl", "-sS", "--http2", "--path-as-is", "--cacert", os.environ["AWS_CA_BUNDLE"], "--resolve",
-             f"{DOMAIN}:{PORT}:127.0.0.1", "-w", "%{http_version} %{http_code}", *options, url], text=True))
+        print(name, curl(url, *options))
     assert Path("received").read_bytes() == body
 
 

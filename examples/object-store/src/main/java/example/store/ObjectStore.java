@@ -277,7 +277,9 @@ public final class ObjectStore implements DataLayer {
             .setComplete(true)
             .setCountBlobs(true)
             // The owner that this store's listings name, so that listeners can name it too.
-            .putSettings("s3-owner", ByteString.copyFromUtf8("quarry-meta quarry-meta"));
+            .putSettings("s3-owner", ByteString.copyFromUtf8("quarry-meta quarry-meta"))
+            // It restores nothing, so no record can lack a restore.
+            .putSettings("s3-restores", ByteString.copyFromUtf8("recorded"));
         return forward(create.build());
       } else if (write.hasBeginUpload()) {
         requireCounts(write.getBucket());

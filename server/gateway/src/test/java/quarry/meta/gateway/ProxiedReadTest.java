@@ -56,6 +56,7 @@ class ProxiedReadTest {
   private static final String TWO_PASSES = SECRET + ",";
   private static final String STORES_REPLY = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
   private static final String WHOLE = "user_metadata { name: ':headers' value: 'whole' }";
+  private static final String RECORDED = "settings { key: 's3-restores' value: 'recorded' }";
   private static final long SMALLEST_HEAP_BYTES = 64 << 20;
   private static final Reply INCOMPLETE =
       Reply.newBuilder()
@@ -340,31 +341,48 @@ class ProxiedReadTest {
     assertThat(send(signed("GET", "/logs?prefix=a"), TWO_PASSES)).contains(shown);
   }
 
-  @Test
-  void aRestoreStatusComesFromTheRecordOrIsLeftToTheStore() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"GLACIER", "DEEP_ARCHIVE", "INTELLIGENT_TIERING"})
+  void aRestoreStatusComesFromTheRecordOrIsLeftToTheStore(String storageClass) throws IOException {
+    String object = "objects { key: 'a' storage_class: '" + storageClass + "' %s }";
     String restore = WHOLE + " user_metadata { name: ':x-amz-restore' value: '%s' }";
     String until = "ongoing-request=\"false\", expiry-date=\"Fri, 21 Dec 2029 00:00:00 GMT\"";
 
-    assertThat(listArchived(restore.formatted(until)))
+    assertThat(listRestores(object, restore.formatted(until), ""))
         .contains(
             "</StorageClass><RestoreStatus><IsRestoreInProgress>false</IsRestoreInProgress>"
                 + "<RestoreExpiryDate>2029-12-21T00:00:00.000Z</RestoreExpiryDate></RestoreStatus>");
-    assertThat(listArchived(restore.formatted("ongoing-request=\"true\"")))
+    assertThat(listRestores(object, restore.formatted("ongoing-request=\"true\""), ""))
         .contains("<IsRestoreInProgress>true</IsRestoreInProgress></RestoreStatus>");
-    assertThat(listArchived(WHOLE)).contains("</StorageClass></Contents>");
-    assertThat(listArchived("")).startsWith("HTTP/1.1 421");
+    assertThat(listRestores(object, WHOLE, "")).contains("</StorageClass></Contents>");
+    assertThat(listRestores(object, "", "")).startsWith("HTTP/1.1 421");
+    assertThat(listRestores(object, "", RECORDED)).contains("</StorageClass></Contents>");
+    assertThat(listRestores(object, restore.formatted("soon"), RECORDED))
+        .startsWith("HTTP/1.1 421");
+  }
+
+  /** The store could not take over from its token. */
+  @Test
+  void aListingWithRestoresBeginsOnlyIfEveryLaterPageCanBeGiven() throws IOException {
+    String truncated = "objects { key: 'a' } continuation_token: 'AQ'";
+
+    assertThat(listRestores(truncated, "", "")).startsWith("HTTP/1.1 421");
+    assertThat(listRestores(truncated, "", RECORDED)).contains("<NextContinuationToken>AQ");
+    assertThat(listRestores("objects { key: 'a' }", "", "")).startsWith("HTTP/1.1 200");
   }
 
   /** As a node does, gives user metadata only when it is asked for whole records. */
-  private String listArchived(String metadata) throws IOException {
+  private String listRestores(String page, String metadata, String bucket) throws IOException {
     node.script(
         request ->
             Replies.ok(
                 1,
-                ScriptedNode.proto(
-                    ObjectPage.class,
-                    "objects { key: 'a' storage_class: 'GLACIER' %s }"
-                        .formatted(request.getListObjects().getFullRecords() ? metadata : ""))));
+                request.hasStatBucket()
+                    ? ScriptedNode.proto(BucketRecord.class, bucket)
+                    : ScriptedNode.proto(
+                        ObjectPage.class,
+                        page.formatted(
+                            request.getListObjects().getFullRecords() ? metadata : ""))));
     return send(
         signed("GET", "/logs?list-type=2", "x-amz-optional-object-attributes: RestoreStatus"),
         TWO_PASSES);

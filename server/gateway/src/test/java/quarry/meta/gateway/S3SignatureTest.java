@@ -20,6 +20,17 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /** Signs with the SDK's signer and sends by hand, so that a request can be damaged on its way. */
 class S3SignatureTest extends S3Fixture {
+  /** HAProxy drops that port from a request that came over HTTP/2. */
+  @ParameterizedTest
+  @CsvSource({"443, localhost, 200", "444, localhost, 403", "443, localhost:80, 403"})
+  void aSignedHostMayLoseThePortOfHttps(int port, String host, int status) throws IOException {
+    String put = sign(SdkHttpMethod.PUT, "localhost:" + port + "/logs/k", "", Framing.PLAIN);
+
+    assertThat(put).contains("Host: localhost:" + port);
+    assertThat(raw(endpoint, put.replace("localhost:" + port, host)))
+        .startsWith("HTTP/1.1 " + status);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "PLAIN, /logs/k, /logs/j, SignatureDoesNotMatch",

@@ -69,6 +69,32 @@ class ForwardingTest {
 
   @Test
   @Order(1)
+  void norDoesOneInAQueryThatIsSpeltOddly() throws IOException {
+    assertThat(python("later_pages_spelt_oddly"))
+        .isEqualTo(
+            """
+            list-type=%32&continuation-token=TOKEN: 200 listener
+            list%2Dtype=2&continuation-token=TOKEN: 400 proxy
+            list-type=2&continuation-token=ENCODED: 200 listener
+            list-type=2&%63ontinuation-token=TOKEN: 400 proxy
+            list-type=2&continuation%2dtoken=TOKEN: 400 proxy
+            list-type=2&continuation-token=!&continuation-token=TOKEN: 400 proxy
+            list-type=2&continuation-token=&continuation-token=TOKEN: 400 proxy
+            list-type=1&list-type=2&continuation-token=TOKEN: 400 listener
+            list-type=2&prefix=%zz&continuation-token=TOKEN: 400 listener
+            continuation-token=TOKEN: 403 listener
+            versions&continuation-token=TOKEN: 403 listener
+            """);
+  }
+
+  @Test
+  @Order(1)
+  void aJobMaySignThePort443OverHttp2() throws IOException {
+    assertThat(python("sign_port_443")).isEqualTo("HEAD 2 200\nGET 2 200\n");
+  }
+
+  @Test
+  @Order(1)
   void version1NamesTheOwnerThatTheStoreDoes() throws IOException {
     assertThat(python("compare_version_1")).isEqualTo("listener quarry-meta\n");
   }

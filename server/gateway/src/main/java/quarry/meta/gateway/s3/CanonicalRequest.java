@@ -29,8 +29,10 @@ final class CanonicalRequest {
   /**
    * Returns the bytes to hash, which last until the next call. Refuses a request that has unsigned
    * headers which matter.
+   *
+   * @param afterHost what the signer is taken to have had at the end of the host
    */
-  ByteBuilder of(HttpRequest request, Target target, Signature signature) {
+  ByteBuilder of(HttpRequest request, Target target, Signature signature, String afterHost) {
     Set<AsciiString> signed = namesIn(signature.signedHeaders());
     requireSigned(request.headers(), signed);
     out.clear().add(request.method().asciiName()).add('\n');
@@ -39,7 +41,8 @@ final class CanonicalRequest {
     appendQuery(target.query());
     out.add('\n');
     for (AsciiString name : signed) {
-      out.add(name).add(':').add(valueOf(name, request.headers())).add('\n');
+      out.add(name).add(':').add(valueOf(name, request.headers()));
+      out.add(name.equals(HttpHeaderNames.HOST) ? afterHost : "").add('\n');
     }
     return out.add('\n').add(signature.signedHeaders()).add('\n').add(signature.payloadHash());
   }

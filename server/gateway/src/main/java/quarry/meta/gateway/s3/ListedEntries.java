@@ -78,6 +78,7 @@ final class ListedEntries {
   private final Template template;
   private final boolean urlEncoded;
   private final boolean showsRestores;
+  private final boolean areRestoresRecorded;
 
   /** Whether restores are shown, and an object is of a class that can be restored. */
   boolean mayHaveRestores;
@@ -85,7 +86,9 @@ final class ListedEntries {
   /** Whether the page does not tell the restore status of such an object. */
   boolean lacksRestore;
 
-  ListedEntries(Template template, boolean urlEncoded, boolean showsRestores) {
+  ListedEntries(
+      Template template, boolean urlEncoded, boolean showsRestores, boolean areRestoresRecorded) {
+    this.areRestoresRecorded = areRestoresRecorded;
     this.showsRestores = showsRestores;
     this.template = template;
     this.urlEncoded = urlEncoded;
@@ -129,7 +132,7 @@ final class ListedEntries {
       if (showsRestores && RestoreStatus.mayHaveOne(page.storageClass().copy().toStringUtf8())) {
         ObjectRecord record = page.record();
         mayHaveRestores = true;
-        lacksRestore |= record == null || !RestoreStatus.write(record, out);
+        lacksRestore |= record == null || !RestoreStatus.write(record, areRestoresRecorded, out);
       }
       out.add(template.closing);
     }

@@ -1,6 +1,7 @@
 package quarry.meta.gateway.s3;
 
 import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.ListedPage;
@@ -35,6 +36,9 @@ final class ObjectListing {
   /** Set once a page has had an object that may have been restored. */
   private boolean needsRecords;
 
+  /** Set once the bucket is known to have every restore in its records. */
+  private boolean areRestoresRecorded;
+
   ObjectListing(S3Call call) {
     this.call = call;
     request = call.request();
@@ -64,10 +68,33 @@ final class ObjectListing {
       fetch(token);
       return;
     }
+    statBucket(bucket -> fetchWithStoresOwner(bucket, token));
+  }
+
+  private void statBucket(Consumer<BucketRecord> then) {
     StatBucket.Builder stat = StatBucket.newBuilder().setBucket(request.bucket()).setDetails(true);
     call.ask(
         Request.newBuilder().setStatBucket(stat),
-        body -> fetchWithStoresOwner(BucketRecord.parseFrom(body), token));
+        body -> then.accept(BucketRecord.parseFrom(body)));
+  }
+
+  private void fetchIfRestoresAreRecorded(BucketRecord bucket, String token) {
+    // A second visit means that a record's header cannot be read.
+    if (areRestoresRecorded || !RestoreStatus.isAlwaysRecordedIn(bucket)) {
+      call.respond(ProxiedHead.unknownHeaders());
+    } else {
+      areRestoresRecorded = true;
+      fetch(token);
+    }
+  }
+
+  /** The store cannot go on from a node's token, so a node begins only what it can finish. */
+  private boolean mayLaterLackRestore(ListedPage page) {
+    return request.has(RequestField.OPTIONAL_ATTRIBUTES)
+        && !areRestoresRecorded
+        && operation == Operation.LIST_OBJECTS_V2
+        && request.getOrEmpty(RequestField.CONTINUATION_TOKEN).isEmpty()
+        && !page.continuationToken().isEmpty();
   }
 
   /**
@@ -113,14 +140,18 @@ final class ObjectListing {
 
   private void respond(ListedPage page, String token) {
     ListedEntries listed =
-        new ListedEntries(template, urlEncoded, request.has(RequestField.OPTIONAL_ATTRIBUTES));
+        new ListedEntries(
+            template,
+            urlEncoded,
+            request.has(RequestField.OPTIONAL_ATTRIBUTES),
+            areRestoresRecorded);
     int entries = listed.write(page);
     if (listed.mayHaveRestores && !needsRecords) {
       needsRecords = true;
       fetch(token);
       return;
-    } else if (listed.lacksRestore && call.isProxied()) {
-      call.respond(ProxiedHead.unknownHeaders());
+    } else if ((listed.lacksRestore || mayLaterLackRestore(page)) && call.isProxied()) {
+      statBucket(bucket -> fetchIfRestoresAreRecorded(bucket, token));
       return;
     }
     boolean truncated = !page.continuationToken().isEmpty();

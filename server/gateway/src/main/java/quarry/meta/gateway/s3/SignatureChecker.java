@@ -40,12 +40,15 @@ final class SignatureChecker {
       throw new Refusal(403, "InvalidAccessKeyId", "the access key is unknown or revoked");
     }
     checkTime(signature, target);
-    ByteBuilder signed = canonical.of(request, target, signature);
     SigningKey key =
         kept != null && kept.isOf(issued.secret())
             ? kept
             : new SigningKey(issued.secret(), signature);
-    key.check(signature, "", sha256Hex(signed.array(), signed.length()), signature.value());
+    // Over HTTP/2, HAProxy drops the port of HTTPS from the host before any rule can see it.
+    if (!hasSigned(key, signature, canonical.of(request, target, signature, ""))
+        && !hasSigned(key, signature, canonical.of(request, target, signature, ":443"))) {
+      throw SigningKey.mismatch();
+    }
     if (!key.equals(kept)) {
       keys.put(signature.credential(), key);
     }
@@ -64,8 +67,9 @@ final class SignatureChecker {
     }
   }
 
-  private String sha256Hex(byte[] bytes, int length) {
-    sha256.update(bytes, 0, length);
-    return HexFormat.of().formatHex(sha256.digest());
+  private boolean hasSigned(SigningKey key, Signature signature, ByteBuilder form) {
+    sha256.update(form.array(), 0, form.length());
+    String hash = HexFormat.of().formatHex(sha256.digest());
+    return key.hasSigned(signature, "", hash, signature.value());
   }
 }

@@ -47,12 +47,20 @@ final class SigningKey {
    * @param content the part's own lines in the string to sign
    */
   void check(Signature signature, String kind, String content, String claimed) {
+    if (!hasSigned(signature, kind, content, claimed)) {
+      throw mismatch();
+    }
+  }
+
+  static Refusal mismatch() {
+    return new Refusal(
+        403, "SignatureDoesNotMatch", "the signature does not match; check the secret key");
+  }
+
+  boolean hasSigned(Signature signature, String kind, String content, String claimed) {
     String signed =
         Signature.ALGORITHM + kind + '\n' + signature.timestamp() + '\n' + scope + '\n' + content;
     String expected = HexFormat.of().formatHex(mac.doFinal(signed.getBytes(ISO_8859_1)));
-    if (!MessageDigest.isEqual(expected.getBytes(ISO_8859_1), claimed.getBytes(ISO_8859_1))) {
-      throw new Refusal(
-          403, "SignatureDoesNotMatch", "the signature does not match; check the secret key");
-    }
+    return MessageDigest.isEqual(expected.getBytes(ISO_8859_1), claimed.getBytes(ISO_8859_1));
   }
 }
