@@ -54,3 +54,16 @@ No fix was built for these.
 | A reader's open transaction lets SQLite's log grow | [Ledgerview](../docs/guides/ledgerview.md) |
 | CreateBucket's region is ignored, and checksums are checked but not stored. Fourteen of ceph/s3-tests neither pass nor get a 501 | [S3](s3-requests.md#cephs3-tests) |
 | A backup of version 1 ends with a count of objects, and has no digest to prove it complete | [Formats](../docs/reference/formats.md) |
+
+## A voter that was not ready for 90 s
+
+In the set-up of a test on four crowded cores, a voter was not ready for 90 s while eight listeners started. No log was kept. That test passes every link through a proxy in Python, which then has 700 threads. We ran the set-up again, once each:
+
+| Busy loops on the four cores | Links | What the voters did |
+|---|---|---|
+| 24, and 40, in the proxy's scheduling group | Through the proxy | The leader handed over. One voter was not ready for up to 6 s, and a link was silent for 4 s |
+| 40, the same | Direct | Nothing, for 60 s |
+| 60, each in a group of its own | Through the proxy | None was ready within 90 s of its start |
+| The same | Direct | Each had 6% of a core, listened after 55 s, and was verified after 82 s |
+
+After the runs with 40, every node was ready and took a write within 2 s of the loops' end. So we found no state that lasts. The likely causes are the starved proxy and the JVM's start, and not the listeners.

@@ -46,7 +46,7 @@ A slow read that takes over a quarter of its timeout may be done twice, within t
 
 ## What remains
 
-- A listener whose reads of its disk hang still says that it is ready. A busy client whose listeners all hang at once takes that for an overload.
+- A busy client whose listeners all stop answering reads at once, and still answer pings, takes that for an overload. [A listener whose whole disk hangs](../hung-disks.md) now refuses reads instead.
 - A resumed snapshot does not know its lease, so it waits for the longest.
 
 `FailedNodesTest.theyAnswerABusyClientToo` is expected to fail.

@@ -32,6 +32,7 @@ public final class FourthLevelFields {
           "ReadIndex.birth_token",
           "Put.birth",
           "PutPart.birth",
+          "ReadChanges.prefers_current_node",
           "ReadChanges.known_kinds");
 
   /** The numbers of each message's fields in release 0.5.0. */

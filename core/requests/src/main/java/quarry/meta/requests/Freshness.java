@@ -27,13 +27,13 @@ final class Freshness {
   private Freshness() {}
 
   /**
-   * Whether a reader that follows the log with a staleness bound should ask another node, since it
+   * Whether a reader that follows the log, and prefers a current node, should ask another, since it
    * would share this one's lag, or wait for it. A reader that is further behind than the node is
    * served, so one with no other node still advances.
    */
   static boolean isBetterServedElsewhere(Request request, ReadGate gate) {
     return request.getReadChanges().getWaitMs() != 0
-        && request.hasMaxStalenessMs()
+        && request.getReadChanges().getPrefersCurrentNode()
         && gate.stalenessNanos() > MAX_FOLLOWED_STALENESS
         && request.getReadChanges().getAfterIndex() > gate.indexAtConfirmedCheck();
   }

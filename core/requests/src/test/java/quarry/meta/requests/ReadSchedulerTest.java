@@ -9,7 +9,6 @@ import static quarry.meta.protocol.wire.ErrorCode.WRONG_CLUSTER;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,14 +86,45 @@ class ReadSchedulerTest extends ReadFixture {
     take(UNAVAILABLE);
     read(poll(8));
     take(UNAVAILABLE);
-    assertThat(List.of(poll(6), poll(7).clearMaxStalenessMs()))
-        .noneMatch(other -> Freshness.isBetterServedElsewhere(other.build(), replica.gate));
+    assertThat(Freshness.isBetterServedElsewhere(poll(6).build(), replica.gate)).isFalse();
+  }
+
+  @Test
+  void aLaggingNodeServesAWaitForChangesWithinItsBoundUnlessAskedNotTo() {
+    check(6);
+    replica.pass(Duration.ofMillis(900));
+    Request.Builder bounded = poll(6);
+    bounded.getReadChangesBuilder().clearPrefersCurrentNode();
+    read(bounded);
+    read(bounded.clearMaxStalenessMs());
+    assertThat(replies).isEmpty();
+
+    check(6);
+    replica.pass(Duration.ofMillis(1001));
+    changes.poll();
+    assertThat(replies).extracting(Reply::getError).containsExactly(OK, OK);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OPERATION_NOT_SET")
+  void whileTheDiskHangsEveryReadIsRefused(OperationCase operation) {
+    replica.gate.setDiskHung(true);
+    read(request(operation));
+    take(UNAVAILABLE);
+
+    replica.gate.setDiskHung(false);
+    read(request(operation).setMaxStalenessMs(100));
+    take(OK);
   }
 
   private static Request.Builder poll(long afterIndex) {
     return Request.newBuilder()
         .setMaxStalenessMs(2000)
-        .setReadChanges(ReadChanges.newBuilder().setAfterIndex(afterIndex).setWaitMs(1000));
+        .setReadChanges(
+            ReadChanges.newBuilder()
+                .setAfterIndex(afterIndex)
+                .setWaitMs(1000)
+                .setPrefersCurrentNode(true));
   }
 
   @Test

@@ -23,6 +23,7 @@ import quarry.meta.gateway.ProxySupport;
 import quarry.meta.gateway.S3Api;
 import quarry.meta.gateway.forward.ForwardingConfig;
 import quarry.meta.gateway.forward.StoreClient;
+import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.budget.Budget;
@@ -202,6 +203,18 @@ final class FrontEnds {
         Ports.NATIVE, greeting, (pipeline, own) -> nativePort.install(pipeline, own, handshakes));
     host.start(this::afterPoll, dispatcher::wakeReads);
     openParts.keep(new RangeWatch(host, ranges));
+    PagePool pool = host.storage.pool();
+    if (pool != null) {
+      openParts.keep(DiskWatch.start(pool.pagesRead()::sum, host.storage::probeDisk, this::onDisk));
+    }
+  }
+
+  /** A read at the disk cannot be taken back, but a client resends what a lost connection owed. */
+  private void onDisk(boolean isHung) {
+    host.replica.gate().setDiskHung(isHung);
+    if (isHung) {
+      ports.closeNativeCallers();
+    }
   }
 
   InetAddress boundAddress() {

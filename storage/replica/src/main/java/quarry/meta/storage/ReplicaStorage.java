@@ -16,6 +16,7 @@ import quarry.meta.consensus.VoterStore;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.StateMetadata;
 import quarry.meta.files.Presence;
+import quarry.meta.listenerstore.io.DirectRead;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.protocol.FormatLevel;
@@ -170,6 +171,15 @@ public final class ReplicaStorage implements AutoCloseable {
     }
     long unflushed = log.bytesUpTo(Long.MAX_VALUE) - log.bytesUpTo(flushedIndex);
     return space.measure(store().bytes() + unflushed, state::mergingBytes);
+  }
+
+  /** Waits for one small read of the disk itself. A disk that fails it has answered too. */
+  public void probeDisk() {
+    try {
+      DirectRead.canReadPiece(folder.path(DataFolder.IDENTITY), 0);
+    } catch (IOException cannotOpen) {
+      // The store's own reads report such faults.
+    }
   }
 
   /** The names of the live store's files. A checkpoint's other files take room of their own. */

@@ -38,6 +38,7 @@ public final class ReadGate {
   private volatile long appliedIndex;
   private volatile Lineage lineage = Lineage.of(StateMetadata.getDefaultInstance());
   private volatile @Nullable CheckStart confirmed;
+  private volatile boolean isDiskHung;
 
   ReadGate(Clock clock, Duration maxLag) {
     this.clock = clock;
@@ -99,9 +100,18 @@ public final class ReadGate {
     return lineage;
   }
 
-  /** Whether the replica is within its lag limit. */
+  /** Whether the replica is within its lag limit, and can read its store. */
   public boolean isServing() {
-    return stalenessNanos() <= maxLagNanos;
+    return !isDiskHung && stalenessNanos() <= maxLagNanos;
+  }
+
+  public boolean isDiskHung() {
+    return isDiskHung;
+  }
+
+  /** Refuses every read while the store's disk does not answer. */
+  public void setDiskHung(boolean hung) {
+    isDiskHung = hung;
   }
 
   /** What was applied when the newest confirmed check started, or 0 if there is none. */

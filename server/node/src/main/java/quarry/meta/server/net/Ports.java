@@ -93,6 +93,15 @@ public final class Ports {
     byOffset.put(offset, new Port(bound.channel(), open));
   }
 
+  /** Closes the native port's connections, except those of other nodes. Does not wait. */
+  public void closeNativeCallers() {
+    for (Channel channel : Objects.requireNonNull(byOffset.get(NATIVE)).open()) {
+      if (channel.pipeline().get(ClientChannel.class) != null) {
+        channel.close();
+      }
+    }
+  }
+
   /**
    * Takes no more connections at these ports, and waits for callers' to answer what they have taken
    * and close.

@@ -117,6 +117,9 @@ public final class StatusReporter {
     if (replica.gate().isServing()) {
       return "";
     }
+    if (replica.gate().isDiskHung()) {
+      return "Its disk has not answered a read for 2 s. Check the disk.";
+    }
     ReplicaStatus.Transfer transfer = status.transfer();
     if (transfer != null && transfer.lackingBytes() > 0) {
       return "It needs a checkpoint, and its disk lacks %d MiB for that. Free some space, or enlarge the disk."

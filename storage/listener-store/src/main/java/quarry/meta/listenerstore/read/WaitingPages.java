@@ -55,8 +55,8 @@ public final class WaitingPages implements RunPages {
       System.arraycopy(window.bytes, offset, into.bytes, 0, PageFormat.SIZE);
       run.check(number, into.bytes, 0);
     } else {
-      run.readPages(number, 1, into.bytes);
       pool.pagesRead().increment();
+      run.readPages(number, 1, into.bytes);
       run.check(number, into.bytes, 0);
       pool.put(run.table(), number, into.bytes, 0, PagePool.Rank.FETCHED);
     }
@@ -106,8 +106,8 @@ public final class WaitingPages implements RunPages {
       reused.bytes = new byte[count * PageFormat.SIZE];
     }
     reused.count = 0;
-    run.readPages(number, count, reused.bytes);
     pool.pagesRead().add(count);
+    run.readPages(number, count, reused.bytes);
     reused.firstTag = tag;
     reused.count = count;
     reused.usedAt = ++uses;
