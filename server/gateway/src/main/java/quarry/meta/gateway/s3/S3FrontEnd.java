@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.http.Admission;
 import quarry.meta.gateway.http.Exchange;
@@ -20,6 +21,8 @@ import quarry.meta.gateway.http.Response;
 
 /** Authenticates one event loop's S3 requests and picks their operations. */
 public final class S3FrontEnd implements FrontEnd {
+  private static final Pattern CONDITION = Pattern.compile("(?i)^(x-amz-copy-source-)?if-");
+
   /** The errors that S3 clients know under another name. */
   private static final Map<String, String> S3_CODES =
       Map.of("Unavailable", "ServiceUnavailable", "BucketAlreadyExists", "BucketAlreadyOwnedByYou");
@@ -139,7 +142,7 @@ public final class S3FrontEnd implements FrontEnd {
     Response response =
         head.method().equals(HttpMethod.HEAD)
             ? Response.head(refusal.status(), HttpHeaderValues.APPLICATION_XML, 0)
-            : explain(refusal, requestId.toString());
+            : explain(refusal, head, requestId.toString());
     commonHeaders.addTo(response, requestId);
     if (head.headers().contains(WHICH_CLUSTER)) {
       response.add(CLUSTER, PercentCoding.encodePath(clusterId));
@@ -147,13 +150,21 @@ public final class S3FrontEnd implements FrontEnd {
     return response;
   }
 
-  private Response explain(Refusal refusal, String requestId) {
+  private Response explain(Refusal refusal, HttpRequest head, String requestId) {
     // A message may quote the request, and must stay readable to a strict XML parser.
     return Xml.error()
         .element("Code", S3_CODES.getOrDefault(refusal.code(), refusal.code()))
         .element("Message", Xml.withoutControls(refusal.getMessage()))
+        .element("Condition", isOfExistingKey(refusal, head) ? "If-None-Match" : null)
         .element("RequestId", requestId)
         .element("HostId", nodeId)
         .finish(refusal.status());
+  }
+
+  /** s3fs raises FileExistsError only for an error that names this condition, as Amazon's does. */
+  private static boolean isOfExistingKey(Refusal refusal, HttpRequest head) {
+    return refusal.status().code() == 412
+        && head.headers().contains(HttpHeaderNames.IF_NONE_MATCH)
+        && head.headers().names().stream().filter(CONDITION.asPredicate()).count() == 1;
   }
 }
