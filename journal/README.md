@@ -139,6 +139,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [import-admission](import-admission.md) | An import needs a migration, or a bucket without deletes | Yes |
 | [cut-over](cut-over.md) | Copying headers, and the checks before a store switches | Yes |
 | [one-pass-proxy](one-pass-proxy.md) | Listeners forward what they cannot answer, and the proxy routes by key range | Yes |
+| [json-calls-with-an-s3-key](json-calls-with-an-s3-key.md) | A job reaches JSON reads and pins through the proxy, with only its S3 key | Yes |
 
 ## Ledgerview
 

@@ -6,7 +6,7 @@ public interface FrontEnd {
   Admission admit(Exchange exchange);
 
   /** How many objects parsing this body may make, if the dialect builds a tree of it. */
-  default long countParts(byte[] body) {
+  default long countParts(Exchange exchange, byte[] body) {
     return 0;
   }
 

@@ -28,7 +28,7 @@ final class Upload {
 
   void serve(FrontEnd frontEnd) {
     byte[] whole = length == body.length ? body : Arrays.copyOf(body, length);
-    exchange.charge(Costs.PART_BYTES * frontEnd.countParts(whole));
+    exchange.charge(Costs.PART_BYTES * frontEnd.countParts(exchange, whole));
     admission.serve().accept(whole);
     // Only the request that was made of it remains.
     exchange.refund(Costs.ofBody(body.length) - length);

@@ -66,7 +66,7 @@ public final class Json {
   }
 
   /** How many names and values a body can become, at most. */
-  static long countParts(byte[] body) {
+  public static long countParts(byte[] body) {
     long parts = 0;
     boolean quoted = false;
     for (int i = 0; i < body.length; i++) {

@@ -90,11 +90,11 @@ public final class JsonFrontEnd implements FrontEnd {
   }
 
   @Override
-  public long countParts(byte[] body) {
+  public long countParts(Exchange exchange, byte[] body) {
     return Json.countParts(body);
   }
 
-  private static Refusal tooLarge(int maxBytes) {
+  public static Refusal tooLarge(int maxBytes) {
     return new Refusal(413, "RequestTooLarge", "a body may have " + maxBytes + " bytes");
   }
 
@@ -137,7 +137,7 @@ public final class JsonFrontEnd implements FrontEnd {
   }
 
   /** Whatever tells an index also carries the caller's session on to it. */
-  private static void writePosition(Exchange exchange, JsonGenerator out) throws IOException {
+  static void writePosition(Exchange exchange, JsonGenerator out) throws IOException {
     out.writeNumberField("index", exchange.index());
     if (SessionField.isIn(exchange.request())) {
       out.writeStringField(
@@ -176,6 +176,10 @@ public final class JsonFrontEnd implements FrontEnd {
 
   @Override
   public Response render(Exchange exchange, Refusal refusal) {
+    return errorResponse(exchange, refusal);
+  }
+
+  public static Response errorResponse(Exchange exchange, Refusal refusal) {
     Response response =
         Json.response(
             refusal.status(),

@@ -40,8 +40,12 @@ import quarry.meta.protocol.wire.WriteResult;
 
 /** Writes one successful reply's fields into an open JSON object. */
 final class JsonReplyWriter {
-  private interface Element<T> {
+  interface Element<T> {
     void write(T element) throws IOException;
+  }
+
+  interface KeyedRecord {
+    void write(ByteString key, ObjectRecord record) throws IOException;
   }
 
   // Encoded once, since a page has each of them a thousand times.
@@ -65,8 +69,9 @@ final class JsonReplyWriter {
           recordsOrNulls(
               "objects",
               request.getStatMany().getKeysList(),
-              SplitMessage.of(body, StatResults.RESULTS_FIELD_NUMBER).parts());
-      case LIST_OBJECTS -> page(ListedPage.of(body));
+              SplitMessage.of(body, StatResults.RESULTS_FIELD_NUMBER).parts(),
+              this::record);
+      case LIST_OBJECTS -> page(ListedPage.of(body), this::listed);
       case LIST_BUCKETS -> buckets(BucketPage.parseFrom(body));
       case STAT_BUCKET -> BucketFields.write(out, BucketRecord.parseFrom(body));
       case SUMMARIZE -> summary(SummaryPage.parseFrom(body));
@@ -99,7 +104,7 @@ final class JsonReplyWriter {
     } else if (write.getReturnPrevious()) {
       List<ByteString> keys = Writes.operations(write).stream().map(Writes::target).toList();
       if (write.hasBatch()) {
-        recordsOrNulls("previous", keys, reply.parts());
+        recordsOrNulls("previous", keys, reply.parts(), this::record);
       } else {
         StatResult previous = StatResult.parseFrom(reply.parts().getFirst());
         if (previous.hasRecord()) {
@@ -109,13 +114,14 @@ final class JsonReplyWriter {
     }
   }
 
-  private void recordsOrNulls(String name, List<ByteString> keys, List<ByteString> results)
+  void recordsOrNulls(
+      String name, List<ByteString> keys, List<ByteString> results, KeyedRecord writer)
       throws IOException {
     out.writeArrayFieldStart(name);
     for (int i = 0; i < keys.size(); i++) {
       StatResult result = StatResult.parseFrom(results.get(i));
       if (result.hasRecord()) {
-        record(keys.get(i), result.getRecord());
+        writer.write(keys.get(i), result.getRecord());
       } else {
         out.writeNull();
       }
@@ -123,17 +129,14 @@ final class JsonReplyWriter {
     out.writeEndArray();
   }
 
-  private void page(ListedPage page) throws IOException {
+  void page(ListedPage page, Element<ListedPage> objects) throws IOException {
     out.writeArrayFieldStart("objects");
     List<ByteString> prefixes = new ArrayList<>();
     while (page.next()) {
-      ObjectRecord object = page.record();
       if (page.isPrefix()) {
         prefixes.add(page.name.copy());
-      } else if (object != null) {
-        record(object.getKey(), object);
       } else {
-        listed(page);
+        objects.write(page);
       }
     }
     out.writeEndArray();
@@ -143,9 +146,31 @@ final class JsonReplyWriter {
     }
   }
 
-  /** Writes what {@link #record} would, for an object that has only a listing's fields. */
   private void listed(ListedPage page) throws IOException {
+    ObjectRecord object = page.record();
+    if (object != null) {
+      record(object.getKey(), object);
+      return;
+    }
     out.writeStartObject();
+    s3Fields(page);
+    out.writeFieldName(VERSION);
+    out.writeNumber(page.version());
+    out.writeEndObject();
+  }
+
+  /** What an S3 listing shows. Jobs get these fields, so add no other. */
+  void s3Fields(ByteString key, ObjectRecord record) throws IOException {
+    out.writeFieldName(KEY);
+    text(key);
+    out.writeNumberField("size", record.getSize());
+    out.writeStringField("etag", record.getEtag());
+    out.writeStringField("storageClass", StorageClasses.of(record));
+    out.writeNumberField("modifiedMs", record.getModifiedMs());
+  }
+
+  /** The same, for the page's present object. */
+  void s3Fields(ListedPage page) throws IOException {
     out.writeFieldName(KEY);
     text(page.name);
     out.writeFieldName(SIZE);
@@ -156,9 +181,6 @@ final class JsonReplyWriter {
     text(page.storageClass());
     out.writeFieldName(MODIFIED_MS);
     out.writeNumber(page.modifiedMs());
-    out.writeFieldName(VERSION);
-    out.writeNumber(page.version());
-    out.writeEndObject();
   }
 
   private void uploads(UploadPage page) throws IOException {
@@ -199,7 +221,7 @@ final class JsonReplyWriter {
     out.writeBooleanField("truncated", page.getTruncated());
   }
 
-  private void summary(SummaryPage page) throws IOException {
+  void summary(SummaryPage page) throws IOException {
     out.writeNumberField("objects", page.getObjects());
     out.writeNumberField("bytes", new BigInteger(1, page.getBytes().toByteArray()));
     out.writeNumberField("folders", page.getFolders());
@@ -211,12 +233,16 @@ final class JsonReplyWriter {
   }
 
   private void pin(Pin pin) throws IOException {
+    pinAndRanges(pin);
+    out.writeNumberField("estimatedObjects", pin.getEstimatedObjects());
+    cursor(pin.getCursor());
+  }
+
+  void pinAndRanges(Pin pin) throws IOException {
     out.writeStringField("pin", HexFormat.of().toHexDigits(pin.getPinId()));
     array("splits", pin.getSplitsList(), split -> out.writeBinary(split.toByteArray()));
     binaryUnlessEmpty("from", pin.getFrom());
     binaryUnlessEmpty("to", pin.getTo());
-    out.writeNumberField("estimatedObjects", pin.getEstimatedObjects());
-    cursor(pin.getCursor());
   }
 
   private void cursor(LogCursor cursor) throws IOException {
@@ -296,12 +322,7 @@ final class JsonReplyWriter {
 
   private void record(ByteString key, ObjectRecord record) throws IOException {
     out.writeStartObject();
-    out.writeFieldName("key");
-    text(key);
-    out.writeNumberField("size", record.getSize());
-    out.writeStringField("etag", record.getEtag());
-    out.writeStringField("storageClass", StorageClasses.of(record));
-    out.writeNumberField("modifiedMs", record.getModifiedMs());
+    s3Fields(key, record);
     out.writeNumberField("version", record.getVersion());
     binaryUnlessEmpty("location", record.getLocation());
     if (!record.getContentType().isEmpty()) {

@@ -61,8 +61,8 @@ public final class PlaintextProbes extends ChannelInboundHandlerAdapter implemen
   }
 
   @Override
-  public long countParts(byte[] body) {
-    return frontEnd.countParts(body);
+  public long countParts(Exchange exchange, byte[] body) {
+    return frontEnd.countParts(exchange, body);
   }
 
   @Override

@@ -2,6 +2,7 @@ package quarry.meta.gateway.s3;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import quarry.meta.gateway.ProxyCounter.Outcome;
@@ -48,6 +49,19 @@ final class ProxiedHead {
 
   static Response answer(ObjectRecord record, Supplier<Response> fromRecord) {
     return isWhole(record) ? fromRecord.get().add(HEADERS, "whole") : unknownHeaders();
+  }
+
+  /** What a job's stat has of the HEAD: nothing, unless a node would answer that. */
+  static Map<String, String> shownInStat(ObjectRecord record) {
+    if (!isWhole(record)) {
+      return Map.of();
+    }
+    for (MetadataEntry entry : record.getUserMetadataList()) {
+      if (entry.getName().equals(":x-amz-version-id")) {
+        return Map.of("contentType", record.getContentType(), "versionId", entry.getValue());
+      }
+    }
+    return Map.of("contentType", record.getContentType());
   }
 
   private static boolean isWhole(ObjectRecord record) {

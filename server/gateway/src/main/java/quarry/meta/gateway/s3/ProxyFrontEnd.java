@@ -13,8 +13,9 @@ import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.FrontEnd;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.gateway.json.Json;
 
-/** Treats each request from the proxy as a {@link ProxiedRead}, and passes the others on. */
+/** Picks out {@link JobCalls} and each {@link ProxiedRead}, and passes the other requests on. */
 public record ProxyFrontEnd(S3FrontEnd direct, String nodeId, ProxySupport support)
     implements FrontEnd {
   /** Asks for the ranges' owners. It holds the secret, since jobs can send this header too. */
@@ -25,6 +26,8 @@ public record ProxyFrontEnd(S3FrontEnd direct, String nodeId, ProxySupport suppo
     HttpHeaders headers = exchange.head().headers();
     if (headers.contains(HopHeaders.FORWARDED)) {
       throw new Refusal(508, "LoopDetected", "a listener forwarded this request to the store");
+    } else if (JobCalls.isOne(exchange.head())) {
+      return JobCalls.admit(direct, exchange);
     }
     String proxy = headers.get(ProxiedRead.PROXY);
     if (proxy == null || headers.contains(S3FrontEnd.WHICH_CLUSTER)) {
@@ -53,6 +56,13 @@ public record ProxyFrontEnd(S3FrontEnd direct, String nodeId, ProxySupport suppo
 
   @Override
   public Response render(Exchange exchange, Refusal refusal) {
-    return direct.render(exchange, refusal);
+    return JobCalls.isOne(exchange.head())
+        ? JobCalls.render(direct, exchange, refusal)
+        : direct.render(exchange, refusal);
+  }
+
+  @Override
+  public long countParts(Exchange exchange, byte[] body) {
+    return JobCalls.isOne(exchange.head()) ? Json.countParts(body) : 0;
   }
 }

@@ -150,6 +150,11 @@ public final class S3FrontEnd implements FrontEnd {
     return response;
   }
 
+  Response withCommonHeaders(Response response) {
+    commonHeaders.addTo(response, commonHeaders.nextRequestId());
+    return response;
+  }
+
   private Response explain(Refusal refusal, HttpRequest head, String requestId) {
     // A message may quote the request, and must stay readable to a strict XML parser.
     return Xml.error()
