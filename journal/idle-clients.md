@@ -31,5 +31,25 @@ Clients that share a loop can share a wake-up, so a lone client may show more. T
 ## What it costs
 
 - An idle client asks one seed for revocations every ten seconds, where it asked each within thirty.
-- A blocking callback can hold up other clients in a JVM that has very many. Their deadlines still hold.
-- On starved cores, 16 loops get less processor time than 200 did. In one such run 38 of 200 first reads timed out, against 7. The load differed between the runs, and the cause was not traced.
+- On a shared loop, a future with callbacks is completed by another thread, which costs a hand-over.
+
+## A callback that blocks
+
+At first such a callback failed every client of its loop. Now **a loop is shared only between callbacks, and from then on runs none.** Each client's futures are completed in order by a helper thread, and the watchdog adds another if that is held up.
+A blocking call has no callbacks, and is still completed by the loop. `ManyClientsTest` blocks 48 of 96 clients.
+
+The first design kept twelve loops private for good, and shared one for each processor. It needed no state, and lost on starved cores, as the next table shows.
+
+## First reads on starved cores
+
+One run had 38 of 200 first reads time out, against 7 with 0.5.0. Run alternately, that did not repeat. 200 clients of one cold JVM start within a second, with TLS, beside busy loops. Each figure is the failed first reads of one run.
+
+| Client | 24 busy loops on four cores, with the nodes | 48 | 16 on two cores, and the nodes on two others |
+|---|---|---|---|
+| 0.5.0: a loop for each client | 58 | 109, 107, 133 | 115, 46, 117 |
+| **16 shared loops** | 0 | 68, 64, 145 | 0, 0, 0 |
+| Four shared loops | 136 | | |
+| 16, with the handshakes' cryptography on 32 more threads | | 54, 22, 171 | 0, 121, 72 |
+
+Over four fifths of the loops' samples are TLS, three handshakes for each client, on cold code. The reads fail when the JVM's share of the cores cannot finish those in ten seconds. Too few loops get too small a share.
+More threads did not help, perhaps because they take the share of the JVM's compilers. So the loops stay at 16, and the cryptography stays on them.

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -17,9 +18,11 @@ class ManyClientsTest {
 
   private final StubNode node = new StubNode(1);
   private final List<QuarryClient> clients = new ArrayList<>();
+  private final CompletableFuture<?> testEnded = new CompletableFuture<>();
 
   @AfterEach
   void close() {
+    testEnded.complete(null);
     clients.forEach(QuarryClient::close);
     node.close();
   }
@@ -42,6 +45,59 @@ class ManyClientsTest {
 
     clients.forEach(QuarryClient::close);
     await().atMost(Duration.ofMinutes(1)).until(() -> own.stream().noneMatch(Thread::isAlive));
+  }
+
+  @Test
+  void callbacksThatBlockHoldUpNoOtherClientWhetherItCameBeforeOrAfter() {
+    node.script = request -> Replies.ok(1);
+    List<QuarryClient> sound = new ArrayList<>();
+    for (int i = 0; i < 3 * MAX_LOOPS; i++) {
+      blockACallbackOf(newClient());
+      sound.add(newClient());
+    }
+
+    assertThat(sound).allMatch(client -> client.readIndex() == 1);
+    assertThat(sound).allMatch(client -> client.async().readIndex().join() == 1);
+  }
+
+  @Test
+  void onASharedThreadABlockedCallbackKeepsNoCallOfItsOwnClientWaiting() {
+    node.script = request -> Replies.ok(1);
+    Stream.generate(this::newClient).limit(MAX_LOOPS).forEach(QuarryClient::readIndex);
+    QuarryClient client = newClient();
+    blockACallbackOf(client);
+
+    assertThat(client.async().readIndex().join()).isOne();
+  }
+
+  private QuarryClient newClient() {
+    clients.add(
+        QuarryClient.builder(List.of(node.address())).timeout(Duration.ofSeconds(30)).build());
+    return clients.get(clients.size() - 1);
+  }
+
+  /** A callback runs on the caller's own thread if its call has finished already. */
+  private void blockACallbackOf(QuarryClient client) {
+    Thread caller = Thread.currentThread();
+    for (boolean blocks = false; !blocks; ) {
+      CompletableFuture<Boolean> entered = new CompletableFuture<>();
+      var unused =
+          client
+              .async()
+              .readIndex()
+              .whenComplete(
+                  (index, failure) -> {
+                    if (failure != null) {
+                      entered.completeExceptionally(failure);
+                    } else if (caller.equals(Thread.currentThread())) {
+                      entered.complete(false);
+                    } else {
+                      entered.complete(true);
+                      testEnded.join();
+                    }
+                  });
+      blocks = entered.join();
+    }
   }
 
   private static Stream<Thread> loopThreads() {

@@ -43,6 +43,8 @@ final class IoThread implements ReadTurn.Lane {
 
   private static final int BYTES_PER_MEAN = 1 << 20;
 
+  final Deliveries deliveries = new Deliveries();
+  private final SharedThreads.Loop acquired;
   private final EventLoop loop;
   private final Dispatcher dispatcher;
   private final Targets targets;
@@ -76,7 +78,7 @@ final class IoThread implements ReadTurn.Lane {
   private int replyBytes;
 
   IoThread(
-      EventLoop loop,
+      SharedThreads.Loop acquired,
       RoutingOptions options,
       ClusterIdentity identity,
       Targets targets,
@@ -84,7 +86,8 @@ final class IoThread implements ReadTurn.Lane {
       int capacity) {
     this.targets = targets;
     this.survey = survey;
-    this.loop = loop;
+    this.acquired = acquired;
+    this.loop = acquired.events;
     this.capacity = capacity;
     NettyNetwork network = new NettyNetwork(loop, targets, options.seeds());
     this.dispatcher =
@@ -92,7 +95,7 @@ final class IoThread implements ReadTurn.Lane {
   }
 
   boolean isCurrentThread() {
-    return loop.inEventLoop();
+    return loop.inEventLoop() || deliveries.isCurrentThread();
   }
 
   @Override
@@ -185,8 +188,21 @@ final class IoThread implements ReadTurn.Lane {
     }
   }
 
+  /** On the loop. Runs a task that completes a future: at once, unless other clients would wait. */
+  void deliver(Runnable task) {
+    if (!acquired.beginCallback()) {
+      deliveries.add(task);
+      return;
+    }
+    try {
+      task.run();
+    } finally {
+      acquired.endCallback();
+    }
+  }
+
   /** On the loop, when the dispatcher has finished with a call. */
-  void release(PendingCall<?> call) {
+  void unlink(PendingCall<?> call) {
     if (call.older == null) {
       oldest = call.newer;
     } else {
@@ -199,6 +215,10 @@ final class IoThread implements ReadTurn.Lane {
     }
     call.older = null;
     call.newer = null;
+  }
+
+  /** Makes room for another call, just before this one's caller hears of it. Any thread. */
+  void release(PendingCall<?> call) {
     admittedLike(call).getAndAdd(-call.weight);
   }
 
@@ -211,11 +231,13 @@ final class IoThread implements ReadTurn.Lane {
           try {
             stopTimer();
             dispatcher.close();
-            inbox.forEach(call -> withdraw(call, CLOSED));
+            for (PendingCall<?> call = inbox.poll(); call != null; call = inbox.poll()) {
+              submit(call); // It refuses them.
+            }
           } finally {
             // No sooner: a loop that is stopping closes its sockets before it runs its tasks.
-            SharedThreads.release(loop);
-            done.complete(null);
+            SharedThreads.release(acquired);
+            deliver(() -> done.complete(null));
           }
         });
     return done;
@@ -229,7 +251,7 @@ final class IoThread implements ReadTurn.Lane {
     if (!inbox.remove(call)) {
       return false;
     }
-    admittedLike(call).getAndAdd(-call.weight);
+    release(call);
     call.refuse(why);
     return true;
   }

@@ -2,7 +2,6 @@ package quarry.meta.client.transport;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.util.Arrays;
 import java.util.List;
@@ -43,8 +42,9 @@ public final class IoThreads implements AutoCloseable {
       @Nullable Supplier<SslContext> tls) {
     this.identity = identity;
     Targets targets = new Targets(SharedThreads.HELPERS, tls);
-    List<EventLoop> loops = SharedThreads.acquire(threads);
-    Runnable survey = new NettyNetwork(loops.get(0), targets, List.of()).surveyOf(options.seeds());
+    List<SharedThreads.Loop> loops = SharedThreads.acquire(threads);
+    Runnable survey =
+        new NettyNetwork(loops.get(0).events, targets, List.of()).surveyOf(options.seeds());
     int capacity = Math.max(1, maxInFlight / threads);
     lanes =
         loops.stream()

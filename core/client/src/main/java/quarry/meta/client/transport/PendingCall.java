@@ -58,15 +58,27 @@ public abstract class PendingCall<T> extends Call {
 
   @Override
   protected final void complete(Reply reply, String address) {
-    CompletableFuture<T> future = result;
-    if (lane != null) {
-      lane.release(this);
-      if (isRead()) {
-        lane.onReadAnswered(reply.getBody().size());
-      }
+    PendingResult<T> future = result;
+    IoThread from = lane;
+    if (from == null) {
+      deliver(future, reply, address);
+      return;
+    }
+    from.unlink(this);
+    if (isRead()) {
+      from.onReadAnswered(reply.getBody().size());
     }
     result = null;
-    deliver(future, reply, address);
+    Runnable delivery =
+        () -> {
+          from.release(this);
+          deliver(future, reply, address);
+        };
+    if (future != null && future.isAwaited()) {
+      delivery.run();
+    } else {
+      from.deliver(delivery);
+    }
   }
 
   /** Ends a call that no dispatcher has, or will have. */

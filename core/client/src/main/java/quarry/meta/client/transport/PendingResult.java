@@ -13,6 +13,7 @@ public final class PendingResult<T> extends CompletableFuture<T> {
   private static final long CANCEL_WAIT_MS = 100;
 
   private final PendingCall<T> call;
+  private volatile boolean isAwaited;
 
   PendingResult(PendingCall<T> call) {
     this.call = call;
@@ -23,6 +24,7 @@ public final class PendingResult<T> extends CompletableFuture<T> {
    * thread's interrupt status is kept.
    */
   public void await() {
+    isAwaited = true;
     IoThread lane = call.lane;
     if (lane == null) {
       return;
@@ -35,6 +37,11 @@ public final class PendingResult<T> extends CompletableFuture<T> {
       cancel(lane);
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Whether it serves a blocking call, and so has none of the caller's callbacks. */
+  boolean isAwaited() {
+    return isAwaited;
   }
 
   private void cancel(IoThread lane) {

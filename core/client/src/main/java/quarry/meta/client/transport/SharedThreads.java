@@ -8,13 +8,12 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The threads of all clients in a JVM. Each client has event loops of its own until there are more
@@ -22,6 +21,33 @@ import java.util.concurrent.ThreadPoolExecutor;
  * more than a second. Thread-safe.
  */
 final class SharedThreads {
+  /** An event loop. It is shared only between callbacks, and from then on it runs none. */
+  static final class Loop {
+    private enum State {
+      OWN,
+      IN_CALLBACK,
+      SHARED
+    }
+
+    final EventLoop events =
+        new MultiThreadIoEventLoopGroup(1, LOOP_THREADS, NioIoHandler.newFactory()).next();
+    private final AtomicReference<State> state = new AtomicReference<>(State.OWN);
+    private int users;
+
+    /** If this returns true, the loop may run callbacks until {@link #endCallback}. */
+    boolean beginCallback() {
+      return state.compareAndSet(State.OWN, State.IN_CALLBACK);
+    }
+
+    void endCallback() {
+      state.setRelease(State.OWN);
+    }
+
+    private boolean share() {
+      return state.compareAndExchange(State.OWN, State.SHARED) != State.IN_CALLBACK;
+    }
+  }
+
   private static final int MAX_LOOPS = Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
 
   private static final ThreadFactory LOOP_THREADS = new DefaultThreadFactory("quarry-client", true);
@@ -37,38 +63,38 @@ final class SharedThreads {
   static final ScheduledThreadPoolExecutor TIMER =
       new ScheduledThreadPoolExecutor(1, HELPER_THREADS);
 
-  /** How many clients use each loop. */
-  private static final Map<EventLoop, Integer> USERS = new HashMap<>();
+  private static final List<Loop> LOOPS = new ArrayList<>();
 
   private SharedThreads() {}
 
   /** Returns different loops, each of which must be released once. */
-  static synchronized List<EventLoop> acquire(int count) {
+  static synchronized List<Loop> acquire(int count) {
     keepIdleThreadsFor(60);
-    List<EventLoop> loops = new ArrayList<>();
+    List<Loop> loops = new ArrayList<>();
     while (loops.size() < count) {
-      EventLoop loop =
-          USERS.keySet().stream()
-              .filter(each -> USERS.size() >= MAX_LOOPS && !loops.contains(each))
-              .min(Comparator.comparing(USERS::get))
-              .orElseGet(SharedThreads::newLoop);
-      USERS.merge(loop, 1, Integer::sum);
+      Loop loop =
+          LOOPS.stream()
+              .filter(each -> LOOPS.size() >= MAX_LOOPS && !loops.contains(each))
+              .sorted(Comparator.comparingInt(each -> each.users))
+              .filter(Loop::share)
+              .findFirst()
+              .orElseGet(Loop::new);
+      if (loop.users++ == 0) {
+        LOOPS.add(loop);
+      }
       loops.add(loop);
     }
     return loops;
   }
 
-  static synchronized void release(EventLoop loop) {
-    if (USERS.computeIfPresent(loop, (same, users) -> users > 1 ? users - 1 : null) == null) {
-      loop.shutdownGracefully(0, 5, SECONDS);
+  static synchronized void release(Loop loop) {
+    if (--loop.users == 0) {
+      LOOPS.remove(loop);
+      loop.events.shutdownGracefully(0, 5, SECONDS);
     }
-    if (USERS.isEmpty()) {
+    if (LOOPS.isEmpty()) {
       keepIdleThreadsFor(1);
     }
-  }
-
-  private static EventLoop newLoop() {
-    return new MultiThreadIoEventLoopGroup(1, LOOP_THREADS, NioIoHandler.newFactory()).next();
   }
 
   private static void keepIdleThreadsFor(long seconds) {

@@ -3,8 +3,6 @@ package quarry.meta.client.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +23,7 @@ final class Watchdog {
   static final long CLOSE_WAIT_NANOS = MILLISECONDS.toNanos(1000);
 
   private final List<IoThread> lanes;
-  private final Queue<Runnable> endings = new ConcurrentLinkedQueue<>();
+  private final Deliveries endings = new Deliveries();
   private volatile @Nullable Future<?> sweeps;
   private volatile @Nullable Long closedAt;
 
@@ -88,18 +86,10 @@ final class Watchdog {
               }
             });
       }
-      // If callbacks block these threads too, each period adds one.
-      if (!endings.isEmpty()) {
-        SharedThreads.HELPERS.execute(this::runEndings);
-      }
+      endings.helpIfHeldUp(now);
+      lanes.forEach(lane -> lane.deliveries.helpIfHeldUp(now));
     } catch (OutOfMemoryError e) {
       // Calls are most likely to be lost just now, so the next period tries again.
-    }
-  }
-
-  private void runEndings() {
-    for (Runnable next = endings.poll(); next != null; next = endings.poll()) {
-      next.run();
     }
   }
 }
