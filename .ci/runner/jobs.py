@@ -29,6 +29,7 @@ def fixed() -> list[Job]:
     return [
         Job("build", "build", ".ci/build"),
         Job("s3-tools", "build", ".ci/install-s3-tools"),
+        Job("python-tools", "build", ".ci/install-python-tools"),
         Job("spark-jars", "build", ".ci/install-spark"),
         *(Job(f"release-{version}", "build", f".ci/build-release {version}", background=True)
           for version in RELEASES),
@@ -49,6 +50,8 @@ def fixed() -> list[Job]:
             needs=("build", "spark-jars")),
         Job("product/release", "product", f"PORT={free_ports(7400)} .ci/release\n.ci/chart",
             needs=("build", "s3-tools"), tree=BUILT),
+        Job("product/python", "product", f"JAVA_HOME={junit.jdk()} QUARRY_META_NO_BUILD=1 .ci/python",
+            needs=("build", "python-tools")),
         # The tests' own fault runs are too small to reach paced batches, mass deletes or ingested tables.
         fault_run("large", "--large --voters 3 --listeners 4 --seconds 180"),
         fault_run("ranges", "--large --ranges --voters 3 --listeners 4 --seconds 120 --only "

@@ -25,9 +25,12 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/src/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
       </excludes>
     </fileSet>
     <fileSet>

@@ -1,0 +1,207 @@
+"""s3fs, with its metadata read from listeners."""
+
+import asyncio
+import os
+import weakref
+from bisect import bisect_left
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from glob import has_magic
+from operator import itemgetter
+from typing import Any, TypeVar
+
+import fsspec
+from fsspec.asyn import get_loop
+from s3fs import S3FileSystem
+
+from . import _fork, _infos
+from ._calls import Caller
+from ._client import stat, stat_many
+from ._endpoints import BUCKET_NAME
+from ._globs import Glob
+from ._infos import Info
+from ._routing import Routing
+from ._views import View, at_one_index
+
+T = TypeVar("T")
+
+# The listings cache holds what globs found in a directory under the key (_MATCHES, directory).
+_MATCHES = "matches"
+_name = itemgetter("name")
+_process_of_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, int] = weakref.WeakKeyDictionary()
+
+
+def register() -> None:
+    """Makes fsspec open this process's s3:// and s3a:// paths with QuarryFileSystem."""
+    for protocol in S3FileSystem.protocol:
+        fsspec.register_implementation(protocol, QuarryFileSystem, clobber=True)
+
+
+class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
+    """An S3FileSystem, with the same options and answers, that asks listeners about complete buckets.
+
+    Whatever listeners do not answer is left to s3fs, as are all data and all writes.
+    """
+
+    protocol = (*S3FileSystem.protocol, "quarry")
+    _routing: Routing | None = None
+    _pid: int
+
+    async def _iterdir(self, bucket: str, max_items: int | None = None, delimiter: str = "/",
+                       prefix: str = "", versions: bool = False) -> AsyncIterator[Info]:
+        """Every listing of s3fs comes here: those of ls, find, walk and isdir, and of recursive calls."""
+        listing = None
+        if max_items is None and not versions:
+            query = {"prefix": prefix, "delimiter": delimiter}
+            listing = await self._read_whole(bucket, prefix, lambda view: view.list(query))
+        if listing is None:
+            async for info in super()._iterdir(bucket, max_items, delimiter, prefix, versions):
+                yield info
+        else:
+            for info in _infos.of_listing(bucket, listing):
+                yield info
+
+    async def _info(self, path: str, bucket: str | None = None, key: str | None = None, refresh: bool = False,
+                    version_id: str | None = None) -> Info:
+        path = self._strip_protocol(path)
+        in_bucket, name, _ = self.split_path(path)
+        whole = f"{in_bucket}/{name}"
+
+        async def read(caller: Caller) -> Info | None:
+            if found := await stat(caller, in_bucket, name):
+                return _infos.of_head(in_bucket, found)
+            if (await View(caller, in_bucket).first({"prefix": name.rstrip("/") + "/"})).objects:
+                return {"name": whole, "type": "directory", "size": 0, "StorageClass": "DIRECTORY"}
+            raise FileNotFoundError(path)
+
+        info = None
+        if name and version_id is None and (refresh or not self._is_cached(whole)):
+            info = await self._read(in_bucket, read)
+        return info or await super()._info(path, bucket, key, refresh, version_id)
+
+    async def _sizes(self, paths: Iterable[str], batch_size: int | None = None) -> list[int]:
+        paths = list(paths)
+        keys: dict[str, list[str]] = {}
+        places: dict[str, list[int]] = {}
+        for place, path in enumerate(paths):
+            bucket, _, key = self._strip_protocol(path).partition("/")
+            if key and "?versionId=" not in key:
+                keys.setdefault(bucket, []).append(key)
+                places.setdefault(bucket, []).append(place)
+        sizes = [-1] * len(paths)
+        for bucket in keys:
+            objects = await self._read(bucket, lambda caller: stat_many(caller, bucket, keys[bucket]))
+            for place, found in zip(places[bucket], objects or ()):
+                if found:
+                    sizes[place] = found.size
+        if rest := [place for place, size in enumerate(sizes) if size < 0]:
+            for place, size in zip(rest, await super()._sizes([paths[place] for place in rest], batch_size)):
+                sizes[place] = size
+        return sizes
+
+    async def _du(self, path: str, total: bool = True, maxdepth: int | None = None, **kwargs: Any) -> Any:
+        bucket, key, _ = self.split_path(self._strip_protocol(path))
+        if total and not maxdepth and not any(kwargs.values()) and not key.startswith("/"):
+            prefix = key and key + "/"
+            totals = await self._read_whole(bucket, prefix, lambda view: view.totals(prefix))
+            # s3fs counts no marker. It counts the path's own file if the path has a marker, or nothing below.
+            if totals and totals.objects and not (totals.markers and key and await self._isfile(path)):
+                return totals.bytes - totals.marker_bytes
+        return await super()._du(path, total, maxdepth, **kwargs)
+
+    async def _glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
+        bucket, _, pattern = self._strip_protocol(path).partition("/")
+        only_directories = path.endswith("/")
+        folder, _, last = pattern.rpartition("/")
+        is_one_listing = (last == "*" or only_directories and last != "**") and not has_magic(folder)
+        is_plain = all(pattern.split("/")) and "?versionId=" not in pattern
+        if (has_magic(pattern) and is_plain and not is_one_listing
+                and maxdepth is None and kwargs.keys() <= {"detail", "refresh"}):
+            glob = Glob(bucket, pattern, only_directories)
+            matches = await self._read_whole(bucket, glob.prefix, glob.read)
+            if matches is not None:
+                self._cache_matches(matches)
+                return matches if kwargs.get("detail") else list(matches)
+        return await super()._glob(path, maxdepth=maxdepth, **kwargs)
+
+    def _open(self, path: str, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
+        # fsspec expects the refusal here. s3fs leaves it to the upload, and sends an empty file regardless.
+        if "x" in mode:
+            self.invalidate_cache(path)
+            if self.isfile(path):
+                raise FileExistsError(path)
+        return super()._open(path, mode, *args, **kwargs)
+
+    async def _read(self, bucket: str, read: Callable[[Caller], Awaitable[T]]) -> T | None:
+        """Returns None if s3fs must answer."""
+        if self.version_aware or self.anon or not BUCKET_NAME.fullmatch(bucket):
+            return None
+        s3 = await self.set_session()
+        # Options such as RequestPayer and SSECustomerKey change the store's answer.
+        if (self.req_kw or self.s3_additional_kwargs) and self._get_s3_method_kwargs(s3.head_object):
+            return None
+        if self._routing is None or self._routing.s3 is not s3:
+            self._routing = Routing(s3)
+        return await self._routing.read(bucket, read)
+
+    async def _read_whole(self, bucket: str, prefix: str, read: Callable[[View], Awaitable[T]]) -> T | None:
+        return await self._read(bucket, lambda caller: at_one_index(caller, bucket, prefix, read))
+
+    # The listings cache
+
+    def _cache_matches(self, matches: dict[str, Info]) -> None:
+        """s3fs's glob caches whole directories, on which a job's next call for each file relies."""
+        by_parent: dict[str, dict[str, Info]] = {}
+        for name, info in matches.items():
+            by_parent.setdefault(name.rpartition("/")[0], {})[name] = info
+        for parent, infos in by_parent.items():
+            self.dircache.pop(parent, None)  # It may be too old to have them.
+            self.dircache[_MATCHES, parent] = infos
+
+    def _is_cached(self, path: str) -> bool:
+        parent = self._parent(path)
+        return (path in self.dircache or parent in self.dircache
+                or path in self.dircache.get((_MATCHES, parent), ()))
+
+    def _ls_from_cache(self, path: str) -> Any:
+        if path.rstrip("/") not in self.dircache:
+            parent = self._parent(path)
+            if listed := self.dircache.get(parent):
+                # s3fs reads the whole listing for each file. It is in order, unless a caller has changed it.
+                place = bisect_left(listed, path, key=_name)
+                if same := [info for info in listed[place:place + 2] if info["name"] == path]:
+                    return same
+            elif info := self.dircache.get((_MATCHES, parent), {}).get(path):
+                return [info]
+        return super()._ls_from_cache(path)
+
+    def invalidate_cache(self, path: str | None = None) -> None:
+        super().invalidate_cache(path)
+        path = path and self._strip_protocol(path)
+        while path:
+            self.dircache.pop((_MATCHES, path), None)
+            path = self._parent(path)
+
+    # Forks, after which s3fs refuses every call
+
+    @property
+    def loop(self) -> Any:
+        if self._pid != os.getpid():
+            self._loop = None if self.asynchronous else get_loop()
+            self._s3 = self._routing = None
+            self._set_session_lock = asyncio.Lock()
+            self._pid = os.getpid()
+        return self._loop
+
+    async def set_session(self, *args: Any, **kwargs: Any) -> Any:
+        loop, known = self.loop, self._s3
+        s3 = await super().set_session(*args, **kwargs)
+        if s3 is not known:
+            _fork.protect(s3)
+            if loop:
+                _process_of_loop[loop] = os.getpid()
+        return s3
+
+    @staticmethod
+    def close_session(loop: Any, s3: Any) -> None:
+        if loop is None or _process_of_loop.get(loop, os.getpid()) == os.getpid():
+            S3FileSystem.close_session(loop, s3)

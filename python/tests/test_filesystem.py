@@ -1,0 +1,140 @@
+import asyncio
+import logging
+import pickle
+
+import pytest
+from cluster import KEY, LIMITED_KEY, eventually
+from s3fs import S3FileSystem
+
+from quarry_meta import QuarryFileSystem
+from quarry_meta._endpoints import S3Transport
+
+KEYS = ["d/a.csv", "d/b.txt", "d/e/c.csv"]
+
+
+def reads(fs, bucket):
+    fs.invalidate_cache()
+    return (fs.info(f"{bucket}/d/b.txt"), fs.sizes([f"{bucket}/d/b.txt", f"{bucket}/d"]), fs.du(bucket),
+            fs.glob(f"{bucket}/**/*.csv"), fs.ls(f"{bucket}/d"), fs.find(bucket, detail=True))
+
+
+@pytest.fixture
+def json_calls(monkeypatch):
+    """The operations that have been signed for listeners."""
+    calls = []
+    signed = S3Transport._signed
+
+    async def record(self, call):
+        request = await signed(self, call)
+        calls.append(call.operation)
+        return request
+
+    monkeypatch.setattr(S3Transport, "_signed", record)
+    return calls
+
+
+@pytest.mark.parametrize("case", ["unmarked bucket", "limited key", "plain store"])
+def test_s3fs_answers_what_listeners_do_not(cluster, new_bucket, s3_calls, caplog, case):
+    bucket = new_bucket(KEYS, complete=case != "unmarked bucket")
+    changes = {"limited key": LIMITED_KEY, "plain store": {"endpoint_url": cluster.store}}
+    options = cluster.options(**changes.get(case, {}))
+    with caplog.at_level(logging.INFO, "quarry_meta"):
+        assert reads(QuarryFileSystem(**options), bucket) == reads(S3FileSystem(**options), bucket)
+    assert "list_objects_v2" in s3_calls
+    assert caplog.text.count(f"Bucket {bucket} uses plain s3fs") == 1
+
+
+@pytest.mark.parametrize("options", [
+    {"token": "temporary"}, {"anon": True}, {"version_aware": True}, {"requester_pays": True},
+    {"s3_additional_kwargs": {"ExpectedBucketOwner": "1"}},
+    {"s3_additional_kwargs": {"SSECustomerAlgorithm": "AES256", "SSECustomerKey": "k" * 32}}])
+def test_options_that_change_the_answer_leave_it_to_s3fs(cluster, new_bucket, json_calls, options):
+    bucket = new_bucket(KEYS)
+
+    def outcome(kind):
+        try:
+            return reads(kind(**cluster.options(**options)), bucket)
+        except OSError as error:
+            return type(error)
+
+    assert outcome(QuarryFileSystem) == outcome(S3FileSystem)
+    assert json_calls == []
+
+
+def test_options_of_writes_leave_reads_to_listeners(cluster, new_bucket, s3_calls):
+    options = cluster.options(s3_additional_kwargs={"ServerSideEncryption": "AES256", "ACL": "private"})
+    assert QuarryFileSystem(**options).du(new_bucket(KEYS)) == 3
+    assert s3_calls == []
+
+
+def test_it_follows_a_buckets_mark(cluster, fs, new_bucket, s3_calls):
+    bucket = new_bucket(KEYS)
+
+    def uses_s3():
+        s3_calls.clear()
+        assert fs.du(bucket) == 3
+        return bool(s3_calls)
+
+    assert not uses_s3()
+    cluster.call("update-bucket", bucket=bucket, complete=False)
+    assert uses_s3()
+    cluster.call("update-bucket", bucket=bucket, complete=True)
+    eventually(lambda: not uses_s3())
+
+
+def test_errors_are_those_of_s3fs(fs, stock, table):
+    for method in ("ls", "info", "find", "du"):
+        for path in ("t-missing/a", f"{table[0]}/{'x' * 1100}", "no bucket/a", "of-another-tenant/a"):
+            answers = []
+            for each in (fs, stock):
+                try:
+                    answers.append(getattr(each, method)(path))
+                except Exception as error:
+                    answers.append(type(error))
+            assert answers[0] == answers[1], (method, path)
+
+
+def test_a_glob_answers_the_next_call_for_each_file_until_a_refresh(cluster, fs, new_bucket, json_calls):
+    bucket = new_bucket(KEYS)
+    fs.ls(f"{bucket}/d")
+    cluster.put(bucket, [{"key": "d/new.csv", "size": 9, "etag": "e"}])
+    found = fs.glob(f"{bucket}/d/*.csv")
+    json_calls.clear()
+    assert [fs.size(path) for path in found] == [0, 9]
+    assert json_calls == []
+    assert fs.exists(f"{bucket}/d/b.txt")
+    cluster.call("delete", bucket=bucket, key="d/new.csv")
+    with pytest.raises(FileNotFoundError):
+        fs.info(found[1], refresh=True)
+    fs.invalidate_cache(f"{bucket}/d")
+    assert not fs.exists(found[1])
+
+
+def test_a_listing_that_its_caller_has_reordered_still_answers(fs, new_bucket):
+    bucket = new_bucket(list("abcde"))
+    fs.ls(bucket, detail=True).reverse()
+    assert [fs.size(f"{bucket}/{key}") for key in "abcde"] == list(range(5))
+
+
+def test_it_is_pickled_and_runs_in_a_callers_loop(cluster, fs, table, s3_calls):
+    bucket, keys = table
+    assert pickle.loads(pickle.dumps(fs)).du(bucket) == sum(range(len(keys)))
+
+    async def main():
+        inner = QuarryFileSystem(**cluster.options(asynchronous=True))
+        infos = await asyncio.gather(*(inner._info(f"{bucket}/{key}") for key in keys[:100]))
+        await (await inner.set_session()).close()
+        return [info["size"] for info in infos]
+
+    assert asyncio.run(main()) == list(range(100))
+    assert s3_calls == []
+
+
+def test_it_follows_a_new_session(cluster, new_bucket, s3_calls):
+    bucket = new_bucket(KEYS)
+    fs = QuarryFileSystem(**cluster.options(**LIMITED_KEY))
+    assert fs.du(bucket) == 3
+    fs.key, fs.secret = KEY["key"], KEY["secret"]
+    fs.connect(refresh=True)
+    s3_calls.clear()
+    assert (fs.du(bucket), s3_calls) == (3, [])
