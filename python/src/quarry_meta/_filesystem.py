@@ -110,13 +110,12 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
 
     async def _glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
         bucket, _, pattern = self._strip_protocol(path).partition("/")
-        only_directories = path.endswith("/")
         folder, _, last = pattern.rpartition("/")
-        is_one_listing = (last == "*" or only_directories and last != "**") and not has_magic(folder)
+        is_one_listing = last == "*" and not has_magic(folder)
         is_plain = all(pattern.split("/")) and "?versionId=" not in pattern
         if (has_magic(pattern) and is_plain and not is_one_listing
                 and maxdepth is None and kwargs.keys() <= {"detail", "refresh"}):
-            glob = Glob(bucket, pattern, only_directories)
+            glob = Glob(bucket, pattern, only_directories=path.endswith("/"))
             matches = await self._read_whole(bucket, glob.prefix, glob.read)
             if matches is not None:
                 self._cache_matches(matches)

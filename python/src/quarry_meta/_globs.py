@@ -4,7 +4,6 @@ A node gets a pattern that matches at least the keys that matter, and fsspec's o
 then decides.
 """
 
-import contextlib
 import re
 from itertools import chain
 
@@ -31,7 +30,7 @@ class Glob:
         self._bucket = bucket
         self._names = pattern.split("/")
         self._matches = re.compile(glob_translate(f"{bucket}/{pattern}" + "/" * only_directories)).match
-        self._only_directories = only_directories
+        self._may_match_directories = only_directories
         self._directory_suffix = "/" if only_directories or self._names[-1] == "**" else ""
         self.prefix = _stem(pattern)
 
@@ -54,10 +53,13 @@ class Glob:
             if any(found.key.count("/") >= len(self._names) for found in page.objects):
                 raise _MatchesDirectories
 
-        if not self._only_directories:
-            with contextlib.suppress(_MatchesDirectories):
+        is_small_folder = view.is_one_call and not _MAGIC.search("".join(self._names[:-1]))
+        if not (self._may_match_directories or is_small_folder):
+            try:
                 listing = await view.list(self._query(), stop_at_a_directory)
                 return _infos.of_listed(self._bucket, listing.objects)
+            except _MatchesDirectories:
+                self._may_match_directories = True
         return await self._level_by_level(view)
 
     async def _level_by_level(self, view: View) -> list[Info]:

@@ -19,6 +19,8 @@ _SNAPSHOTS_FOR_A_READ = 5
 class View:
     """A bucket as it is at each call."""
 
+    is_one_call = False
+
     def __init__(self, caller: Caller, bucket: str) -> None:
         self._caller = caller
         self._bucket = bucket
@@ -112,6 +114,7 @@ class _NeedsSnapshot(Exception):
 class _OneCall(View):
     """A single reply reflects one index without a snapshot."""
 
+    is_one_call = True
     _is_used = False
 
     async def _call(self, operation: str, fields: Fields, kind: type[AnyReply]) -> AnyReply:
