@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.BucketTotals;
+import quarry.meta.protocol.wire.Versioning;
 
 /** A bucket with its id, owner, quotas, settings and totals, all at one index. */
 public final class BucketDetails {
@@ -54,6 +55,10 @@ public final class BucketDetails {
   /** See {@link BucketUpdate#countBlobs}. */
   public boolean countsBlobs() {
     return record.getConfig().getCountBlobs();
+  }
+
+  public Versioning versioning() {
+    return record.getConfig().getVersioning();
   }
 
   /** Whether it has ever counted or shared blobs. See {@link Session#withObjectModel}. */

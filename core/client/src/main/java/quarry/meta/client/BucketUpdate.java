@@ -3,6 +3,7 @@ package quarry.meta.client;
 import com.google.protobuf.ByteString;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Versioning;
 
 /** The settings that {@link Session#updateBucket} is to change. Immutable. */
 public final class BucketUpdate {
@@ -86,6 +87,28 @@ public final class BucketUpdate {
    */
   public BucketUpdate countBlobs(boolean counts) {
     return new BucketUpdate(wire.toBuilder().setCountBlobs(counts).build());
+  }
+
+  /**
+   * From now on, writes keep what they replace or delete. The bucket {@linkplain
+   * BucketDetails#usesObjectModel uses the object model} for good. See {@link Versions}.
+   */
+  public BucketUpdate enableVersioning() {
+    return new BucketUpdate(wire.toBuilder().setVersioning(Versioning.VERSIONING_ENABLED).build());
+  }
+
+  /** From now on, a write replaces its key's null version. All other versions stay. */
+  public BucketUpdate suspendVersioning() {
+    return new BucketUpdate(
+        wire.toBuilder().setVersioning(Versioning.VERSIONING_SUSPENDED).build());
+  }
+
+  /**
+   * For imports: lets {@link PutOp#keepingVersion} use the ids up to this one, which is below 2^52.
+   * It takes a credential that may write to every bucket.
+   */
+  public BucketUpdate reserveVersionIds(long highest) {
+    return new BucketUpdate(wire.toBuilder().setReserveVersionIds(highest).build());
   }
 
   /** For imports: turns {@link BucketDetails#usesObjectModel} on, for good. */

@@ -56,7 +56,7 @@ public final class ChangeStream {
    * Returns a stream from this one's cursor that fails with {@link
    * QuarryException#isUnknownChangeKind} at a change of any other kind. List the kinds that your
    * code handles, and not {@code Kind.values()}. The default is the kinds up to {@code
-   * PARTS_FREED}.
+   * PARTS_FREED}, so a reader of a versioned bucket must name {@code OLD_VERSION}.
    */
   public ChangeStream knowing(Set<Change.Kind> kinds) {
     if (kinds.isEmpty()) {

@@ -2,6 +2,7 @@ package quarry.meta.client;
 
 import com.google.protobuf.ByteString;
 import java.util.Map;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.Description;
 
@@ -25,6 +26,11 @@ public final class CopyOp implements Op {
   /** Takes the source from another bucket, which the caller's credential must allow too. */
   public CopyOp from(String bucket) {
     return new CopyOp(wire.toBuilder().setFromBucket(bucket));
+  }
+
+  /** Takes this version of the source, which may be the target's own. See {@link Versions}. */
+  public CopyOp versionId(String id) {
+    return new CopyOp(wire.toBuilder().setVersionId(VersionIds.parse(id)));
   }
 
   /** Fails with PRECONDITION_FAILED if the source has another etag. */

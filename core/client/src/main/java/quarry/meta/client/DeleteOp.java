@@ -1,6 +1,7 @@
 package quarry.meta.client;
 
 import java.time.Instant;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.Tombstone;
@@ -15,6 +16,14 @@ public final class DeleteOp implements Op {
 
   public static DeleteOp of(String key) {
     return new DeleteOp(Delete.newBuilder().setKey(Utf8.encode(key)));
+  }
+
+  /**
+   * Removes this version or delete marker for good, and adds no marker. Conditions then test that
+   * version. See {@link Versions}.
+   */
+  public DeleteOp versionId(String id) {
+    return new DeleteOp(wire.toBuilder().setVersionId(VersionIds.parse(id)));
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.StatResult;
 
@@ -69,6 +70,14 @@ public record ObjectInfo(String key, ObjectRecord record) {
   /** Set by the service. Grows with every write to the key. */
   public long version() {
     return record.getVersion();
+  }
+
+  /**
+   * Names this version for good, unlike {@link #version}. A plain listing leaves it out. See {@link
+   * Versions}.
+   */
+  public String versionId() {
+    return VersionIds.format(whole().getVersionId());
   }
 
   /** Where Quarry's data layer keeps the bytes. */

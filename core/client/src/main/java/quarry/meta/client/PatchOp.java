@@ -1,6 +1,7 @@
 package quarry.meta.client;
 
 import com.google.protobuf.ByteString;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Patch;
 
 /**
@@ -29,5 +30,10 @@ public final class PatchOp implements Op {
   /** As {@link #ifMatch}, for the {@link ObjectInfo#version}. */
   public PatchOp ifVersion(long version) {
     return new PatchOp(wire.toBuilder().setIfVersion(version));
+  }
+
+  /** Patches this version, in place of the current object. See {@link Versions}. */
+  public PatchOp versionId(String id) {
+    return new PatchOp(wire.toBuilder().setVersionId(VersionIds.parse(id)));
   }
 }

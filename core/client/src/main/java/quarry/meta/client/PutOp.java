@@ -144,6 +144,16 @@ public final class PutOp implements Op {
     return new PutOp(wire.toBuilder().setIfDeletes(Migrations.seen(tracking, tombstone)));
   }
 
+  /**
+   * For imports into a versioned bucket. The record keeps its {@code version_id} or {@code
+   * null_rank}, takes its place among the key's versions by that, and may be a delete marker. Fails
+   * with PRECONDITION_FAILED if the key has that version. See {@link
+   * BucketUpdate#reserveVersionIds}.
+   */
+  public PutOp keepingVersion() {
+    return new PutOp(wire.toBuilder().setKeepVersion(true));
+  }
+
   private PutOp with(UnaryOperator<ObjectRecord.Builder> change) {
     return new PutOp(wire.toBuilder().setRecord(change.apply(wire.getRecord().toBuilder())));
   }

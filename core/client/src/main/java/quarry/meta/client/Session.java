@@ -45,6 +45,11 @@ public sealed class Session permits QuarryClient {
     return new Uploads(scope, 0);
   }
 
+  /** The reads of old versions and delete markers. */
+  public Versions versions() {
+    return new Versions(scope, 0);
+  }
+
   /** A view whose reads may miss writes up to this old, and so need not wait for the voters. */
   public Session withMaxStaleness(Duration bound) {
     if (bound.isNegative()) {

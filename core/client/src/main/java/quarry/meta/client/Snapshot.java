@@ -194,6 +194,11 @@ public final class Snapshot implements AutoCloseable {
     return new Uploads(scope, pin.getPinId());
   }
 
+  /** Its reads of versions reflect this snapshot. */
+  public Versions versions() {
+    return new Versions(scope, pin.getPinId());
+  }
+
   public List<BucketInfo> listBuckets(String prefix) {
     return Buckets.listPinned(scope, prefix, pin.getPinId());
   }

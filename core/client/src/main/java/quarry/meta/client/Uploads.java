@@ -1,6 +1,7 @@
 package quarry.meta.client;
 
 import com.google.protobuf.Parser;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.AbortUpload;
 import quarry.meta.protocol.wire.BeginUpload;
 import quarry.meta.protocol.wire.BirthToken;
@@ -161,6 +162,11 @@ public final class Uploads {
    */
   public PartPage parts(String bucket, String key, long from, long to) {
     return allParts(partsOf(bucket, key).setFromByte(from).setToByte(to));
+  }
+
+  /** Returns one of a key's {@link Versions} with all its parts. Fails with NO_SUCH_KEY. */
+  public PartPage partsOfVersion(String bucket, String key, String versionId) {
+    return allParts(partsOf(bucket, key).setVersionId(VersionIds.parse(versionId)));
   }
 
   private ListParts.Builder partsOf(String bucket, String key) {

@@ -3,6 +3,8 @@ package quarry.meta.client;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -69,6 +71,12 @@ final class WriteCalls {
 
   private static Receipt receipt(Reply reply, WriteResult result) {
     return new Receipt(
-        reply.getIndex(), result.getVersion(), Instant.ofEpochMilli(result.getModifiedMs()));
+        reply.getIndex(),
+        result.getVersion(),
+        Instant.ofEpochMilli(result.getModifiedMs()),
+        result.hasVersionId()
+            ? Optional.of(VersionIds.format(result.getVersionId()))
+            : Optional.empty(),
+        result.getDeleteMarker());
   }
 }

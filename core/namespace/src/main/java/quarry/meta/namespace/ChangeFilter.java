@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.NumberedKeys;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.TombstoneRows;
-import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.protocol.BucketPatterns;
 import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.ScanPosition;
@@ -69,8 +69,10 @@ public final class ChangeFilter {
           : ScanPosition.toArray(Keys.bucketOf(row.bytes()).toStringUtf8(), absent);
     }
     byte[] key = row.bytes();
-    if (row.kind() == RowKind.UPLOAD || row.kind().isRemoval()) {
-      return UploadRows.positionOf(key);
+    if (row.kind() == RowKind.UPLOAD
+        || row.kind() == RowKind.OLD_VERSION
+        || row.kind().isRemoval()) {
+      return NumberedKeys.positionOf(key);
     }
     boolean isOfBucket = row.kind() == RowKind.BUCKET || row.kind() == RowKind.BUCKET_CONFIG;
     return Arrays.copyOfRange(key, 1, isOfBucket ? key.length + 1 : key.length);

@@ -17,6 +17,7 @@ import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.Totals;
 import quarry.meta.namespace.state.RemovedBuckets;
@@ -168,13 +169,11 @@ public final class Loader {
 
   private void putData(Row row) {
     byte[] value = requireNonNull(row.value());
-    if (row.key()[0] == Keys.OBJECT) {
+    if (RowKind.of(row.key()).codec() instanceof RowCodec.Holder) {
       newestVersion = Math.max(newestVersion, Records.version(value));
       noteClass(Records.storageClass(value, value.length));
-    } else {
-      newestVersion =
-          Math.max(newestVersion, RowKind.of(row.key()).codec().versionInKey(row.key()));
     }
+    newestVersion = Math.max(newestVersion, RowKind.of(row.key()).codec().versionInKey(row.key()));
     usage.add(row.key(), value);
     blobs.add(row.key(), value);
     rows.accept(row);

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.NumberedKeys;
 import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Records;
@@ -167,7 +168,7 @@ class BlobLivesTest {
     } else if (choice < 3 && !parts.isEmpty()) {
       write
           .getCompleteUploadBuilder()
-          .setKey(UploadRows.keyOf(upload))
+          .setKey(NumberedKeys.keyOf(upload))
           .setUploadId(id)
           .setEtag("whole")
           .addAllParts(parts.subList(random.nextInt(parts.size()), parts.size()));
@@ -177,7 +178,7 @@ class BlobLivesTest {
       ByteString blob = isStaged ? anyHeldBlob() : newBlob();
       write
           .getPutPartBuilder()
-          .setKey(UploadRows.keyOf(upload))
+          .setKey(NumberedKeys.keyOf(upload))
           .setUploadId(id)
           .getPartBuilder()
           .setNumber(1 + random.nextInt(3))
@@ -331,7 +332,7 @@ class BlobLivesTest {
     Write.Builder abort = Requests.write();
     abort
         .getAbortUploadBuilder()
-        .setKey(UploadRows.keyOf(upload))
+        .setKey(NumberedKeys.keyOf(upload))
         .setUploadId(UploadRows.idOf(upload));
     return abort;
   }

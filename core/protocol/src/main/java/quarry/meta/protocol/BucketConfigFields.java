@@ -2,7 +2,10 @@ package quarry.meta.protocol;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.Versioning;
 
 /** A bucket's configuration as the JSON API, the commands and exports show it. */
 public final class BucketConfigFields {
@@ -23,6 +26,20 @@ public final class BucketConfigFields {
     if (config.getCountBlobs()) {
       fields.put("countBlobs", true);
     }
+    if (config.getVersioning() != Versioning.UNVERSIONED) {
+      fields.put("versioning", nameOf(config.getVersioning()));
+    }
     return fields;
+  }
+
+  /** Reads the value of {@code versioning}. Empty for any but "enabled" and "suspended". */
+  public static Optional<Versioning> parseVersioning(String name) {
+    return Stream.of(Versioning.VERSIONING_ENABLED, Versioning.VERSIONING_SUSPENDED)
+        .filter(state -> nameOf(state).equals(name))
+        .findFirst();
+  }
+
+  private static String nameOf(Versioning state) {
+    return state == Versioning.VERSIONING_ENABLED ? "enabled" : "suspended";
   }
 }

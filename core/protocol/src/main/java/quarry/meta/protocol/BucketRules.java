@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Versioning;
 
 /** The rules for creating and updating buckets. */
 final class BucketRules {
@@ -34,6 +35,7 @@ final class BucketRules {
     return update.getComplete()
         || update.getProved()
         || update.hasOwner()
+        || update.getReserveVersionIds() != 0
         || update.hasQuotaBytes()
         || update.hasQuotaObjects();
   }
@@ -44,6 +46,11 @@ final class BucketRules {
         update.getQuotaBytes() >= Limits.NO_QUOTA && update.getQuotaObjects() >= Limits.NO_QUOTA,
         "A quota must be from 0 to 2^63 - 1, or -1 for none");
     require(update.getIfId() >= 0, "ifId must be from 0 to 2^63 - 1");
+    require(update.getVersioning() != Versioning.UNRECOGNIZED, "versioning is of no known kind");
+    require(
+        update.getReserveVersionIds() >= 0
+            && update.getReserveVersionIds() <= VersionIds.MAX_RESERVED,
+        "Version ids can be reserved only below 2^52");
     require(
         update.getSettingsCount() <= 2 * Limits.BUCKET_SETTINGS,
         "A bucket may have " + Limits.BUCKET_SETTINGS + " settings");

@@ -15,6 +15,10 @@ public final class ChangeKinds {
   public static final Set<Change.Kind> OF_THIRD_LEVEL =
       Collections.unmodifiableSet(EnumSet.range(Change.Kind.OBJECT, Change.Kind.PARTS_FREED));
 
+  /** Those, and old versions. Frozen too. */
+  public static final Set<Change.Kind> OF_FOURTH_LEVEL =
+      Collections.unmodifiableSet(EnumSet.range(Change.Kind.OBJECT, Change.Kind.OLD_VERSION));
+
   private ChangeKinds() {}
 
   public static Set<Change.Kind> knownTo(ReadChanges read) {

@@ -33,6 +33,7 @@ public final class FourthLevelFields {
           "Put.birth",
           "PutPart.birth",
           "ReadChanges.prefers_current_node",
+          "Request.caller_predates_versions",
           "ReadChanges.known_kinds");
 
   /** The numbers of each message's fields in release 0.5.0. */

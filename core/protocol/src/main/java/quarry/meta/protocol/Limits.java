@@ -5,6 +5,7 @@ import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ListParts;
 import quarry.meta.protocol.wire.ListUploads;
+import quarry.meta.protocol.wire.ListVersions;
 
 /** The limits that callers can see. A request past one is refused and changes nothing. */
 public final class Limits {
@@ -200,6 +201,10 @@ public final class Limits {
 
   public static int pageUploads(ListUploads list) {
     return list.hasMaxUploads() ? pageKeys(list.getMaxUploads()) : PAGE_KEYS;
+  }
+
+  public static int pageVersions(ListVersions list) {
+    return list.hasMaxKeys() ? pageKeys(list.getMaxKeys()) : PAGE_KEYS;
   }
 
   public static int pageParts(ListParts list) {

@@ -15,6 +15,7 @@ import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ListParts;
 import quarry.meta.protocol.wire.ListUploads;
+import quarry.meta.protocol.wire.ListVersions;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.ReadTombstones;
@@ -24,6 +25,7 @@ import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.StatMany;
+import quarry.meta.protocol.wire.StatVersion;
 import quarry.meta.protocol.wire.Summarize;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
@@ -145,6 +147,18 @@ public final class Operations {
               .pin(ListUploads::getPinId)
               .rules(UploadRules::list)
               .replyBytes(list -> Limits.FULL_PAGE_BYTES + 2L * Limits.FULL_RECORD_BYTES);
+      case STAT_VERSION ->
+          read(Request::getStatVersion, Queue.STATS)
+              .bucket(StatVersion::getBucket)
+              .pin(StatVersion::getPinId)
+              .rules(VersionRules::stat)
+              .replyBytes(stat -> Limits.FULL_RECORD_BYTES);
+      case LIST_VERSIONS ->
+          read(Request::getListVersions, Queue.LISTS)
+              .bucket(ListVersions::getBucket)
+              .pin(ListVersions::getPinId)
+              .rules(VersionRules::list)
+              .replyBytes(list -> pageBytes(Limits.pageVersions(list), list.getFullRecords()));
       case LIST_PARTS ->
           read(Request::getListParts, Queue.LISTS)
               .bucket(ListParts::getBucket)
@@ -220,7 +234,7 @@ public final class Operations {
         .bucket(ListObjects::getBucket)
         .pin(ListObjects::getPinId)
         .rules(Operations::checkListing)
-        .replyBytes(Operations::pageBytes);
+        .replyBytes(list -> pageBytes(Limits.pageKeys(list), list.getFullRecords()));
   }
 
   private static Operation.Builder<OpenPin> pinOpening(Queue queue) {
@@ -252,9 +266,8 @@ public final class Operations {
     return BucketRules.isForOperators(update) ? Scope.ALL_BUCKETS : Scope.ONE_BUCKET;
   }
 
-  private static long pageBytes(ListObjects list) {
-    long keys = Limits.pageKeys(list);
-    return list.getFullRecords()
+  private static long pageBytes(long keys, boolean fullRecords) {
+    return fullRecords
         ? Math.min(
             keys * Limits.FULL_RECORD_BYTES, Limits.FULL_PAGE_BYTES + 2L * Limits.FULL_RECORD_BYTES)
         : keys * Limits.LISTED_RECORD_BYTES;

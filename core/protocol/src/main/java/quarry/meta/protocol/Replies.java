@@ -66,4 +66,14 @@ public final class Replies {
         .setCause(Cause.NEEDS_OBJECT_MODEL)
         .build();
   }
+
+  /** Refuses a program that would take a bucket's current objects for all that it holds. */
+  public static Reply needsVersions(String bucket) {
+    return error(
+        ErrorCode.INVALID_ARGUMENT,
+        "the bucket "
+            + bucket
+            + " keeps old versions, which a program of release 0.5.0 would miss; upgrade it to "
+            + Release.CURRENT);
+  }
 }

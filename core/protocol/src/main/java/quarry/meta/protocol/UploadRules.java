@@ -20,6 +20,7 @@ final class UploadRules {
   static void begin(BeginUpload begin) throws InvalidRequest {
     ObjectRecord record = known(begin).getRecord();
     FieldRules.record(record);
+    VersionRules.notMarker(record);
     require(
         record.getLocation().isEmpty() && !record.hasBody() && record.getPartListCount() == 0,
         "An upload gets its data from its parts, and begins with none");
@@ -67,6 +68,8 @@ final class UploadRules {
 
   static void list(ListParts list) throws InvalidRequest {
     FieldRules.key("key", list.getKey());
+    VersionRules.id(list.getVersionId());
+    require(!list.hasVersionId() || list.getUploadId() == 0, "An open upload has no versionId");
     require(list.getAfterNumber() >= 0, "The part number to start after is too large");
     require(
         list.getFromByte() >= 0 && list.getFromByte() <= list.getToByte(),

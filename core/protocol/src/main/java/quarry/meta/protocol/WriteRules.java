@@ -87,6 +87,7 @@ final class WriteRules {
       birth(put.getBirth(), !record.getLocation().isEmpty() || record.getPartListCount() > 0);
     }
     FieldRules.record(known(put).getRecord());
+    VersionRules.put(put);
     if (put.getIfAbsent()) {
       onlyAbsent(put.getIfExists(), put.hasIfMatch(), put.hasIfVersion());
     }
@@ -106,6 +107,8 @@ final class WriteRules {
     FieldRules.key("key", known(delete).getKey());
     FieldRules.label("ifMatch", delete.getIfMatch(), Limits.ETAG_BYTES);
     version(delete.getIfVersion());
+    VersionRules.id(delete.getVersionId());
+    require(!delete.hasVersionId() || !delete.hasMarkerMs(), "A delete marker takes no versionId");
     require(!delete.getIfAbsent() || delete.hasMarkerMs(), "Only a delete marker takes ifAbsent");
     require(
         !(delete.getIfAbsent() && delete.getIfExists()),
@@ -130,6 +133,7 @@ final class WriteRules {
   private static void copy(Copy copy) throws InvalidRequest {
     known(known(copy).getDescription());
     rename(Writes.asRename(copy));
+    VersionRules.id(copy.getVersionId());
     if (copy.hasFromBucket()) {
       FieldRules.bucket(copy.getFromBucket());
     }
@@ -141,6 +145,7 @@ final class WriteRules {
     FieldRules.length("attributes", patch.getAttributes().size(), Limits.ATTRIBUTES_BYTES);
     FieldRules.label("ifMatch", patch.getIfMatch(), Limits.ETAG_BYTES);
     version(patch.getIfVersion());
+    VersionRules.id(patch.getVersionId());
   }
 
   private static void check(Check check) throws InvalidRequest {
@@ -172,6 +177,7 @@ final class WriteRules {
     count("operations", batch.getOpsCount());
     Map<String, Set<ByteString>> keysByBucket = new HashMap<>();
     Set<Map.Entry<String, ByteString>> checked = new HashSet<>();
+    Map<Map.Entry<String, ByteString>, Set<Long>> removedVersions = new HashMap<>();
     keysByBucket.put(write.getBucket(), new HashSet<>(2 * batch.getOpsCount()));
     for (int i = 0; i < batch.getOpsCount(); i++) {
       try {
@@ -196,6 +202,15 @@ final class WriteRules {
           }
         } else if (op.hasCheck()) {
           checked.add(Map.entry(Writes.bucket(write, op), Writes.target(op)));
+        }
+        if (op.getDelete().hasVersionId()) {
+          Set<Long> ids =
+              removedVersions.computeIfAbsent(
+                  Map.entry(Writes.bucket(write, op), Writes.target(op)), any -> new HashSet<>());
+          require(ids.add(op.getDelete().getVersionId()), "this version is already in this batch");
+          if (ids.size() > 1) {
+            continue;
+          }
         }
         addDistinct(Writes.target(op), keys);
       } catch (InvalidRequest e) {

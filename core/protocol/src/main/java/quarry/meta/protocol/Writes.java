@@ -79,14 +79,15 @@ public final class Writes {
   }
 
   /**
-   * A call on an upload shows as well as the flag that its caller knows blobs. A birth token does
-   * not, since a program that knows nothing of parts must send one too.
+   * A call on an upload or a version shows as well as the flag that its caller knows blobs. A birth
+   * token does not, since a program that knows nothing of parts must send one too.
    */
   public static boolean declaresObjectModel(Write write) {
     return write.getObjectModel()
         || write.hasPutPart()
         || write.hasCompleteUpload()
-        || write.hasAbortUpload();
+        || write.hasAbortUpload()
+        || operations(write).stream().anyMatch(op -> op.getDelete().hasVersionId());
   }
 
   /** Returns the locations that a write gives to records and parts. */

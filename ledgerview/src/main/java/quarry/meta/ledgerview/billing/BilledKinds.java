@@ -10,6 +10,8 @@ public final class BilledKinds {
   public static int objectsPerRecord(Change change) {
     return switch (change.getKind()) {
       case OBJECT -> 1;
+      case OLD_VERSION ->
+          (change.hasAfter() ? change.getAfter() : change.getBefore()).getDeleteMarker() ? 0 : 1;
       case UPLOAD -> 0;
       case BUCKET_CREATED, BUCKET_UPDATED, BUCKET_DELETED, PARTS_FREED -> 0; // They have no record.
       case UNRECOGNIZED -> throw new IllegalArgumentException("a change of an unknown kind");

@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.mirror;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.ScanPosition;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.sort.RowSorter;
 
@@ -40,9 +42,18 @@ final class DeferredChanges implements AutoCloseable {
     }
   }
 
-  /** An upload shares its key with an object and with other uploads. No position begins with 0. */
+  /** An upload or an old version shares its key with others. No position begins with 0 or 1. */
   private static byte[] subjectOf(Change change) {
-    if (change.getKind() != Change.Kind.UPLOAD) {
+    if (change.getKind() == Change.Kind.OLD_VERSION) {
+      // By rank, which tells a null version from the null marker that took its place.
+      ByteString position = ScanPosition.of(change.getBucket(), change.getKey());
+      long rank = VersionIds.rank(change.hasAfter() ? change.getAfter() : change.getBefore());
+      return ByteBuffer.allocate(1 + Long.BYTES + position.size())
+          .put((byte) 1)
+          .putLong(rank)
+          .put(position.toByteArray())
+          .array();
+    } else if (change.getKind() != Change.Kind.UPLOAD) {
       return ScanPosition.of(change.getBucket(), change.getKey()).toByteArray();
     }
     long id = (change.hasAfter() ? change.getAfter() : change.getBefore()).getUploadId();

@@ -14,6 +14,7 @@ import quarry.meta.protocol.UsageReader;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.OldVersionSum;
 import quarry.meta.protocol.wire.ScanPage;
 
 /**
@@ -53,6 +54,9 @@ public final class RowChanges {
     for (BucketObjects bucket : page.getUploadsList()) {
       bucket.getObjectsList().forEach(upload -> addUpload(bucket.getBucket(), upload, 1));
     }
+    for (OldVersionSum sum : page.getOldVersionsList()) {
+      addOldVersions(sum.getBucket(), sum.getStorageClass(), sum.getVersions(), sum.getBytes(), 1);
+    }
     return count;
   }
 
@@ -62,6 +66,14 @@ public final class RowChanges {
     ObjIntConsumer<ObjectRecord> add =
         switch (change.getKind()) {
           case OBJECT -> (record, sign) -> map(bucket, change.getKey(), record, sign);
+          case OLD_VERSION ->
+              (record, sign) ->
+                  addOldVersions(
+                      bucket,
+                      StorageClasses.of(record),
+                      record.getDeleteMarker() ? 0 : 1,
+                      record.getSize(),
+                      sign);
           case UPLOAD -> (record, sign) -> addUpload(bucket, record, sign);
           case BUCKET_CREATED, BUCKET_UPDATED, BUCKET_DELETED, PARTS_FREED -> (_, _) -> {};
           case UNRECOGNIZED -> throw new IllegalArgumentException("a change of an unknown kind");
@@ -97,6 +109,15 @@ public final class RowChanges {
 
     rows.sort((a, b) -> ViewRow.compareKeys(a.key(), b.key()));
     return rows;
+  }
+
+  private void addOldVersions(
+      String bucket, String storageClass, long versions, long bytes, int sign) {
+    if (table.countsUploads() && versions > 0) {
+      view.map(
+          StoredObject.usage(bucket, ByteString.EMPTY, bytes, storageClass),
+          cells -> totals.add(cells, sign, versions));
+    }
   }
 
   private void addUpload(String bucket, ObjectRecord upload, int sign) {

@@ -44,12 +44,12 @@ final class ViewTotals {
   }
 
   /** Adds amounts, or with a sign of -1 subtracts them. The cells are the key and then those. */
-  void add(Object[] cells, int sign, int objects) {
+  void add(Object[] cells, int sign, long objects) {
     int row = rowOf(cells);
     if (at(row, 0) == parts.length) {
       parts = Arrays.copyOf(parts, at(2 * row + 1, 0));
     }
-    add(at(row, 0), sign * (long) objects);
+    add(at(row, 0), sign * objects);
     for (int sum = 1; sum < sumsPerRow; sum++) {
       add(at(row, sum), Math.multiplyExact((Long) cells[keyCells + sum - 1], sign));
     }

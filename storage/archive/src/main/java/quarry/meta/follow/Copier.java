@@ -38,7 +38,10 @@ public final class Copier {
   private final ParallelScan scan;
   private final Sink sink;
 
-  /** Whether its pages show the open uploads of their keys. A full copy takes those from a pin. */
+  /**
+   * Whether its pages show the open uploads and old versions of their keys. A full copy takes those
+   * from a pin.
+   */
   private final boolean hasUploads;
 
   /** Objects that changes have added to the covered keys, less those that they have deleted. */
@@ -124,7 +127,7 @@ public final class Copier {
   private boolean isScanned(Change.Kind kind) {
     return switch (kind) {
       case OBJECT -> true;
-      case UPLOAD -> hasUploads;
+      case UPLOAD, OLD_VERSION -> hasUploads;
       case BUCKET_CREATED, BUCKET_UPDATED, BUCKET_DELETED, PARTS_FREED -> false;
       case UNRECOGNIZED -> throw new IllegalArgumentException("a change of an unknown kind");
     };

@@ -138,8 +138,8 @@ public final class SourceReader {
             .setIncludeDetached(includesDetached)
             .setMaxBytes(PAGE_BYTES)
             .setObjectModel(true)
-            .addAllKnownKinds(ChangeKinds.OF_THIRD_LEVEL)
             .setPrefersCurrentNode(waitMs != 0)
+            .addAllKnownKinds(ChangeKinds.OF_FOURTH_LEVEL)
             .setWaitMs(waitMs);
     // A node catches up to the cursor unasked. With a minIndex beyond the log it would answer
     // UNAVAILABLE, as if that could pass, in place of CURSOR_AHEAD.

@@ -10,6 +10,7 @@ import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.OpaqueSettings;
 import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * Lays out the rows that updates of a bucket write. Their values are the protocol's own messages,
@@ -61,6 +62,9 @@ public final class BucketConfigs {
   public static BucketConfig updated(BucketConfig.Builder config, UpdateBucket update) {
     if (update.hasCountBlobs()) {
       config.setCountBlobs(update.getCountBlobs());
+    }
+    if (update.getVersioning() != Versioning.UNVERSIONED) {
+      config.setVersioning(update.getVersioning());
     }
     if (update.hasOwner()) {
       config.setOwner(update.getOwner());

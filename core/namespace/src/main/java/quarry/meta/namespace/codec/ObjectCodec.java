@@ -42,6 +42,10 @@ final class ObjectCodec implements RowCodec.Streamed, RowCodec.Counted, RowCodec
     int name = Keys.nameOffset(key, key.length);
     out.bytesField(Change.BUCKET_FIELD_NUMBER, key, 1, name - 2);
     out.bytesField(Change.KEY_FIELD_NUMBER, key, name, key.length - name);
+    writeRecords(effect, out);
+  }
+
+  static void writeRecords(Effect effect, ByteWriter out) {
     writeRecord(Change.BEFORE_FIELD_NUMBER, effect.before(), out);
     writeRecord(Change.AFTER_FIELD_NUMBER, effect.after(), out);
   }

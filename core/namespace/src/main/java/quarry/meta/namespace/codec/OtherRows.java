@@ -11,6 +11,7 @@ import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.OpaqueSettings;
 import quarry.meta.protocol.wire.StoredRow;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * The rows of {@link RowScope#DATA} that are neither buckets nor objects. Scans, the change stream,
@@ -58,7 +59,12 @@ public final class OtherRows {
         toWire(
             BucketConfigs.settingsKey(name).bytes(),
             BucketConfigs.encodeSettings(bucket.getSettingsMap())),
-        toWire(BlobRows.markKey(name).bytes(), bucket.getObjectModel() ? BlobRows.mark() : null));
+        toWire(BlobRows.markKey(name).bytes(), bucket.getObjectModel() ? BlobRows.mark() : null),
+        toWire(
+            VersionRows.markKey(name).bytes(),
+            bucket.getConfig().getVersioning() == Versioning.UNVERSIONED
+                ? null
+                : VersionRows.mark()));
   }
 
   /** Returns an open upload with its bucket and key. Null for a row of any other kind. */
@@ -68,7 +74,24 @@ public final class OtherRows {
         ? null
         : BucketObjects.newBuilder()
             .setBucketBytes(Keys.bucketOf(key))
-            .addObjects(UploadRows.show(row.getValue().toByteArray()).setKey(UploadRows.keyOf(key)))
+            .addObjects(
+                UploadRows.show(row.getValue().toByteArray()).setKey(NumberedKeys.keyOf(key)))
+            .build();
+  }
+
+  /**
+   * Returns an old version or a delete marker with its bucket and key. Null for a row of any other
+   * kind.
+   */
+  public static @Nullable BucketObjects asOldVersion(StoredRow row) {
+    byte[] key = row.getKey().toByteArray();
+    return kindOf(row) != RowKind.OLD_VERSION
+        ? null
+        : BucketObjects.newBuilder()
+            .setBucketBytes(Keys.bucketOf(key))
+            .addObjects(
+                Records.decode(row.getValue().toByteArray()).toBuilder()
+                    .setKey(NumberedKeys.keyOf(key)))
             .build();
   }
 
@@ -100,7 +123,10 @@ public final class OtherRows {
    * Whether it only keeps track of other rows, so that a cluster that is given those needs none.
    */
   public static boolean isDerived(StoredRow row) {
-    return kindOf(row) == RowKind.BLOB_COUNT || kindOf(row).isRemoval();
+    return kindOf(row) == RowKind.BLOB_COUNT
+        || kindOf(row) == RowKind.NULL_VERSION
+        || kindOf(row) == RowKind.VERSIONED_MARK
+        || kindOf(row).isRemoval();
   }
 
   private static RowKind kindOf(StoredRow row) {

@@ -15,6 +15,7 @@ import static quarry.meta.protocol.rows.RecordHead.OTHER_CLASS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import java.util.Arrays;
 import java.util.List;
 import quarry.meta.protocol.Limits;
@@ -31,7 +32,7 @@ import quarry.meta.protocol.wire.PackedEntry;
  * etag                                16 bytes for an MD5; else a length, then hex or text
  * storage class                       a length and text, unless the flags name it
  * location, metadata, content type,   if flagged: a length, then their protobuf fields
- * attributes, time of placing
+ * attributes, time of placing, version id
  * body                                if flagged: the rest
  * </pre>
  *
@@ -52,6 +53,9 @@ public final class Records {
             || !record.getContentType().isEmpty()
             || record.getPlacedMs() != 0
             || record.getUploadId() != 0
+            || record.getVersionId() != 0
+            || record.getNullRank() != 0
+            || record.getDeleteMarker()
             || !record.getAttributes().isEmpty();
     boolean hasAttributes = isDescribed || !record.getLocation().isEmpty();
     int flags = etagFlag | (hasAttributes ? HAS_ATTRIBUTES : 0) | (record.hasBody() ? HAS_BODY : 0);
@@ -213,20 +217,93 @@ public final class Records {
 
   /** Returns the location, which may be empty. It is the first of the flagged fields. */
   public static ByteString location(byte[] stored) {
-    ByteReader in = new ByteReader(stored);
-    int flags = in.u8();
-    if ((flags & HAS_ATTRIBUTES) == 0) {
+    if (!hasFlaggedFields(stored)) {
       return ByteString.EMPTY;
     }
-    in.varint();
-    in.varint();
-    in.varint();
-    classAfterSize(flags, in);
+    ByteReader in = skipHead(new ByteReader(stored));
     if (in.count() == 0 || in.varint() >>> 3 != ObjectRecord.LOCATION_FIELD_NUMBER) {
       return ByteString.EMPTY;
     }
     int length = in.count();
     return UnsafeByteOperations.unsafeWrap(stored, in.skip(length), length);
+  }
+
+  public static long versionId(byte[] stored) {
+    return flaggedNumber(stored, stored.length, ObjectRecord.VERSION_ID_FIELD_NUMBER);
+  }
+
+  public static boolean isMarker(byte[] stored) {
+    return isMarker(stored, stored.length);
+  }
+
+  public static boolean isMarker(byte[] stored, int length) {
+    return flaggedNumber(stored, length, ObjectRecord.DELETE_MARKER_FIELD_NUMBER) != 0;
+  }
+
+  /** See {@link VersionIds#rank}. */
+  public static long rank(byte[] stored, int length) {
+    long rank = flaggedNumber(stored, length, ObjectRecord.VERSION_ID_FIELD_NUMBER);
+    rank = rank != 0 ? rank : flaggedNumber(stored, length, ObjectRecord.NULL_RANK_FIELD_NUMBER);
+    return rank != 0 ? rank : version(stored);
+  }
+
+  /** As {@link #writeFields}, but always with the id or the rank. Returns the rank. */
+  public static long writeVersion(byte[] stored, int length, boolean full, ByteWriter out) {
+    writeFields(stored, length, full, out);
+    long id = flaggedNumber(stored, length, ObjectRecord.VERSION_ID_FIELD_NUMBER);
+    long rank = id != 0 ? id : rank(stored, length);
+    if (id == 0 || !full) {
+      out.varintField(
+          id == 0 ? ObjectRecord.NULL_RANK_FIELD_NUMBER : ObjectRecord.VERSION_ID_FIELD_NUMBER,
+          rank);
+    }
+    if (!full) {
+      out.varintField(
+          ObjectRecord.DELETE_MARKER_FIELD_NUMBER,
+          flaggedNumber(stored, length, ObjectRecord.DELETE_MARKER_FIELD_NUMBER));
+    }
+    return rank;
+  }
+
+  /** Returns the record with this id and this null version's rank. It may be the same array. */
+  public static byte[] withVersionId(byte[] stored, long id, long nullRank) {
+    if (versionId(stored) == id
+        && flaggedNumber(stored, stored.length, ObjectRecord.NULL_RANK_FIELD_NUMBER) == nullRank) {
+      return stored;
+    }
+    ObjectRecord record = decode(stored).toBuilder().setVersionId(id).setNullRank(nullRank).build();
+    return encode(record, record.getVersion(), record.getModifiedMs());
+  }
+
+  /** Returns one of the flagged fields that are numbers, or 0, without parsing the others. */
+  private static long flaggedNumber(byte[] stored, int length, int field) {
+    if (!hasFlaggedFields(stored)) {
+      return 0;
+    }
+    ByteReader in = new ByteReader(stored, length);
+    for (int bytes = skipHead(in).count(), end = in.position() + bytes; in.position() < end; ) {
+      int tag = (int) in.varint();
+      long value = in.varint();
+      if (WireFormat.getTagFieldNumber(tag) == field) {
+        return value;
+      } else if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+        in.skip((int) value);
+      }
+    }
+    return 0;
+  }
+
+  /** Moves from a record's start past its storage class. */
+  private static ByteReader skipHead(ByteReader in) {
+    int flags = in.u8();
+    in.varint();
+    in.varint();
+    in.varint();
+    in.skip(etagLength(flags, in));
+    if (flags >>> CLASS_SHIFT == OTHER_CLASS) {
+      in.skip(in.count());
+    }
+    return in;
   }
 
   public static boolean hasBody(byte[] stored) {
@@ -243,16 +320,11 @@ public final class Records {
   }
 
   public static int lengthWithoutBody(byte[] stored) {
-    ByteReader in = new ByteReader(stored);
-    int flags = in.u8();
-    if ((flags & HAS_BODY) == 0) {
+    if (!hasBody(stored)) {
       return stored.length;
     }
-    in.varint();
-    in.varint();
-    in.varint();
-    classAfterSize(flags, in);
-    if ((flags & HAS_ATTRIBUTES) != 0) {
+    ByteReader in = skipHead(new ByteReader(stored));
+    if (hasFlaggedFields(stored)) {
       in.skip(in.count());
     }
     return in.position();
@@ -301,6 +373,9 @@ public final class Records {
         .setPlacedMs(record.getPlacedMs())
         .setUploadId(record.getUploadId())
         .setPartCount(record.getUploadId() == 0 ? 0 : record.getPartCount())
+        .setVersionId(record.getVersionId())
+        .setNullRank(record.getNullRank())
+        .setDeleteMarker(record.getDeleteMarker())
         .build()
         .toByteArray();
   }

@@ -40,6 +40,12 @@ public enum RowKind {
   PART_REMOVAL('j', Owner.BUCKET, new UploadRows.RemovalCodec(), FormatLevel.THIRD),
   /** The same, until a {@link RemovalWait} ends. Searches read both kinds as one range. */
   WAITING_REMOVAL('k', Owner.BUCKET, new UploadRows.RemovalCodec(), FormatLevel.FOURTH),
+  /** A version other than its key's current object, or a delete marker. */
+  OLD_VERSION('l', Owner.BUCKET, new VersionRows.Codec(), FormatLevel.FOURTH),
+  /** Where a key's null version lies among those. */
+  NULL_VERSION('m', Owner.BUCKET, RowCodec.OPAQUE, FormatLevel.FOURTH),
+  /** Exists once a bucket's versioning has been set, so that a copy of it needs format level 4. */
+  VERSIONED_MARK('n', Owner.BUCKET, RowCodec.OPAQUE, FormatLevel.FOURTH),
   OBJECT(Keys.OBJECT, Owner.BUCKET, new ObjectCodec(), FormatLevel.FIRST),
 
   // RowScope.REPLICAS: 'r' to 'z'.

@@ -31,6 +31,20 @@ final class ListRange {
     return !Keys.isBelow(from, to);
   }
 
+  byte[] from() {
+    return from;
+  }
+
+  byte[] to() {
+    return to;
+  }
+
+  /** Whether a stored key is under the prefix, and in no common prefix. */
+  boolean listsByName(byte[] key) {
+    return Keys.startsWith(key, key.length, prefix, prefix.length)
+        && commonPrefixEnd(key, key.length) < 0;
+  }
+
   StoreCursor open(StoreView rows) {
     return rows.listingCursor(from, to);
   }

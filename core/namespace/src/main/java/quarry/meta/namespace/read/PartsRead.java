@@ -11,6 +11,7 @@ import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListParts;
+import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.Reply;
@@ -21,6 +22,14 @@ record PartsRead(ListParts asked) implements Read {
   public Reply attempt(ReadContext context) {
     StoreView rows = context.view().rows();
     ByteString bucket = asked.getBucketBytes();
+    if (asked.hasVersionId()) {
+      return StatVersionRead.withRecord(
+          context,
+          bucket,
+          asked.getKey(),
+          asked.getVersionId(),
+          version -> page(context, Records.decode(version)));
+    }
     boolean isOpen = asked.getUploadId() != 0;
     byte[] stored =
         rows.get(
@@ -35,11 +44,13 @@ record PartsRead(ListParts asked) implements Read {
               .setError(isOpen ? ErrorCode.NO_SUCH_UPLOAD : ErrorCode.NO_SUCH_KEY)
               .build();
     }
-    PartPage.Builder page =
-        PartPage.newBuilder()
-            .setRecord(isOpen ? UploadRows.show(stored).build() : Records.decode(stored));
+    return page(context, isOpen ? UploadRows.show(stored).build() : Records.decode(stored));
+  }
+
+  private Reply page(ReadContext context, ObjectRecord record) {
+    PartPage.Builder page = PartPage.newBuilder().setRecord(record);
     if (page.getRecord().getUploadId() != 0) {
-      fill(page, page.getRecord().getUploadId(), rows);
+      fill(page, page.getRecord().getUploadId(), context.view().rows());
     }
     return Replies.ok(context.index(), page.build());
   }

@@ -67,6 +67,7 @@ public final class Reads {
           pinId != 0 && Sweeps.maySweep(request) && !pins.allowsObjectModel(pinId)
               ? Sweeps.refusalOf(request, view.rows())
               : null;
+      refusal = refusal != null ? refusal : Sweeps.refusalOfOldProgram(request, view.rows());
       return refusal != null ? refusal : new WorkerRead(view, state.rowCache()).run(plan(request));
     }
   }
@@ -107,6 +108,8 @@ public final class Reads {
               ? new FilteredListRead(request, tokens)
               : new ListRead(request, tokens);
       case LIST_UPLOADS -> new UploadsRead(request.getListUploads(), tokens);
+      case STAT_VERSION -> new StatVersionRead(request.getStatVersion());
+      case LIST_VERSIONS -> new VersionsRead(request.getListVersions(), tokens);
       case LIST_PARTS -> new PartsRead(request.getListParts());
       case SUMMARIZE -> new SummaryRead(request.getSummarize(), tokens);
       case READ_KEY_RANGES -> new KeyRangesRead(request.getCallerBucketsList());

@@ -98,12 +98,18 @@ final class Scans {
     int limit = (int) Math.min(Limits.scanPageBytes(request.getMaxBytes()), maxBytes);
     return request.getFullRecords()
         ? onlyObjects(view, request, patterns, limit)
-        : UploadScans.page(
+        : OldVersionScans.page(
             view.rows(),
             request,
             patterns,
             limit,
-            part -> onlyObjects(view, part, patterns, limit));
+            stretch ->
+                UploadScans.page(
+                    view.rows(),
+                    stretch,
+                    patterns,
+                    limit,
+                    part -> onlyObjects(view, part, patterns, limit)));
   }
 
   private static ByteString onlyObjects(

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.NumberedKeys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKind;
-import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.wire.BucketObjects;
@@ -71,15 +71,18 @@ final class UploadScans {
   /** Returns the position of the first key whose uploads did not fit, or null if all did. */
   private static @Nullable ByteString find(
       StoreView rows, Scan request, List<String> patterns, int limit, List<Found> found) {
-    byte[] from = UploadRows.at(request.getFrom());
-    byte[] to = request.getTo().isEmpty() ? RowKind.UPLOAD.end() : UploadRows.at(request.getTo());
+    byte[] from = NumberedKeys.at(RowKind.UPLOAD, request.getFrom());
+    byte[] to =
+        request.getTo().isEmpty()
+            ? RowKind.UPLOAD.end()
+            : NumberedKeys.at(RowKind.UPLOAD, request.getTo());
     if (!Keys.isBelow(from, to)) {
       return null;
     }
     try (StoreCursor cursor = LimitedCursor.of(rows.cursor(from, to), from[0], patterns)) {
       for (int bytes = 0; cursor.next(); bytes += UPLOAD_OVERHEAD_BYTES + cursor.keyLength()) {
         byte[] row = cursor.copyKey();
-        ByteString position = ByteString.copyFrom(UploadRows.positionOf(row));
+        ByteString position = ByteString.copyFrom(NumberedKeys.positionOf(row));
         if (bytes >= limit && !found.isEmpty() && !position.equals(found.getLast().position)) {
           return position;
         }
@@ -87,7 +90,7 @@ final class UploadScans {
             Records.decode(Arrays.copyOf(cursor.valueBuffer(), cursor.valueLength()));
         ObjectRecord.Builder upload =
             ObjectRecord.newBuilder()
-                .setKey(UploadRows.keyOf(row))
+                .setKey(NumberedKeys.keyOf(row))
                 .setSize(whole.getSize())
                 .setStorageClass(whole.getStorageClass());
         found.add(new Found(position, Keys.bucketOf(row), upload.build()));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.NumberedKeys;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.store.StoreCursor;
@@ -53,7 +54,7 @@ record UploadsRead(ListUploads asked, Tokens tokens) implements Read {
       last = cursor.copyKey();
       page.addUploads(
           UploadRows.show(Arrays.copyOf(cursor.valueBuffer(), cursor.valueLength()))
-              .setKey(UploadRows.keyOf(last)));
+              .setKey(NumberedKeys.keyOf(last)));
     }
   }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.NumberedKeys;
 import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RemovalWait;
@@ -278,7 +279,7 @@ final class BlobCounts {
     ByteString key =
         RowKind.of(row) == RowKind.OBJECT
             ? ByteString.copyFrom(row).substring(Keys.nameOffset(row, row.length))
-            : UploadRows.keyOf(row);
+            : NumberedKeys.keyOf(row);
     return UploadRows.removalKey(kind, Keys.bucketOf(row), key, id);
   }
 

@@ -10,6 +10,7 @@ import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketConfig;
+import quarry.meta.protocol.wire.Versioning;
 
 /** A bucket after every decision so far. */
 final class BucketAccount {
@@ -24,6 +25,7 @@ final class BucketAccount {
   long quotaBytes = Limits.NO_QUOTA;
   long quotaObjects = Limits.NO_QUOTA;
   boolean countsBlobs;
+  Versioning versioning = Versioning.UNVERSIONED;
 
   /** Whether its records may share blobs. */
   boolean isMarked;
@@ -40,6 +42,7 @@ final class BucketAccount {
   void configure(byte @Nullable [] value) {
     BucketConfig config = BucketConfigs.decode(value);
     countsBlobs = config.getCountBlobs();
+    versioning = config.getVersioning();
     quotaBytes = config.hasQuotaBytes() ? config.getQuotaBytes() : Limits.NO_QUOTA;
     quotaObjects = config.hasQuotaObjects() ? config.getQuotaObjects() : Limits.NO_QUOTA;
   }

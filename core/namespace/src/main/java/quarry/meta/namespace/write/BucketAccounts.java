@@ -20,6 +20,7 @@ import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * Keeps each bucket's totals in step with the decided writes, and holds those to its quotas. One
@@ -65,7 +66,7 @@ final class BucketAccounts {
       if (change.key().kind().codec() instanceof RowCodec.Counted codec) {
         BucketAccount account = find(change.key());
         if (account == null) {
-          load(changes, txn);
+          load(missingBuckets(changes), changes, txn);
           account = requireNonNull(find(change.key()));
         }
         if (!account.usage.isCounted() && !account.equals(previous)) {
@@ -88,6 +89,16 @@ final class BucketAccounts {
     }
     return limited == null
         || limited.entrySet().stream().allMatch(each -> each.getKey().admits(each.getValue()));
+  }
+
+  /** See {@link Transaction#versioning}. Every change of an object needs the account anyway. */
+  Versioning versioning(RowKey row, List<Effect> changes, Transaction txn) {
+    BucketAccount account = find(row);
+    if (account == null) {
+      load(List.of(Keys.bucketOf(row.bytes())), changes, txn);
+      account = of(row);
+    }
+    return account.versioning;
   }
 
   /** Returns the account of a row's bucket, which {@link #admit} has just read. */
@@ -175,15 +186,17 @@ final class BucketAccounts {
     return latest;
   }
 
-  /** Reads all that are missing in one round. */
-  private void load(List<Effect> changes, Transaction txn) {
-    List<ByteString> missing =
-        changes.stream()
-            .filter(change -> change.key().kind().codec() instanceof RowCodec.Counted)
-            .map(change -> Keys.bucketOf(change.key().bytes()))
-            .distinct()
-            .filter(bucket -> !accounts.containsKey(bucket))
-            .toList();
+  private List<ByteString> missingBuckets(List<Effect> changes) {
+    return changes.stream()
+        .filter(change -> change.key().kind().codec() instanceof RowCodec.Counted)
+        .map(change -> Keys.bucketOf(change.key().bytes()))
+        .distinct()
+        .filter(bucket -> !accounts.containsKey(bucket))
+        .toList();
+  }
+
+  /** Reads them all in one round. */
+  private void load(List<ByteString> missing, List<Effect> changes, Transaction txn) {
     txn.load(
         missing.stream()
             .flatMap(

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BucketUsage;
@@ -16,6 +17,7 @@ import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.RowScope;
@@ -25,6 +27,7 @@ import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Versioning;
 import quarry.meta.protocol.wire.Write;
 
 /** Buffers the changes of one decision, and then adds them to the draft. */
@@ -60,7 +63,7 @@ final class BufferedTransaction implements Transaction {
   private final ReadSet reads;
   private @Nullable Settings settings;
   private OptionalLong entryTimeMs = OptionalLong.empty();
-  private int versions;
+  private long versions;
 
   // 0 is no session.
   private long openedSession;
@@ -114,6 +117,18 @@ final class BufferedTransaction implements Transaction {
       byte[] key = changes.get(blobs.firstShared()).key().bytes();
       throw new WriteRefusal(Replies.needsObjectModel(Keys.bucketOf(key).toStringUtf8()));
     }
+    if (write.getReturnPrevious() && request.getCallerPredatesVersions()) {
+      refuseOldVersions();
+    }
+  }
+
+  private void refuseOldVersions() throws WriteRefusal {
+    for (Effect change : changes) {
+      if (change.key().kind() == RowKind.OLD_VERSION) {
+        throw new WriteRefusal(
+            Replies.needsVersions(Keys.bucketOf(change.key().bytes()).toStringUtf8()));
+      }
+    }
   }
 
   /** Whether it would only give new versions and times to records. */
@@ -147,7 +162,7 @@ final class BufferedTransaction implements Transaction {
       positions.set(
           i,
           before != null
-              && changes.get(i).key().bytes()[0] == Keys.OBJECT
+              && changes.get(i).key().kind().codec() instanceof RowCodec.Holder
               && Records.hasBody(before));
     }
     return positions;
@@ -233,9 +248,11 @@ final class BufferedTransaction implements Transaction {
 
   @Override
   public void insert(RowKey key, byte[] value) {
-    // The read set outlasts this attempt, so it must go on taking the row for absent.
+    // The read set outlasts this attempt, so it must go on taking an unread row for absent.
     RowRead row = reads.row(key);
-    row.set(null);
+    if (!row.isRead) {
+      row.set(null);
+    }
     footprint.add(change(row, value));
   }
 
@@ -256,6 +273,31 @@ final class BufferedTransaction implements Transaction {
   @Override
   public BucketUsage usage(ByteString bucket) {
     return accounts.usage(bucket, this);
+  }
+
+  @Override
+  public Versioning versioning(RowKey row) {
+    return accounts.versioning(row, changes, this);
+  }
+
+  @Override
+  public <T> void readTogether(List<T> items, Consumer<T> lookup) {
+    boolean lacksRows = false;
+    for (T item : items) {
+      try {
+        lookup.accept(item);
+      } catch (Unread _) {
+        lacksRows = true;
+      }
+    }
+    if (lacksRows) {
+      throw new Unread();
+    }
+  }
+
+  @Override
+  public void skipVersionsThrough(long version) {
+    versions = Math.max(versions, version - drafts.open().serial());
   }
 
   @Override

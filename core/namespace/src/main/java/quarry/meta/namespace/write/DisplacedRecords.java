@@ -9,11 +9,14 @@ import java.util.UUID;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.NumberedKeys;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.PayloadExtension;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RememberedAnswer;
+import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.protocol.SplitMessage;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BatchOp;
@@ -32,6 +35,8 @@ import quarry.meta.protocol.wire.WriteResult;
  * pipeline tells a retry that they are gone, and its host then looks for them in the log.
  */
 public final class DisplacedRecords {
+  private record Version(RowKey object, long id) {}
+
   private DisplacedRecords() {}
 
   /** Whether this is the reply to a retry, for which {@link #recover} could do better. */
@@ -92,15 +97,28 @@ public final class DisplacedRecords {
   static Reply with(Reply reply, Write write, List<Effect> effects, BitSet hadBody) {
     // The later effect counts, so an object that is renamed onto itself displaces nothing.
     Map<RowKey, Integer> positions = new HashMap<>();
+    Map<Version, Integer> versions = new HashMap<>();
+    boolean namesVersions =
+        Writes.operations(write).stream().anyMatch(op -> op.getDelete().hasVersionId());
     for (int i = 0; i < effects.size(); i++) {
-      positions.put(effects.get(i).key(), i);
+      Effect effect = effects.get(i);
+      positions.put(effect.key(), i);
+      byte[] before = effect.before();
+      if (namesVersions
+          && before != null
+          && effect.key().kind().codec() instanceof RowCodec.Holder) {
+        versions.put(new Version(objectOf(effect.key()), Records.versionId(before)), i);
+      }
     }
     ByteWriter body = new ByteWriter(256);
     body.raw(result(reply).toBuilder().clearPreviousGone().build().toByteString());
     // In wire form, since parsed metadata takes twenty times its size.
     for (BatchOp op : Writes.operations(write)) {
+      RowKey object = new RowKey(Keys.object(Writes.bucket(write, op), Writes.target(op)));
       Integer at =
-          positions.get(new RowKey(Keys.object(Writes.bucket(write, op), Writes.target(op))));
+          op.getDelete().hasVersionId()
+              ? versions.get(new Version(object, op.getDelete().getVersionId()))
+              : positions.get(object);
       byte[] before = at == null || keepsData(write, op) ? null : effects.get(at).before();
       int previous = body.beginMessage(WriteResult.PREVIOUS_FIELD_NUMBER);
       if (at != null && before != null) {
@@ -112,6 +130,12 @@ public final class DisplacedRecords {
       body.endMessage(previous);
     }
     return reply.toBuilder().setBody(body.finish()).build();
+  }
+
+  private static RowKey objectOf(RowKey row) {
+    return row.kind() == RowKind.OBJECT
+        ? row
+        : new RowKey(Keys.object(Keys.bucketOf(row.bytes()), NumberedKeys.keyOf(row.bytes())));
   }
 
   private static Reply withBody(Reply reply, WriteResult.Builder result) {
@@ -133,6 +157,7 @@ public final class DisplacedRecords {
     Copy copy = op.getCopy();
     return op.hasPatch()
         || (op.hasCopy()
+            && !copy.hasVersionId()
             && copy.getKey().equals(copy.getTo())
             && (!copy.hasFromBucket() || copy.getFromBucket().equals(Writes.bucket(write, op))));
   }

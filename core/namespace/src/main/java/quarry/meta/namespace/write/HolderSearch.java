@@ -20,7 +20,7 @@ final class HolderSearch {
   /** Some milliseconds of work, so that no view is held for long. */
   private static final int ROWS_PER_STEP = 4096;
 
-  /** Parts are searched first, and then objects. */
+  /** Parts are searched first, then old versions, and then objects. */
   static final RowKey START = new RowKey(RowKind.PART.first());
 
   static final RowKey END = new RowKey(RowKind.OBJECT.end());
@@ -72,17 +72,18 @@ final class HolderSearch {
         add(PartRows.uncountedLocation(valueOf(parts)), found);
       }
     }
-    return new Step(found, new RowKey(RowKind.OBJECT.first()));
+    return new Step(found, new RowKey(RowKind.OLD_VERSION.first()));
   }
 
   private static Step inOneBucket(StoreView store, RowKey from) {
     List<Long> found = new ArrayList<>();
-    try (StoreCursor objects = store.cursor(from.bytes(), END.bytes())) {
+    RowKind kind = from.kind();
+    try (StoreCursor objects = store.cursor(from.bytes(), kind.end())) {
       if (!objects.next()) {
-        return new Step(found, END);
+        return new Step(found, kind == RowKind.OBJECT ? END : new RowKey(RowKind.OBJECT.first()));
       }
       ByteString bucket = Keys.bucketOf(objects.copyKey());
-      KeyRange own = KeyRange.withPrefix(Keys.object(bucket, ByteString.EMPTY));
+      KeyRange own = KeyRange.withPrefix(kind.key(bucket, ByteString.EMPTY));
       boolean hasRow =
           !BucketConfigs.decode(store.get(BucketConfigs.key(bucket).bytes())).getCountBlobs();
       for (int rows = 0; hasRow && Keys.isBelow(objects.copyKey(), own.to().bytes()); rows++) {

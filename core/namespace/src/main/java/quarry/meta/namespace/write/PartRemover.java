@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
+import quarry.meta.namespace.codec.NumberedKeys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.RemovalWait;
@@ -120,7 +121,7 @@ final class PartRemover {
   private static Outcome step(RowKey row, Transaction txn) {
     long id = UploadRows.idOf(row.bytes());
     RowKey begun =
-        UploadRows.removalKey(Keys.bucketOf(row.bytes()), UploadRows.keyOf(row.bytes()), id);
+        UploadRows.removalKey(Keys.bucketOf(row.bytes()), NumberedKeys.keyOf(row.bytes()), id);
     txn.load(List.of(row, begun, RemovalSearch.markOf(row)));
     byte[] stored = txn.get(row);
     RemovalWait wait = stored == null ? null : RemovalWait.of(row, stored);

@@ -1,7 +1,9 @@
 package quarry.meta.namespace.write;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ public final class ReadSet {
   private int declaredBytes;
   private final List<RowRead> rows = new ArrayList<>(2);
   private @Nullable Map<RowKey, RowRead> byKey;
-  private List<RangeRead> ranges = List.of();
+  private Map<KeyRange, RangeRead> ranges = Map.of();
 
   ReadSet() {}
 
@@ -59,8 +61,8 @@ public final class ReadSet {
     return rows;
   }
 
-  List<RangeRead> ranges() {
-    return ranges;
+  Collection<RangeRead> ranges() {
+    return ranges.isEmpty() ? List.of() : ranges.values();
   }
 
   /** Adds the row, unread, if it is new. */
@@ -71,14 +73,10 @@ public final class ReadSet {
 
   /** Adds the range, unread, if it is new. */
   RangeRead range(KeyRange keys) {
-    for (RangeRead range : ranges) {
-      if (range.keys.equals(keys)) {
-        return range;
-      }
+    if (ranges.isEmpty()) {
+      ranges = new LinkedHashMap<>();
     }
-    ranges = new ArrayList<>(ranges);
-    ranges.add(new RangeRead(keys));
-    return ranges.getLast();
+    return ranges.computeIfAbsent(keys, RangeRead::new);
   }
 
   @Nullable RowRead find(RowKey key) {

@@ -2,14 +2,17 @@ package quarry.meta.namespace.write;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.wire.BirthToken;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * What a {@link WriteOp} decides against: the state after every earlier decision, committed or not,
@@ -39,7 +42,8 @@ public interface Transaction {
   void put(RowKey key, byte[] value);
 
   /**
-   * As {@link #put}, without a read, for a row whose key holds a {@link #newVersion} of this write.
+   * As {@link #put}, without a read, for a row that is sure to be absent, as when its key holds a
+   * {@link #newVersion} of this write.
    */
   void insert(RowKey key, byte[] value);
 
@@ -54,6 +58,18 @@ public interface Transaction {
    * totals. A write that puts that row must change nothing that they count.
    */
   BucketUsage usage(ByteString bucket);
+
+  /**
+   * Returns the versioning of the bucket that owns a row, as it was before this write. That bucket
+   * must exist.
+   */
+  Versioning versioning(RowKey row);
+
+  /** Runs lookups that change nothing, so that whatever they lack is read in the same rounds. */
+  <T> void readTogether(List<T> items, Consumer<T> lookup);
+
+  /** Makes every later version higher than this one. */
+  void skipVersionsThrough(long version);
 
   /** Returns a number above every version that has been given out. */
   long newVersion();

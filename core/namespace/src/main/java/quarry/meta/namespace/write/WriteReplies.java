@@ -48,7 +48,7 @@ public final class WriteReplies {
   }
 
   /** Returns the usual reply: a version and a time, or an error with its usual message. */
-  static Reply.Builder to(Outcome outcome) {
+  public static Reply.Builder to(Outcome outcome) {
     if (WriteRefusal.made(outcome)) {
       return WriteRefusal.replyTo(outcome);
     }
@@ -71,7 +71,7 @@ public final class WriteReplies {
       case NO_SUCH_KEY -> "the key does not exist";
       case NO_SUCH_BUCKET -> "the bucket does not exist";
       case BUCKET_ALREADY_EXISTS -> "the bucket already exists";
-      case BUCKET_NOT_EMPTY -> "the bucket still holds objects or open uploads";
+      case BUCKET_NOT_EMPTY -> "the bucket still holds objects, old versions or open uploads";
       case NO_SUCH_UPLOAD -> "the key has no open upload with this id";
       case INVALID_PART -> "the upload lacks one of these parts, or has it with another etag";
       case PRECONDITION_FAILED -> "the condition does not hold";

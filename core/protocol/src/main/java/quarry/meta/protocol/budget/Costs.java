@@ -7,6 +7,7 @@ import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.ScanPage;
+import quarry.meta.protocol.wire.VersionPage;
 import quarry.meta.protocol.wire.Write;
 
 /** How much memory requests and replies are taken to need. Each figure errs on the high side. */
@@ -35,8 +36,12 @@ public final class Costs {
 
   private static final Map<Request.OperationCase, ParseCost> PAGES =
       Map.of(
-          Request.OperationCase.LIST_OBJECTS, ParseCost.of(ObjectPage.getDescriptor()),
-          Request.OperationCase.SCAN, ParseCost.of(ScanPage.getDescriptor()));
+          Request.OperationCase.LIST_OBJECTS,
+          ParseCost.of(ObjectPage.getDescriptor()),
+          Request.OperationCase.LIST_VERSIONS,
+          ParseCost.of(VersionPage.getDescriptor()),
+          Request.OperationCase.SCAN,
+          ParseCost.of(ScanPage.getDescriptor()));
 
   private Costs() {}
 

@@ -25,6 +25,11 @@ public final class ReplyErrors {
           case UNKNOWN_STORAGE_CLASS ->
               new Refusal(400, "InvalidStorageClass", "the storage class is not known");
           case BUCKET_NOT_COMPLETE -> notComplete();
+          case NO_SUCH_VERSION -> new Refusal(404, "NoSuchVersion", "the key has no such version");
+          case DELETE_MARKER ->
+              request.hasWrite()
+                  ? new Refusal(400, "InvalidRequest", "the version is a delete marker")
+                  : new Refusal(405, "MethodNotAllowed", "the version is a delete marker");
           case DATA_ELSEWHERE -> dataIsElsewhere();
           case QUOTA_EXCEEDED -> new Refusal(403, "QuotaExceeded", "the bucket is at its quota");
           case NEEDS_OBJECT_MODEL -> new Refusal(400, "NeedsObjectModel", "set objectModel");

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.VersionIds;
 
 /**
  * Reads one JSON object strictly. No value is coerced, and a field that nobody asked for is an
@@ -108,6 +110,18 @@ final class Fields {
       throw wrong(name(name), "the 16 hex digits that the node gave");
     }
     return HexFormat.fromHexDigitsToLong(hex);
+  }
+
+  /** Passes on a version's id, if the field is there. */
+  void versionId(String name, LongConsumer id) {
+    if (has(name)) {
+      String text = text(name);
+      try {
+        id.accept(VersionIds.parse(text));
+      } catch (IllegalArgumentException e) {
+        throw wrong(name(name), "an id that a write or list-versions gave, or \"null\"");
+      }
+    }
   }
 
   long number(String name) {

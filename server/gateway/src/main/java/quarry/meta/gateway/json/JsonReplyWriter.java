@@ -14,6 +14,7 @@ import quarry.meta.protocol.BirthTokens;
 import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.SplitMessage;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.BucketObjects;
@@ -35,6 +36,7 @@ import quarry.meta.protocol.wire.StatResult;
 import quarry.meta.protocol.wire.StatResults;
 import quarry.meta.protocol.wire.SummaryPage;
 import quarry.meta.protocol.wire.UploadPage;
+import quarry.meta.protocol.wire.VersionPage;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
@@ -55,6 +57,9 @@ final class JsonReplyWriter {
   private static final SerializedString STORAGE_CLASS = new SerializedString("storageClass");
   private static final SerializedString MODIFIED_MS = new SerializedString("modifiedMs");
   private static final SerializedString VERSION = new SerializedString("version");
+  private static final SerializedString VERSION_ID = new SerializedString("versionId");
+  private static final SerializedString IS_LATEST = new SerializedString("isLatest");
+  private static final SerializedString IS_DELETE_MARKER = new SerializedString("isDeleteMarker");
 
   private final JsonGenerator out;
 
@@ -75,6 +80,11 @@ final class JsonReplyWriter {
       case LIST_BUCKETS -> buckets(BucketPage.parseFrom(body));
       case STAT_BUCKET -> BucketFields.write(out, BucketRecord.parseFrom(body));
       case SUMMARIZE -> summary(SummaryPage.parseFrom(body));
+      case STAT_VERSION -> {
+        out.writeFieldName("object");
+        version(request.getStatVersion().getKey(), ObjectRecord.parseFrom(body), false);
+      }
+      case LIST_VERSIONS -> versions(VersionPage.parseFrom(body));
       case LIST_UPLOADS -> uploads(UploadPage.parseFrom(body));
       case LIST_PARTS -> parts(request.getListParts(), PartPage.parseFrom(body));
       case READ_INDEX -> {
@@ -98,6 +108,12 @@ final class JsonReplyWriter {
     } else if (result.getVersion() != 0) {
       out.writeNumberField("version", result.getVersion());
       out.writeNumberField("modifiedMs", result.getModifiedMs());
+    }
+    if (result.hasVersionId() || write.getDelete().hasVersionId()) {
+      versionId(result.hasVersionId() ? result.getVersionId() : write.getDelete().getVersionId());
+    }
+    if (result.getDeleteMarker()) {
+      out.writeBooleanField("isDeleteMarker", true);
     }
     if (result.getPreviousGone()) {
       out.writeBooleanField("previousGone", true);
@@ -181,6 +197,33 @@ final class JsonReplyWriter {
     text(page.storageClass());
     out.writeFieldName(MODIFIED_MS);
     out.writeNumber(page.modifiedMs());
+  }
+
+  private void versions(VersionPage page) throws IOException {
+    array("versions", page.getVersionsList(), version -> version(version.getKey(), version, true));
+    array("prefixes", page.getPrefixesList(), this::text);
+    if (!page.getContinuationToken().isEmpty()) {
+      out.writeStringField("continuationToken", page.getContinuationToken());
+    }
+  }
+
+  /** Unlike {@link #record}, it names the null version too. */
+  private void version(ByteString key, ObjectRecord version, boolean isListed) throws IOException {
+    out.writeStartObject();
+    recordFields(key, version);
+    versionId(version.getVersionId());
+    if (isListed) {
+      out.writeFieldName(IS_LATEST);
+      out.writeBoolean(version.getLatest());
+    }
+    out.writeFieldName(IS_DELETE_MARKER);
+    out.writeBoolean(version.getDeleteMarker());
+    out.writeEndObject();
+  }
+
+  private void versionId(long id) throws IOException {
+    out.writeFieldName(VERSION_ID);
+    out.writeString(VersionIds.format(id));
   }
 
   private void uploads(UploadPage page) throws IOException {
@@ -322,6 +365,17 @@ final class JsonReplyWriter {
 
   private void record(ByteString key, ObjectRecord record) throws IOException {
     out.writeStartObject();
+    recordFields(key, record);
+    if (record.getVersionId() != VersionIds.NULL || record.getNullRank() != 0) {
+      versionId(record.getVersionId());
+    }
+    if (record.getDeleteMarker()) {
+      out.writeBooleanField("isDeleteMarker", true);
+    }
+    out.writeEndObject();
+  }
+
+  private void recordFields(ByteString key, ObjectRecord record) throws IOException {
     s3Fields(key, record);
     out.writeNumberField("version", record.getVersion());
     binaryUnlessEmpty("location", record.getLocation());
@@ -345,7 +399,6 @@ final class JsonReplyWriter {
     } else if (record.getBodyOmitted()) {
       out.writeBooleanField("bodyOmitted", true);
     }
-    out.writeEndObject();
   }
 
   private void text(ListedPage.Span span) throws IOException {

@@ -33,6 +33,7 @@ public final class KindNames {
       case BUCKET_DELETED -> "delete-bucket";
       case UPLOAD -> "upload";
       case PARTS_FREED -> "parts-freed";
+      case OLD_VERSION -> "old-version";
       case UNRECOGNIZED -> throw new IllegalArgumentException("a change of an unknown kind");
     };
   }

@@ -38,7 +38,8 @@ final class Operations {
     write("abort-upload", (in, out) -> out.setAbortUpload(UploadRequests.abort(in)));
     read("list-uploads", (in, out) -> out.setListUploads(UploadRequests.listUploads(in)));
     read("list-parts", (in, out) -> out.setListParts(UploadRequests.listParts(in)));
-    read("stat", (in, out) -> out.setStat(ReadRequests.stat(in)));
+    read("stat", ReadRequests::stat);
+    read("list-versions", (in, out) -> out.setListVersions(ReadRequests.listVersions(in)));
     read("stat-many", (in, out) -> out.setStatMany(ReadRequests.statMany(in)));
     read(
         "list",

@@ -2,10 +2,12 @@ package quarry.meta.gateway.json;
 
 import com.google.protobuf.ByteString;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ListVersions;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.ReadChanges;
@@ -14,14 +16,38 @@ import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.StatMany;
+import quarry.meta.protocol.wire.StatVersion;
 import quarry.meta.protocol.wire.Summarize;
 
 /** Translates the fields of reads. Limits are the node's to check. */
 final class ReadRequests {
   private ReadRequests() {}
 
-  static Stat stat(Fields in) {
-    return Stat.newBuilder().setBucket(in.text("bucket")).setKey(in.utf8("key")).build();
+  static void stat(Fields in, Request.Builder request) {
+    Stat stat = Stat.newBuilder().setBucket(in.text("bucket")).setKey(in.utf8("key")).build();
+    request.setStat(stat);
+    in.versionId(
+        "versionId",
+        id ->
+            request.setStatVersion(
+                StatVersion.newBuilder()
+                    .setBucket(stat.getBucket())
+                    .setKey(stat.getKey())
+                    .setVersionId(id)));
+  }
+
+  static ListVersions listVersions(Fields in) {
+    ListVersions.Builder list =
+        ListVersions.newBuilder()
+            .setBucket(in.text("bucket"))
+            .setPrefix(in.utf8OrEmpty("prefix"))
+            .setDelimiter(in.utf8OrEmpty("delimiter"))
+            .setStartAfter(in.utf8OrEmpty("startAfter"))
+            .setContinuationToken(in.textOrEmpty("continuationToken"))
+            .setPinId(pinOrZero(in))
+            .setFullRecords(in.flag("fullRecords"));
+    in.versionId("afterVersionId", list::setAfterVersionId);
+    return (in.has("maxKeys") ? list.setMaxKeys(in.boundOrZero("maxKeys")) : list).build();
   }
 
   static StatMany statMany(Fields in) {
@@ -114,6 +140,8 @@ final class ReadRequests {
     }
     if (in.has("knownKinds")) {
       changes.addAllKnownKinds(KindNames.parse(in.texts("knownKinds")));
+    } else if (changes.getObjectModel()) {
+      changes.addAllKnownKinds(ChangeKinds.OF_FOURTH_LEVEL);
     }
     if (in.has("sinceMs")) {
       if (in.has("cursor") || in.has("afterIndex")) {

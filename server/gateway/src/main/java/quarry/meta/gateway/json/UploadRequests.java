@@ -65,6 +65,7 @@ final class UploadRequests {
             .setUploadId(in.has("uploadId") ? id(in) : 0)
             .setFromByte(in.numberOrZero("fromByte"))
             .setPinId(ReadRequests.pinOrZero(in));
+    in.versionId("versionId", list::setVersionId);
     String token = in.textOrEmpty("continuationToken");
     if (!token.matches("[0-9]{0,5}")) {
       throw Fields.wrong("continuationToken", "the one that list-parts gave");

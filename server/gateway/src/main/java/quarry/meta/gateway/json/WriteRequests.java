@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.protocol.BirthTokens;
+import quarry.meta.protocol.BucketConfigFields;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -57,6 +58,11 @@ final class WriteRequests {
     }
     if (in.has("quotaObjects")) {
       update.setQuotaObjects(in.numberFrom(Limits.NO_QUOTA, "quotaObjects"));
+    }
+    if (in.has("versioning")) {
+      update.setVersioning(
+          BucketConfigFields.parseVersioning(in.text("versioning"))
+              .orElseThrow(() -> Fields.wrong("versioning", "\"enabled\" or \"suspended\"")));
     }
     if (in.has("countBlobs")) {
       update.setCountBlobs(in.flag("countBlobs"));
@@ -143,6 +149,7 @@ final class WriteRequests {
     Delete.Builder delete =
         Delete.newBuilder().setKey(in.utf8("key")).setIfExists(in.flag("ifExists"));
     conditions(in, delete::setIfMatch, delete::setIfVersion);
+    in.versionId("versionId", delete::setVersionId);
     return delete.build();
   }
 
@@ -185,6 +192,7 @@ final class WriteRequests {
             .setTo(in.utf8("to"))
             .setIfAbsent(in.flag("ifAbsent"));
     conditions(in, copy::setIfMatch, copy::setIfVersion);
+    in.versionId("versionId", copy::setVersionId);
     targetConditions(in, copy::setIfTargetMatch, copy::setIfTargetVersion);
     if (in.has("storageClass")) {
       copy.setStorageClass(in.text("storageClass"));
@@ -213,6 +221,7 @@ final class WriteRequests {
     Patch.Builder patch =
         Patch.newBuilder().setKey(in.utf8("key")).setAttributes(in.base64("attributes"));
     conditions(in, patch::setIfMatch, patch::setIfVersion);
+    in.versionId("versionId", patch::setVersionId);
     return patch.build();
   }
 

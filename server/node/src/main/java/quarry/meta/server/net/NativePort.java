@@ -138,11 +138,10 @@ public final class NativePort {
 
   private RequestHandler handlerFor(Channel channel, Hello hello) {
     if (!access.isNode(channel) || hello.getNewestLevel() >= FormatLevel.NEWEST) {
+      RequestHandler marked = OldPrograms.marking(hello, requests);
       return access.restrict(
           channel,
-          Release.isSupported(hello)
-              ? requests
-              : oldPrograms.limit(hello, hostOf(channel), requests));
+          Release.isSupported(hello) ? marked : oldPrograms.limit(hello, hostOf(channel), marked));
     }
     // An old node forwards its callers' writes as a client, having judged them by its own rules.
     RequestHandler allowed = access.restrict(channel, requests);

@@ -45,4 +45,20 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
       requests.handle(call);
     };
   }
+
+  /** Notes in each request that could show old versions whether its program predates them. */
+  static RequestHandler marking(Hello hello, RequestHandler requests) {
+    if (hello.getNewestLevel() >= FormatLevel.FOURTH) {
+      return requests;
+    }
+    return call -> {
+      Request request = call.request();
+      if (request.getWrite().getReturnPrevious()
+          || request.hasScan()
+          || request.getListObjects().getPinId() != 0) {
+        call.setRequest(request.toBuilder().setCallerPredatesVersions(true).build());
+      }
+      requests.handle(call);
+    };
+  }
 }

@@ -1,12 +1,14 @@
 package quarry.meta.namespace.write.op;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.RowKey;
@@ -18,7 +20,9 @@ import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.CallerAge;
+import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
 
 /** Changes distinct objects of one or more buckets, all or none. They all get one version. */
 final class BatchWriteOp implements WriteOp {
@@ -39,11 +43,7 @@ final class BatchWriteOp implements WriteOp {
     this.bucket = new RowKey(Keys.bucket(bucket));
     this.batch = batch;
     this.moves = new BlobMoves(bucket, batch.getOpsList(), ageAt);
-    this.changes =
-        IntStream.range(0, batch.getOpsCount())
-            .mapToObj(
-                i -> changeOf(bucketOf(batch.getOps(i), bucket), batch.getOps(i), ageAt.apply(i)))
-            .toList();
+    this.changes = changesOf(bucket, batch.getOpsList(), ageAt);
     this.hasMarker = batch.getOpsList().stream().anyMatch(op -> op.getDelete().hasMarkerMs());
     for (int i = 0; i < batch.getOpsCount(); i++) {
       BatchOp op = batch.getOps(i);
@@ -78,16 +78,24 @@ final class BatchWriteOp implements WriteOp {
     }
     importedKeys.forEach(
         (owner, keys) -> new DeleteTracker(owner).loadTombstones(txn, keys, hasMarker));
+    txn.readTogether(changes, change -> change.readAhead(txn));
     moves.check(txn);
     long version = txn.newVersion();
+    long flags = 0;
     for (int i = 0; i < changes.size(); i++) {
+      flags |= changes.get(i).versionFlags(txn);
       ErrorCode error = changes.get(i).apply(txn, version);
       if (error != ErrorCode.OK) {
         return new Outcome(error, i + 1, 0);
       }
     }
     importedKeys.keySet().forEach(owner -> new DeleteTracker(owner).onImported(txn, version));
-    return new Outcome(ErrorCode.OK, version, storedMs(txn));
+    return new Outcome(ErrorCode.OK, version | (flags & ~VersionOutcomes.MARKER), storedMs(txn));
+  }
+
+  @Override
+  public Reply.Builder reply(Outcome outcome) {
+    return VersionOutcomes.reply(outcome);
   }
 
   /** A time that the batch has stored: the log's, unless every record brings its own. */
@@ -105,6 +113,33 @@ final class BatchWriteOp implements WriteOp {
 
   private static ByteString bucketOf(BatchOp op, ByteString ofWrite) {
     return op.hasBucket() ? op.getBucketBytes() : ofWrite;
+  }
+
+  private static List<ObjectChange> changesOf(
+      ByteString bucket, List<BatchOp> ops, IntFunction<CallerAge> ageAt) {
+    Map<List<ByteString>, List<Long>> removed = new HashMap<>();
+    for (BatchOp op : ops) {
+      if (op.getDelete().hasVersionId()) {
+        removed
+            .computeIfAbsent(
+                List.of(bucketOf(op, bucket), op.getDelete().getKey()), _ -> new ArrayList<>())
+            .add(op.getDelete().getVersionId());
+      }
+    }
+    List<ObjectChange> changes = new ArrayList<>(ops.size());
+    for (BatchOp op : ops) {
+      ByteString own = bucketOf(op, bucket);
+      Delete delete = op.getDelete();
+      if (delete.hasVersionId()) {
+        List<Long> ids = requireNonNull(removed.get(List.of(own, delete.getKey())));
+        changes.add(
+            new DeleteVersionChange(
+                own, delete, ids.getLast() == delete.getVersionId() ? ids : List.of()));
+      } else {
+        changes.add(changeOf(own, op, ageAt.apply(changes.size())));
+      }
+    }
+    return changes;
   }
 
   private static ObjectChange changeOf(ByteString bucket, BatchOp op, CallerAge age) {

@@ -48,6 +48,8 @@ final class BeginUploadChange implements ObjectChange {
             .clearSize()
             .clearPartCount()
             .clearPlacedMs()
+            .clearVersionId()
+            .clearNullRank()
             .setUploadId(version)
             .setModifiedMs(modifiedMs(txn));
     txn.insert(

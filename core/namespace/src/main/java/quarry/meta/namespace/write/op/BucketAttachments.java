@@ -10,6 +10,7 @@ import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.UploadRows;
+import quarry.meta.namespace.codec.VersionRows;
 import quarry.meta.namespace.write.KeyRange;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
@@ -18,6 +19,7 @@ import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Versioning;
 
 /** The rows that one bucket has besides its own: its marks, usage, configuration and settings. */
 final class BucketAttachments {
@@ -26,6 +28,7 @@ final class BucketAttachments {
   private final RowKey usage;
   private final RowKey config;
   private final RowKey settings;
+  private final RowKey versioned;
   private final BlobSharing sharing;
 
   BucketAttachments(ByteString bucket) {
@@ -33,6 +36,7 @@ final class BucketAttachments {
     this.sharing = new BlobSharing(bucket);
     this.completeness = new Completeness(bucket);
     this.usage = BucketUsage.key(bucket);
+    this.versioned = VersionRows.markKey(bucket);
     this.config = BucketConfigs.key(bucket);
     this.settings = BucketConfigs.settingsKey(bucket);
   }
@@ -47,8 +51,9 @@ final class BucketAttachments {
     if (update.getSettingsCount() > 0) {
       reads.unlocked(settings);
     }
-    if (update.hasCountBlobs() || update.getObjectModel()) {
+    if (update.hasCountBlobs() || update.getObjectModel() || setsVersioning(update)) {
       sharing.declare(reads);
+      reads.unlocked(versioned);
     }
   }
 
@@ -87,6 +92,9 @@ final class BucketAttachments {
     return txn.range(KeyRange.withPrefix(Keys.object(bucket, ByteString.EMPTY)), 1).isEmpty()
         && (!sharing.hasBegun(txn)
             || txn.range(KeyRange.withPrefix(UploadRows.start(bucket, ByteString.EMPTY)), 1)
+                .isEmpty())
+        && (txn.get(versioned) == null
+            || txn.range(KeyRange.withPrefix(VersionRows.start(bucket, ByteString.EMPTY)), 1)
                 .isEmpty());
   }
 
@@ -96,7 +104,8 @@ final class BucketAttachments {
   }
 
   private List<RowKey> all() {
-    return List.of(completeness.row(), usage, config, settings, BlobRows.markKey(bucket));
+    return List.of(
+        completeness.row(), usage, config, settings, BlobRows.markKey(bucket), versioned);
   }
 
   /** Gives the bucket an id if it has none yet. */
@@ -119,8 +128,12 @@ final class BucketAttachments {
   }
 
   private void write(Transaction txn, long id, UpdateBucket update) throws WriteRefusal {
-    if (update.getCountBlobs() || update.getObjectModel()) {
+    txn.skipVersionsThrough(update.getReserveVersionIds());
+    if (update.getCountBlobs() || update.getObjectModel() || setsVersioning(update)) {
       sharing.begin(txn);
+    }
+    if (setsVersioning(update) && txn.get(versioned) == null) {
+      txn.put(versioned, VersionRows.mark());
     }
     if (update.getSettingsCount() > 0) {
       mergeSettings(txn, update.getSettingsMap());
@@ -154,8 +167,13 @@ final class BucketAttachments {
     }
   }
 
+  private static boolean setsVersioning(UpdateBucket update) {
+    return update.getVersioning() != Versioning.UNVERSIONED;
+  }
+
   private static boolean changesConfig(UpdateBucket update) {
     return update.hasOwner()
+        || setsVersioning(update)
         || update.hasCountBlobs()
         || update.hasQuotaBytes()
         || update.hasQuotaObjects()

@@ -51,6 +51,11 @@ final class CompleteUploadChange implements ObjectChange {
   }
 
   @Override
+  public long versionFlags(Transaction txn) {
+    return VersionOutcomes.ofNewVersion(object, txn);
+  }
+
+  @Override
   public ErrorCode apply(Transaction txn, long version) {
     byte[] stored = txn.get(upload);
     if (stored == null) {

@@ -2,6 +2,7 @@ package quarry.meta.namespace.write.op;
 
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Records;
+import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
@@ -41,6 +42,14 @@ final class Conditions {
         true,
         rename.hasIfMatch() ? rename.getIfMatch() : null,
         rename.hasIfVersion() ? rename.getIfVersion() : null);
+  }
+
+  static ErrorCode check(Delete delete, byte @Nullable [] record) {
+    return check(
+        record,
+        delete.getIfExists(),
+        delete.hasIfMatch() ? delete.getIfMatch() : null,
+        delete.hasIfVersion() ? delete.getIfVersion() : null);
   }
 
   static ErrorCode check(Put put, byte @Nullable [] record) {

@@ -3,6 +3,7 @@ package quarry.meta.namespace.write.op;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.codec.RowKey;
@@ -39,6 +40,9 @@ final class CopyChange implements ObjectChange {
   private final BlobSharing to;
   private final boolean sharesBlob;
 
+  /** Null for the current object. */
+  private final @Nullable Long sourceVersion;
+
   CopyChange(ByteString bucket, Copy copy) {
     this(bucket, copy, true);
   }
@@ -48,6 +52,7 @@ final class CopyChange implements ObjectChange {
     this.sharesBlob = sharesBlob;
     ByteString fromBucket = copy.hasFromBucket() ? copy.getFromBucketBytes() : bucket;
     this.copy = copy;
+    this.sourceVersion = copy.hasVersionId() ? copy.getVersionId() : null;
     this.conditions = Writes.asRename(copy);
     this.sourceBucket = new RowKey(Keys.bucket(fromBucket));
     this.source = new ObjectRow(fromBucket, copy.getKey());
@@ -66,19 +71,30 @@ final class CopyChange implements ObjectChange {
   }
 
   @Override
+  public void readAhead(Transaction txn) {
+    txn.readTogether(
+        List.<Runnable>of(() -> source.get(txn, sourceVersion), () -> target.readToReplace(txn)),
+        Runnable::run);
+  }
+
+  @Override
+  public long versionFlags(Transaction txn) {
+    return VersionOutcomes.ofNewVersion(target, txn);
+  }
+
+  @Override
   public ErrorCode apply(Transaction txn, long version) throws WriteRefusal {
     if (txn.get(sourceBucket) == null) {
       return ErrorCode.NO_SUCH_BUCKET;
     }
-    byte[] stored = source.get(txn);
+    byte[] stored = source.getObject(txn, sourceVersion);
     ErrorCode error = Conditions.check(conditions, stored, target.get(txn));
     if (stored == null || error != ErrorCode.OK) {
       return error;
     }
     ObjectRecord original = Records.decode(stored).toBuilder().clearPlacedMs().build();
-    ObjectRecord record =
-        Writes.copied(copy, source.isSameAs(target) ? original : asNewObject(original));
-    if (!sharesBlob && !source.isSameAs(target)) {
+    ObjectRecord record = Writes.copied(copy, isInPlace() ? original : asNewObject(original));
+    if (!sharesBlob && !isInPlace()) {
       record = record.toBuilder().clearLocation().build();
     }
     if (!Attributes.fit(record)) {
@@ -87,12 +103,15 @@ final class CopyChange implements ObjectChange {
     if (copy.hasStorageClass() && !StorageClasses.OF_S3.contains(StorageClasses.of(record))) {
       KnownClasses.require(txn.settings(), record.getStorageClass());
     }
-    if ((!record.getLocation().isEmpty() || record.getUploadId() != 0)
-        && !source.isSameAs(target)) {
+    if ((!record.getLocation().isEmpty() || record.getUploadId() != 0) && !isInPlace()) {
       share(txn);
     }
     target.put(txn, Records.encode(record, version, txn.timeMs()));
     return ErrorCode.OK;
+  }
+
+  private boolean isInPlace() {
+    return source.isSameAs(target) && sourceVersion == null;
   }
 
   private static ObjectRecord asNewObject(ObjectRecord source) {

@@ -29,6 +29,17 @@ final class DeleteChange implements ObjectChange {
   }
 
   @Override
+  public void readAhead(Transaction txn) {
+    key.readToReplace(txn);
+  }
+
+  @Override
+  public long versionFlags(Transaction txn) {
+    long flags = leavesOnlyTombstone() ? 0 : VersionOutcomes.ofNewVersion(key, txn);
+    return flags == 0 ? 0 : flags | VersionOutcomes.MARKER;
+  }
+
+  @Override
   public ErrorCode apply(Transaction txn, long version) {
     byte[] old = key.get(txn);
     if (ListingMark.isRaisedBy(delete)) {
@@ -39,14 +50,11 @@ final class DeleteChange implements ObjectChange {
             && !deletes.isAsSeen(txn, delete.getKey(), delete.getIfDeletes()))) {
       return ErrorCode.PRECONDITION_FAILED;
     }
-    ErrorCode error =
-        Conditions.check(
-            old,
-            delete.getIfExists(),
-            delete.hasIfMatch() ? delete.getIfMatch() : null,
-            delete.hasIfVersion() ? delete.getIfVersion() : null);
+    ErrorCode error = Conditions.check(delete, old);
     if (error == ErrorCode.OK) {
-      key.delete(txn);
+      if (!leavesOnlyTombstone()) {
+        key.delete(txn, version, delete.getMarkerMs() != 0 ? delete.getMarkerMs() : txn.timeMs());
+      }
       if (old == null) {
         deletes.onAbsentKeyDeleted(txn, delete.getKey());
       }
@@ -57,6 +65,10 @@ final class DeleteChange implements ObjectChange {
       }
     }
     return error;
+  }
+
+  private boolean leavesOnlyTombstone() {
+    return delete.getIfAbsent() || ListingMark.isRaisedBy(delete);
   }
 
   @Override

@@ -11,6 +11,16 @@ interface ObjectChange {
   /** See {@link WriteOp#declare}. */
   void declare(ReadSet reads);
 
+  /**
+   * Looks up the undeclared rows that {@link #apply} needs, so that a batch reads them together.
+   */
+  default void readAhead(Transaction txn) {}
+
+  /** Returns its {@link VersionOutcomes}, should it succeed. Call it before the change is made. */
+  default long versionFlags(Transaction txn) {
+    return 0;
+  }
+
   /** Makes the change in a bucket that exists, or returns why its conditions forbid that. */
   ErrorCode apply(Transaction txn, long version) throws WriteRefusal;
 

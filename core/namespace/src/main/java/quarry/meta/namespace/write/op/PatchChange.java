@@ -3,6 +3,7 @@ package quarry.meta.namespace.write.op;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
@@ -17,8 +18,12 @@ final class PatchChange implements ObjectChange {
   private final Patch patch;
   private final ObjectRow key;
 
+  /** Null for the current object. */
+  private final @Nullable Long versionId;
+
   PatchChange(ByteString bucket, Patch patch) {
     this.patch = patch;
+    this.versionId = patch.hasVersionId() ? patch.getVersionId() : null;
     this.key = new ObjectRow(bucket, patch.getKey());
   }
 
@@ -28,8 +33,13 @@ final class PatchChange implements ObjectChange {
   }
 
   @Override
+  public void readAhead(Transaction txn) {
+    key.get(txn, versionId);
+  }
+
+  @Override
   public ErrorCode apply(Transaction txn, long version) throws WriteRefusal {
-    byte[] old = key.get(txn);
+    byte[] old = key.getObject(txn, versionId);
     ErrorCode error =
         Conditions.check(
             old,
@@ -44,7 +54,7 @@ final class PatchChange implements ObjectChange {
       if (!Attributes.fit(patched)) {
         throw new WriteRefusal(ErrorCode.INVALID_ARGUMENT, Attributes.NO_ROOM);
       }
-      key.amend(txn, Records.encode(patched, version, patched.getModifiedMs()));
+      key.amend(txn, versionId, Records.encode(patched, version, patched.getModifiedMs()));
     }
     return error;
   }
@@ -56,7 +66,7 @@ final class PatchChange implements ObjectChange {
 
   @Override
   public long modifiedMs(Transaction txn) {
-    return Records.modifiedMs(requireNonNull(key.get(txn)));
+    return Records.modifiedMs(requireNonNull(key.get(txn, versionId)));
   }
 
   @Override

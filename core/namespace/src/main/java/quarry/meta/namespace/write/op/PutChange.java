@@ -8,10 +8,12 @@ import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.CallerAge;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Versioning;
 
 /** Stores an object's record. */
 final class PutChange implements ObjectChange {
@@ -57,6 +59,20 @@ final class PutChange implements ObjectChange {
   }
 
   @Override
+  public void readAhead(Transaction txn) {
+    if (put.getKeepVersion()) {
+      key.readToInsert(txn, record);
+    } else {
+      key.readToReplace(txn);
+    }
+  }
+
+  @Override
+  public long versionFlags(Transaction txn) {
+    return put.getKeepVersion() ? 0 : VersionOutcomes.ofNewVersion(key, txn);
+  }
+
+  @Override
   public ErrorCode apply(Transaction txn, long version) throws WriteRefusal {
     if (!hasClassOfS3) {
       KnownClasses.require(txn.settings(), put.getRecord().getStorageClass());
@@ -66,10 +82,27 @@ final class PutChange implements ObjectChange {
       return ErrorCode.PRECONDITION_FAILED;
     }
     ErrorCode error = Conditions.check(put, old);
-    if (error == ErrorCode.OK) {
+    if (error == ErrorCode.OK && put.getKeepVersion()) {
+      return insertVersion(txn, version);
+    } else if (error == ErrorCode.OK) {
       key.put(txn, stamped(txn, old, version));
     }
     return error;
+  }
+
+  private ErrorCode insertVersion(Transaction txn, long version) throws WriteRefusal {
+    if (key.versioning(txn) == Versioning.UNVERSIONED) {
+      throw new WriteRefusal(
+          ErrorCode.INVALID_ARGUMENT, "the bucket keeps no versions; enable versioning first");
+    } else if (VersionIds.rank(put.getRecord()) >= version) {
+      throw new WriteRefusal(
+          ErrorCode.INVALID_ARGUMENT,
+          "the version's id is above the cluster's own; reserve it first");
+    } else if (!key.readToInsert(txn, record)) {
+      return ErrorCode.PRECONDITION_FAILED;
+    }
+    key.insertVersion(txn, stamped(txn, null, version));
+    return ErrorCode.OK;
   }
 
   private byte[] stamped(Transaction txn, byte @Nullable [] old, long version) throws WriteRefusal {

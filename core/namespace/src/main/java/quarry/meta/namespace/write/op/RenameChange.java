@@ -3,6 +3,7 @@ package quarry.meta.namespace.write.op;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
@@ -12,7 +13,7 @@ import quarry.meta.protocol.wire.Rename;
 
 /**
  * Moves an object to another key of its bucket, with a new version and, unless it keeps its own, a
- * new time.
+ * new time. In a versioned bucket, the source keeps its versions under a delete marker.
  */
 final class RenameChange implements ObjectChange {
   private final Rename rename;
@@ -32,6 +33,16 @@ final class RenameChange implements ObjectChange {
     source.declare(reads);
     target.declare(reads);
     deletes.declare(reads);
+  }
+
+  @Override
+  public void readAhead(Transaction txn) {
+    txn.readTogether(List.of(source, target), each -> each.readToReplace(txn));
+  }
+
+  @Override
+  public long versionFlags(Transaction txn) {
+    return VersionOutcomes.ofNewVersion(target, txn);
   }
 
   @Override

@@ -9,6 +9,7 @@ import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteOp;
 import quarry.meta.namespace.write.WriteRefusal;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
 /**
@@ -39,10 +40,16 @@ final class SingleOp implements WriteOp {
       return Outcome.refused(ErrorCode.NO_SUCH_BUCKET);
     }
     long version = txn.newVersion();
+    long flags = change.versionFlags(txn);
     ErrorCode error = change.apply(txn, version);
     return error == ErrorCode.OK
-        ? new Outcome(ErrorCode.OK, version, change.modifiedMs(txn))
+        ? new Outcome(ErrorCode.OK, version | flags, change.modifiedMs(txn))
         : Outcome.refused(error);
+  }
+
+  @Override
+  public Reply.Builder reply(Outcome outcome) {
+    return VersionOutcomes.reply(outcome);
   }
 
   @Override

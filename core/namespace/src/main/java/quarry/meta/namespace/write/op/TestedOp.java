@@ -1,6 +1,7 @@
 package quarry.meta.namespace.write.op;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.write.ReadSet;
@@ -14,6 +15,7 @@ import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.RecordTest;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
@@ -25,12 +27,21 @@ final class TestedOp implements WriteOp {
   private final ObjectRow target;
   private final boolean needsTarget;
 
+  /** Null for the current object. */
+  private final @Nullable Long testedVersion;
+
   TestedOp(Write write, WriteOp op) {
     this.op = op;
     this.test = write.getTest();
     this.target =
         new ObjectRow(write.getBucketBytes(), Writes.target(Writes.operations(write).getFirst()));
     Copy copy = write.getCopy();
+    this.testedVersion =
+        copy.hasVersionId()
+            ? Long.valueOf(copy.getVersionId())
+            : write.getDelete().hasVersionId()
+                ? Long.valueOf(write.getDelete().getVersionId())
+                : null;
     this.needsTarget = copy.hasIfTargetMatch();
     ByteString fromBucket =
         copy.hasFromBucket() ? copy.getFromBucketBytes() : write.getBucketBytes();
@@ -44,8 +55,8 @@ final class TestedOp implements WriteOp {
 
   @Override
   public Outcome decide(Transaction txn) throws WriteRefusal {
-    byte[] stored = tested.get(txn);
-    if (stored != null) {
+    byte[] stored = tested.get(txn, testedVersion);
+    if (stored != null && !(test.getHoldsData() && Records.isMarker(stored))) {
       ObjectRecord record = Records.decode(stored);
       if (!RecordTests.meetsConditions(test, record)) {
         return Outcome.refused(ErrorCode.PRECONDITION_FAILED);
@@ -72,6 +83,11 @@ final class TestedOp implements WriteOp {
     return stored == null
         ? ByteString.EMPTY
         : WriteResult.newBuilder().setEtag(Records.decode(stored).getEtag()).build().toByteString();
+  }
+
+  @Override
+  public Reply.Builder reply(Outcome outcome) {
+    return op.reply(outcome);
   }
 
   @Override

@@ -34,7 +34,12 @@ public final class WriteOps {
     return switch (write.getKindCase()) {
       case PUT ->
           new SingleOp(bucket, new PutChange(bucket, write.getPut(), request.getCallerAge()));
-      case DELETE -> new SingleOp(bucket, new DeleteChange(bucket, write.getDelete()));
+      case DELETE ->
+          new SingleOp(
+              bucket,
+              write.getDelete().hasVersionId()
+                  ? new DeleteVersionChange(bucket, write.getDelete())
+                  : new DeleteChange(bucket, write.getDelete()));
       case RENAME -> new SingleOp(bucket, new RenameChange(bucket, write.getRename()));
       case PATCH -> new SingleOp(bucket, new PatchChange(bucket, write.getPatch()));
       case COPY ->
