@@ -18,6 +18,7 @@ import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Versioning;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
@@ -25,7 +26,7 @@ import quarry.meta.protocol.wire.WriteResult;
 class ChangeKindsTest {
   private final TestNode node = TestNode.with("k");
 
-  /** Logs a change of every kind. */
+  /** Logs a change of every kind that format level 3 has. */
   ChangeKindsTest() {
     node.write(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setOwner("ann")));
     Write.Builder write = Requests.write();
@@ -44,6 +45,10 @@ class ChangeKindsTest {
   void theEntriesWithAnUnnamedKindAreRefused(Change.Kind unknown) {
     Set<Change.Kind> known = EnumSet.complementOf(EnumSet.of(unknown, Change.Kind.UNRECOGNIZED));
     ReadChanges.Builder read = ReadChanges.newBuilder().addAllKnownKinds(known);
+
+    node.write(Requests.createBucket());
+    node.write(Requests.versioning(Versioning.VERSIONING_ENABLED));
+    node.write(Requests.delete("k"));
 
     assertThat(refused(read))
         .isNotEmpty()

@@ -8,6 +8,7 @@ import static quarry.meta.protocol.wire.CallerAge.MAY_NOT_KNOW_ATTRIBUTES;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,12 +25,17 @@ import quarry.meta.protocol.wire.Write;
 class OldProgramsTest {
   private static final int LAST_OLD_FIELD = ObjectRecord.PARTIAL_FIELD_NUMBER;
 
+  /** No put sets these. VersionsTest shows that the service ignores or refuses them. */
+  private static final Set<String> OF_VERSIONS =
+      Set.of("version_id", "null_rank", "delete_marker", "latest");
+
   private final TestNode node = TestNode.with();
 
   static Stream<FieldDescriptor> newFields() {
     return ObjectRecord.getDescriptor().getFields().stream()
         .filter(
             field -> field.getNumber() != ObjectRecord.BODY_OMITTED_FIELD_NUMBER) // Never stored.
+        .filter(field -> !OF_VERSIONS.contains(field.getName()))
         .filter(field -> field.getNumber() > LAST_OLD_FIELD);
   }
 

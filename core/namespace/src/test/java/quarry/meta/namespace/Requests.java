@@ -22,6 +22,9 @@ import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.StatVersion;
+import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Versioning;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteId;
 
@@ -110,6 +113,17 @@ final class Requests {
     return Request.newBuilder()
         .setStat(Stat.newBuilder().setBucket(BUCKET).setKey(utf8(key)))
         .build();
+  }
+
+  static Request statVersion(String key, long id) {
+    return Request.newBuilder()
+        .setStatVersion(
+            StatVersion.newBuilder().setBucket(BUCKET).setKey(utf8(key)).setVersionId(id))
+        .build();
+  }
+
+  static Write.Builder versioning(Versioning state) {
+    return write().setUpdateBucket(UpdateBucket.newBuilder().setVersioning(state));
   }
 
   static ListObjects.Builder listOf(String prefix, String delimiter) {

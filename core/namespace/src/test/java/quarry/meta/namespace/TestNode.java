@@ -27,12 +27,14 @@ import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.ObjectPages;
 import quarry.meta.protocol.wire.BirthToken;
 import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.ListVersions;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.PageForm;
 import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.VersionPage;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
@@ -158,6 +160,11 @@ final class TestNode implements PipelineHost {
     Reply packed = read(Requests.list(list).toBuilder().setPageForm(PageForm.PACKED_PAGE).build());
     assertThat(assertDoesNotThrow(() -> ObjectPages.parse(packed.getBody()))).isEqualTo(page);
     return page;
+  }
+
+  VersionPage listVersions(ListVersions.Builder list) {
+    return Requests.body(
+        read(Request.newBuilder().setListVersions(list).build()), VersionPage.parser());
   }
 
   void settle() {

@@ -52,7 +52,7 @@ public record Table(String name, Kind kind, List<Column> key, List<Column> value
     return new Table(name, Kind.PER_OBJECT, key, List.of(values));
   }
 
-  /** Whether open uploads add their bytes to it, though they count as no objects. */
+  /** Whether it also counts old versions, and the bytes of open uploads. */
   public boolean countsUploads() {
     return name.equals(BucketUsage.NAME);
   }

@@ -178,7 +178,7 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
           buckets.remove(change.getBucket());
         }
       }
-      case BUCKET_UPDATED, UPLOAD, PARTS_FREED -> {} // The entry's other rows have it.
+      case BUCKET_UPDATED, UPLOAD, PARTS_FREED, OLD_VERSION -> {} // The entry's other rows have it.
       case UNRECOGNIZED -> throw new IOException("a later release archived a change of a new kind");
     }
   }
@@ -227,11 +227,18 @@ public final class ArchivedNamespace implements BackupSource, Closeable {
       mergeOtherRows(
           row -> {
             BucketRecord part = OtherRows.asBucket(row);
-            if (part == null ? OtherRows.isOfParts(row) : includes(part.getName())) {
+            if (part == null
+                ? OtherRows.isOfParts(row) || isIncludedVersion(row)
+                : includes(part.getName())) {
               rows.accept(row);
             }
           });
     }
+  }
+
+  private boolean isIncludedVersion(StoredRow row) {
+    BucketObjects version = overlay.keepsUnchanged() ? OtherRows.asOldVersion(row) : null;
+    return version != null && includes(version.getBucket());
   }
 
   private void mergeOtherRows(RowSink rows) throws IOException {

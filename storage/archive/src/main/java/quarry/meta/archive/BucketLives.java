@@ -14,6 +14,7 @@ import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.StoredRow;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * Works out which bucket some {@link Deletions} were from. A name can have several lives, each from
@@ -107,6 +108,14 @@ final class BucketLives {
         note(at);
       }
       endLife();
+    } else if (isVersioned(life)
+        && (change.getKind() == Change.Kind.OBJECT || change.getKind() == Change.Kind.OLD_VERSION)
+        && deletions.include(at.index, change)) {
+      throw new IllegalArgumentException(
+          ("'%s' kept versions at those deletes. Delete their markers by id to bring the objects"
+               + " back. For versions that were removed for good, export the bucket with --index"
+               + " %d, and import that")
+              .formatted(name, at.index - 1));
     } else if (change.getKind() == Change.Kind.OBJECT && deletions.include(at.index, change)) {
       boolean counts = life.getConfig().getCountBlobs();
       if (countedBlobs != null && countedBlobs != counts) {
@@ -115,6 +124,10 @@ final class BucketLives {
       countedBlobs = counts;
       note(at);
     }
+  }
+
+  private static boolean isVersioned(BucketRecord.Builder bucket) {
+    return bucket.getConfig().getVersioning() != Versioning.UNVERSIONED;
   }
 
   /** An update writes the settings before the configuration, and a removal deletes them after. */

@@ -7,6 +7,7 @@ import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.UnwatchedTime;
 import quarry.meta.protocol.wire.ChangePage;
 
@@ -47,7 +48,8 @@ final class ClusterSource implements LogSource {
   @Override
   public Page changesAfter(Cursor cursor, boolean patient) {
     Session from = patient ? session : session.withTimeout(CHANGES_TIMEOUT);
-    ChangeStream stream = from.fullEntriesAfter(cursor).withObjectModel();
+    ChangeStream stream =
+        from.fullEntriesAfter(cursor).withObjectModel().knowing(ChangeKinds.OF_FOURTH_LEVEL);
     ChangePage page = stream.nextPage(WAIT);
     return new Page(page.getLastIndex() + stream.lag(), page, stream.wasDetached());
   }

@@ -100,8 +100,9 @@ final class Undo {
       live.scanOtherRows(
           row -> {
             BucketObjects upload = OtherRows.asUpload(row);
-            if (upload != null) {
-              addLive(upload, rules, clashes);
+            BucketObjects holder = upload != null ? upload : OtherRows.asOldVersion(row);
+            if (holder != null) {
+              addLive(holder, rules, clashes);
             }
           });
       live.scan(0, run -> addLive(run, rules, clashes));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** Asks a cluster about a stored cursor. The node's {@code Lineage} is the judge. */
@@ -22,7 +23,11 @@ public final class StoredCursors {
     }
     try {
       // A node checks the era before it looks for the entries.
-      session.withObjectModel().changesAfter(cursor).nextPage(Duration.ZERO);
+      session
+          .withObjectModel()
+          .changesAfter(cursor)
+          .knowing(ChangeKinds.OF_FOURTH_LEVEL)
+          .nextPage(Duration.ZERO);
       return false;
     } catch (QuarryException e) {
       if (e.code() != ErrorCode.WRONG_CLUSTER && e.code() != ErrorCode.CURSOR_COMPACTED) {

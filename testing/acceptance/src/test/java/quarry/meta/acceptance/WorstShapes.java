@@ -33,6 +33,7 @@ import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ListParts;
 import quarry.meta.protocol.wire.ListUploads;
+import quarry.meta.protocol.wire.ListVersions;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.OpenPin;
@@ -52,6 +53,7 @@ import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatBucket;
 import quarry.meta.protocol.wire.StatMany;
+import quarry.meta.protocol.wire.StatVersion;
 import quarry.meta.protocol.wire.Summarize;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
@@ -129,6 +131,16 @@ final class WorstShapes {
               _ -> ask().setListObjects(list(NAMES).setPinId(pin)),
               _ -> ask().setListObjects(list(NAMES).setGlob(copyFromUtf8("*"))),
               _ -> ask().setListObjects(list(FULL).setFullRecords(true)));
+      case STAT_VERSION ->
+          List.of(
+              i -> ask().setStatVersion(StatVersion.newBuilder().setBucket(FULL).setKey(key(i))));
+      case LIST_VERSIONS ->
+          List.of(
+              _ -> ask().setListVersions(ListVersions.newBuilder().setBucket(NAMES)),
+              _ ->
+                  ask()
+                      .setListVersions(
+                          ListVersions.newBuilder().setBucket(FULL).setFullRecords(true)));
       case LIST_UPLOADS ->
           List.of(_ -> ask().setListUploads(ListUploads.newBuilder().setBucket(FULL)));
       case LIST_PARTS ->

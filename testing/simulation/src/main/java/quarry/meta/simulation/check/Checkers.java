@@ -10,6 +10,7 @@ import quarry.meta.simulation.world.World;
 
 /** Shows each event of a run to the checkers that it concerns. */
 public final class Checkers {
+  private final World world;
   private final History history;
   private final DurableWrites durableWrites;
   private final ExactViews exactViews;
@@ -23,6 +24,7 @@ public final class Checkers {
 
   public Checkers(World world, Membership founders, long maxLagNanos) {
     this.maxLagNanos = maxLagNanos;
+    this.world = world;
     history = new History(world, founders);
     durableWrites = new DurableWrites(history);
     exactViews = new ExactViews(history);
@@ -79,6 +81,7 @@ public final class Checkers {
       History.Step step = history.add(entry);
       oneHistory.checkChanges(step);
       freedBlobs.onCommitted(step);
+      ExactVersions.onCommitted(step, world);
       exactlyOnce.onCommitted(entry.getIndex(), step);
       commitWatcher.accept(entry);
     } else {
@@ -102,5 +105,6 @@ public final class Checkers {
     oneHistory.checkAnswer(read);
     exactBuckets.check(read);
     ExactParts.check(read, history);
+    ExactVersions.check(read, history);
   }
 }

@@ -35,7 +35,11 @@ final class ExactBuckets {
   static boolean isOverQuota(Write write, History.Contents before) {
     History.Contents after =
         new History.Contents(
-            before.buckets(), new TreeMap<>(before.objects()), before.configs(), before.uploads());
+            before.buckets(),
+            new TreeMap<>(before.objects()),
+            before.configs(),
+            before.uploads(),
+            before.old());
     for (BatchOp op : Writes.operations(write)) {
       String bucket = Writes.bucket(write, op);
       String target = History.path(bucket, Writes.target(op));
@@ -75,7 +79,7 @@ final class ExactBuckets {
     Birth birth = birthOf(bucket, index);
     boolean hasTrueTotals =
         told.hasTotals()
-            ? told.getTotals().getObjects() == contents.in(bucket).size()
+            ? told.getTotals().getObjects() == contents.storedIn(bucket).size()
                 && new BigInteger(1, told.getTotals().getBytes().toByteArray())
                     .equals(BigInteger.valueOf(contents.bytesIn(bucket)))
             : !told.getConfig().hasQuotaBytes() && !told.getConfig().hasQuotaObjects();

@@ -28,7 +28,7 @@ public final class ExactViews {
     History.Contents contents = history.contentsAt(index);
     Set<ViewRow> expected = new HashSet<>();
     for (String bucket : contents.buckets()) {
-      Collection<ObjectRecord> objects = contents.in(bucket).values();
+      Collection<ObjectRecord> objects = contents.storedIn(bucket);
       long bytes = contents.bytesIn(bucket);
       if (!objects.isEmpty() || bytes > 0) {
         expected.add(

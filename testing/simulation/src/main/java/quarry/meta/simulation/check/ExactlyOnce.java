@@ -70,6 +70,7 @@ public final class ExactlyOnce {
           Displacements.check(write, reply, history.step(reply.getIndex()));
         }
         OpRules.requireEffects(write, history.step(reply.getIndex()));
+        ExactVersions.requireEffect(write, reply, history.step(reply.getIndex()));
         for (Put put : puts(write)) {
           Long index = indexByEtag.get(put.getRecord().getEtag());
           Violation.unless(
@@ -92,7 +93,11 @@ public final class ExactlyOnce {
       Put put = putsByEtag.get(etag);
       authorsLogged |= !change.getBy().isEmpty();
       // A rename carries the etag to another key, and a patch keeps it.
-      if (put != null && !isPatch(change) && put.getRecord().getKey().equals(change.getKey())) {
+      if (put != null
+          && change.getKind() == Change.Kind.OBJECT
+          && !ExactVersions.uncovers(change)
+          && !isPatch(change)
+          && put.getRecord().getKey().equals(change.getKey())) {
         Violation.unless(
             indexByEtag.put(etag, index) == null, NAME, () -> "put " + etag + " took effect twice");
         Violation.unless(

@@ -45,7 +45,11 @@ final class FreedBlobs {
       }
       for (ByteString blob : change.getFreesList()) {
         world.hit(
-            change.getKind() == Change.Kind.OBJECT ? Probe.BLOB_FREED : Probe.PART_FREED,
+            switch (change.getKind()) {
+              case OBJECT -> Probe.BLOB_FREED;
+              case OLD_VERSION -> Probe.OLD_VERSIONS_BLOB_FREED;
+              default -> Probe.PART_FREED;
+            },
             "history");
         Violation.unless(
             counted.contains(blob) && !after.holds(blob) && freed.add(blob),

@@ -2,6 +2,7 @@ package quarry.meta.simulation.check;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,12 +32,14 @@ public final class History {
    *
    * @param objects by {@link #path}
    * @param configs of the buckets that have one
+   * @param old the old versions and delete markers of each path, by rank
    */
   public record Contents(
       Set<String> buckets,
       NavigableMap<String, ObjectRecord> objects,
       Map<String, BucketConfig> configs,
-      ModelUploads uploads) {
+      ModelUploads uploads,
+      Map<String, NavigableMap<Long, ObjectRecord>> old) {
     Contents after(Change change, ModelUploads.Sent sent) {
       Contents next =
           new Contents(
@@ -45,7 +48,8 @@ public final class History {
               new TreeMap<>(configs),
               change.getKind() == Change.Kind.UPLOAD
                   ? uploads.after(change, sent)
-                  : uploads.afterObject(change, sent));
+                  : uploads.afterObject(change, sent),
+              new TreeMap<>(old));
       String path = path(change.getBucket(), change.getKey());
       switch (change.getKind()) {
         case BUCKET_CREATED -> next.buckets.add(change.getBucket());
@@ -55,6 +59,12 @@ public final class History {
                 change.getBucket(),
                 (_, _) -> change.hasConfigAfter() ? change.getConfigAfter() : null);
         case UPLOAD, PARTS_FREED -> {}
+        case OLD_VERSION -> {
+          NavigableMap<Long, ObjectRecord> versions = new TreeMap<>(oldAt(path));
+          versions.compute(
+              ExactVersions.rankIn(change), (_, _) -> change.hasAfter() ? change.getAfter() : null);
+          next.old.compute(path, (_, _) -> versions.isEmpty() ? null : versions);
+        }
         default ->
             next.objects.compute(path, (_, _) -> change.hasAfter() ? change.getAfter() : null);
       }
@@ -66,8 +76,43 @@ public final class History {
       return objects.subMap(bucket + "/", true, bucket + "0", false);
     }
 
+    NavigableMap<Long, ObjectRecord> oldAt(String path) {
+      return old.getOrDefault(path, Collections.emptyNavigableMap());
+    }
+
+    /** A key's current object, old versions and markers, newest first. */
+    public List<ObjectRecord> versionsOf(String bucket, ByteString key) {
+      String path = path(bucket, key);
+      return Stream.concat(
+              Stream.ofNullable(objects.get(path)), oldAt(path).reversed().values().stream())
+          .toList();
+    }
+
+    /** The default record if the key has no such version, or if that is a marker. */
+    ObjectRecord version(String bucket, ByteString key, long id) {
+      return versionsOf(bucket, key).stream()
+          .filter(each -> each.getVersionId() == id && !each.getDeleteMarker())
+          .findAny()
+          .orElse(ObjectRecord.getDefaultInstance());
+    }
+
+    /** What a bucket is billed for: its objects and their old versions. */
+    List<ObjectRecord> storedIn(String bucket) {
+      return Stream.concat(
+              in(bucket).values().stream(), oldIn(bucket).filter(each -> !each.getDeleteMarker()))
+          .toList();
+    }
+
+    private Stream<ObjectRecord> oldIn(String bucket) {
+      return old.entrySet().stream()
+          .filter(key -> key.getKey().startsWith(bucket + "/"))
+          .flatMap(key -> key.getValue().values().stream());
+    }
+
     boolean isEmpty(String bucket) {
-      return in(bucket).isEmpty() && uploads.in(bucket).findAny().isEmpty();
+      return in(bucket).isEmpty()
+          && oldIn(bucket).findAny().isEmpty()
+          && uploads.in(bucket).findAny().isEmpty();
     }
 
     BucketConfig config(String bucket) {
@@ -76,7 +121,7 @@ public final class History {
 
     /** Open uploads count too. */
     long bytesIn(String bucket) {
-      return in(bucket).values().stream().mapToLong(ObjectRecord::getSize).sum()
+      return storedIn(bucket).stream().mapToLong(ObjectRecord::getSize).sum()
           + uploads.in(bucket).mapToLong(ModelUploads.Open::bytes).sum();
     }
 
@@ -88,17 +133,20 @@ public final class History {
     Stream<ByteString> blobsIn(String bucket) {
       Stream<Part> parts =
           Stream.concat(
-              in(bucket).values().stream().flatMap(object -> uploads.partsOf(object).stream()),
+              storedIn(bucket).stream().flatMap(object -> uploads.partsOf(object).stream()),
               uploads.in(bucket).flatMap(upload -> upload.parts().values().stream()));
       return Stream.concat(
-              in(bucket).values().stream().map(ObjectRecord::getLocation),
+              storedIn(bucket).stream().map(ObjectRecord::getLocation),
               parts.map(Part::getLocation))
           .filter(blob -> !blob.isEmpty());
     }
 
     /** Returns what a copy into a bucket reads. */
     ObjectRecord sourceOf(Copy copy, String bucket) {
-      return get(copy.hasFromBucket() ? copy.getFromBucket() : bucket, copy.getKey());
+      String from = copy.hasFromBucket() ? copy.getFromBucket() : bucket;
+      return copy.hasVersionId()
+          ? version(from, copy.getKey(), copy.getVersionId())
+          : get(from, copy.getKey());
     }
 
     /** Empty for a missing object. */
@@ -134,7 +182,8 @@ public final class History {
             0,
             0,
             List.of(),
-            List.of(new Contents(Set.of(), new TreeMap<>(), Map.of(), ModelUploads.NONE))));
+            List.of(
+                new Contents(Set.of(), new TreeMap<>(), Map.of(), ModelUploads.NONE, Map.of()))));
   }
 
   static String path(String bucket, ByteString key) {
@@ -165,6 +214,10 @@ public final class History {
 
   public boolean isAtThirdLevel() {
     return membership.getFormatLevel() >= FormatLevel.THIRD;
+  }
+
+  public boolean isAtFourthLevel() {
+    return membership.getFormatLevel() >= FormatLevel.FOURTH;
   }
 
   public Contents contentsAt(long index) {

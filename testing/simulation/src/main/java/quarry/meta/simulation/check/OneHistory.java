@@ -80,6 +80,13 @@ final class OneHistory {
             case BUCKET_CREATED -> !exists;
             case UPLOAD -> exists;
             case PARTS_FREED -> true;
+            case OLD_VERSION ->
+                exists
+                    && before
+                        .oldAt(History.path(change.getBucket(), change.getKey()))
+                        .getOrDefault(
+                            ExactVersions.rankIn(change), ObjectRecord.getDefaultInstance())
+                        .equals(change.getBefore());
             case BUCKET_DELETED ->
                 exists
                     && before.isEmpty(change.getBucket())

@@ -13,6 +13,7 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Patch;
 import quarry.meta.protocol.wire.Put;
 import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Versioning;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.simulation.world.Violation;
 
@@ -92,7 +93,8 @@ final class OpRules {
     Change change = step.changes().get(at);
     ObjectRecord source = step.stages().get(at).sourceOf(copy, bucket);
     ObjectRecord after = change.getAfter();
-    return change.getBucket().equals(bucket)
+    return change.getKind() == Change.Kind.OBJECT
+        && change.getBucket().equals(bucket)
         && change.getKey().equals(copy.getTo())
         && after.getVersion() > source.getVersion()
         && after.equals(
@@ -100,6 +102,12 @@ final class OpRules {
                 .setVersion(after.getVersion())
                 .setModifiedMs(step.timeMs())
                 .clearPlacedMs()
+                .setVersionId(
+                    step.stages().get(at).config(bucket).getVersioning()
+                            == Versioning.VERSIONING_ENABLED
+                        ? after.getVersion()
+                        : 0)
+                .clearNullRank()
                 .build());
   }
 

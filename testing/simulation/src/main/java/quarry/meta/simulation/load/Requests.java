@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import quarry.meta.namespace.write.PendingWrite;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -30,6 +31,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.StatMany;
+import quarry.meta.protocol.wire.Versioning;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.simulation.check.History;
 import quarry.meta.simulation.check.ModelUploads;
@@ -42,6 +44,9 @@ public final class Requests {
 
   /** It has owners and quotas. */
   private static final String LIMITED_BUCKET = "limited";
+
+  /** It counts blobs too. None of its keys begins with another. */
+  private static final String VERSIONED_BUCKET = "versioned";
 
   /** They count blobs. */
   private static final List<String> COUNTING_BUCKETS = List.of("counts-a", "counts-b");
@@ -101,7 +106,9 @@ public final class Requests {
   /** A write that the history's format level allows, with versions from its newest state. */
   Request anyWrite(History history) {
     History.Contents objects = history.contentsAt(history.lastIndex());
-    if (history.isAtThirdLevel() && dice.chance(0.4)) {
+    if (history.isAtFourthLevel() && dice.chance(0.2)) {
+      return request(withBirthToken(onVersions(objects), history).setObjectModel(true));
+    } else if (history.isAtThirdLevel() && dice.chance(0.4)) {
       return request(withBirthToken(onSharedBlobs(objects), history).setObjectModel(true));
     }
     boolean isLimited = history.isAtThirdLevel() && dice.chance(0.3);
@@ -165,7 +172,11 @@ public final class Requests {
   /** A read of any kind, default or bounded-stale, for a session that has seen an index. */
   Request anyRead(long sessionIndex) {
     Request.Builder read = Request.newBuilder();
-    switch (dice.between(0, 19)) {
+    switch (dice.between(0, 20)) {
+      case 20 ->
+          read.getListVersionsBuilder()
+              .setBucket(VERSIONED_BUCKET)
+              .setPrefix(bytes(dice.pick(List.of("blob", "blob", "whole", "copy1"))));
       case 18 -> read.getListUploadsBuilder().setBucket(dice.pick(COUNTING_BUCKETS));
       case 19 ->
           read.getListPartsBuilder()
@@ -176,7 +187,12 @@ public final class Requests {
           read.getStatBucketBuilder()
               .setBucket(
                   dice.pick(
-                      List.of(BUCKET, PASSING_BUCKET, LIMITED_BUCKET, COUNTING_BUCKETS.getFirst())))
+                      List.of(
+                          BUCKET,
+                          PASSING_BUCKET,
+                          LIMITED_BUCKET,
+                          COUNTING_BUCKETS.getFirst(),
+                          VERSIONED_BUCKET)))
               .setDetails(true);
       case 2 -> read.setListBuckets(ListBuckets.getDefaultInstance());
       case 3 -> read.setReadIndex(ReadIndex.getDefaultInstance());
@@ -186,6 +202,7 @@ public final class Requests {
           read.setReadChanges(
               ReadChanges.newBuilder()
                   .setObjectModel(reads % 4 < 2)
+                  .addAllKnownKinds(ChangeKinds.OF_FOURTH_LEVEL)
                   .setAfterIndex(Math.max(0, sessionIndex - dice.between(0, 3)))
                   .setWaitMs(dice.chance(0.5) ? 0 : 1000));
       case 8, 9, 10 -> read.mergeFrom(list());
@@ -321,6 +338,43 @@ public final class Requests {
             .setKey(bytes("blob"));
       }
       default -> write.setCopy(copy);
+    }
+    return write;
+  }
+
+  private Write.Builder onVersions(History.Contents objects) {
+    Write.Builder write = Write.newBuilder().setBucket(VERSIONED_BUCKET);
+    if (!objects.buckets().contains(VERSIONED_BUCKET)) {
+      write
+          .getCreateBucketBuilder()
+          .getInitialBuilder()
+          .setCountBlobs(true)
+          .setVersioning(dice.pick(List.of(Versioning.UNVERSIONED, Versioning.VERSIONING_ENABLED)));
+      return write;
+    }
+    ByteString key = bytes(dice.pick(List.of("blob", "blob", "blob", "whole", "copy1")));
+    List<ObjectRecord> versions = objects.versionsOf(VERSIONED_BUCKET, key);
+    long id =
+        versions.isEmpty()
+            ? 0
+            : (dice.chance(0.5) ? versions.getFirst() : dice.pick(versions)).getVersionId();
+    switch (dice.between(0, 15)) {
+      case 0, 1 -> write.getUpdateBucketBuilder().setVersioning(Versioning.VERSIONING_ENABLED);
+      case 2 -> write.getUpdateBucketBuilder().setVersioning(Versioning.VERSIONING_SUSPENDED);
+      case 3, 4 -> write.getDeleteBuilder().setKey(key);
+      case 5, 6, 7 -> write.getDeleteBuilder().setKey(key).setVersionId(id);
+      case 8 ->
+          write
+              .getCopyBuilder()
+              .setKey(key)
+              .setVersionId(id)
+              .setTo(bytes(key.startsWith(bytes("copy")) ? "copy2" : "copy1"));
+      case 9, 10 -> onUpload(write, objects);
+      default -> {
+        Put.Builder put = put(bytes("blob"), false).toBuilder();
+        put.getRecordBuilder().setLocation(bytes("at-" + put.getRecord().getEtag()));
+        write.setPut(put);
+      }
     }
     return write;
   }
