@@ -113,8 +113,8 @@ final class BucketLives {
         && deletions.include(at.index, change)) {
       throw new IllegalArgumentException(
           ("'%s' kept versions at those deletes. Delete their markers by id to bring the objects"
-               + " back. For versions that were removed for good, export the bucket with --index"
-               + " %d, and import that")
+                  + " back. For versions that were removed for good, export the bucket with --index"
+                  + " %d, and import that")
               .formatted(name, at.index - 1));
     } else if (change.getKind() == Change.Kind.OBJECT && deletions.include(at.index, change)) {
       boolean counts = life.getConfig().getCountBlobs();
