@@ -116,6 +116,7 @@ paths:
               properties:
                 bucket: {type: string}
                 key: {$ref: "#/components/schemas/Key"}
+                versionId: {$ref: "#/components/schemas/VersionId"}
             example: {bucket: example-logs, key: d=1/part-1}
       responses:
         "200": {$ref: "#/components/responses/Stat"}
@@ -169,6 +170,33 @@ paths:
             example: {bucket: example-logs, delimiter: /, maxKeys: 1}
       responses:
         "200": {$ref: "#/components/responses/ObjectPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/list-versions:
+    post:
+      operationId: listVersions
+      tags: [reads]
+      summary: List a page of versions and delete markers, by key and then newest first
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Read"
+              required: [bucket]
+              properties:
+                bucket: {type: string}
+                prefix: {type: string}
+                delimiter: {type: string}
+                startAfter: {type: string}
+                afterVersionId: {$ref: "#/components/schemas/VersionId"}
+                maxKeys: {$ref: "#/components/schemas/Count"}
+                continuationToken: {type: string}
+                pin: {$ref: "#/components/schemas/Id"}
+                fullRecords: {type: boolean}
+            example: {bucket: example-logs, delimiter: /, maxKeys: 1}
+      responses:
+        "200": {$ref: "#/components/responses/VersionPage"}
         default: {$ref: "#/components/responses/Error"}
   /v1/summarize:
     post:
@@ -552,6 +580,7 @@ paths:
                 bucket: {type: string}
                 key: {$ref: "#/components/schemas/Key"}
                 uploadId: {type: string}
+                versionId: {$ref: "#/components/schemas/VersionId"}
                 fromByte: {$ref: "#/components/schemas/Count"}
                 toByte: {$ref: "#/components/schemas/Count"}
                 maxParts: {$ref: "#/components/schemas/Count"}
@@ -811,6 +840,8 @@ components:
               session: {$ref: "#/components/schemas/Token"}
               version: {$ref: "#/components/schemas/Count"}
               modifiedMs: {$ref: "#/components/schemas/Count"}
+              versionId: {$ref: "#/components/schemas/VersionId"}
+              isDeleteMarker: {type: boolean}
               previous: {$ref: "#/components/schemas/Record"}
               previousGone: {type: boolean}
     Begun:
@@ -862,6 +893,7 @@ components:
               session: {$ref: "#/components/schemas/Token"}
               version: {$ref: "#/components/schemas/Count"}
               modifiedMs: {$ref: "#/components/schemas/Count"}
+              versionId: {$ref: "#/components/schemas/VersionId"}
               previous: {$ref: "#/components/schemas/RecordsOrNulls"}
               previousGone: {type: boolean}
     Stat:
@@ -899,6 +931,19 @@ components:
               objects: {type: array, items: {$ref: "#/components/schemas/Record"}}
               prefixes: {type: array, items: {type: string}}
               continuationToken: {type: string}
+    VersionPage:
+      description: A page, with a token while more remain
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [index, versions, prefixes]
+            properties:
+              index: {$ref: "#/components/schemas/Count"}
+              session: {$ref: "#/components/schemas/Token"}
+              versions: {type: array, items: {$ref: "#/components/schemas/Record"}}
+              prefixes: {type: array, items: {type: string}}
+              continuationToken: {type: string}
     Bucket:
       description: The bucket
       content:
@@ -920,6 +965,7 @@ components:
               quotaBytes: {$ref: "#/components/schemas/Count"}
               quotaObjects: {$ref: "#/components/schemas/Count"}
               countBlobs: {type: boolean}
+              versioning: {$ref: "#/components/schemas/Versioning"}
               objectModel: {type: boolean}
               settings: {type: object, additionalProperties: {$ref: "#/components/schemas/Bytes"}}
     BucketPage:
@@ -1015,6 +1061,8 @@ components:
     Bytes: {type: string, contentEncoding: base64}
     Id: {type: string, pattern: "^[0-9a-fA-F]{16}$"}
     Key: {type: string, minLength: 1, description: "Up to 1,024 bytes of UTF-8"}
+    VersionId: {type: string, description: 'What a write or list-versions gave, or "null"'}
+    Versioning: {enum: [enabled, suspended]}
     Any:
       type: object
       properties:
@@ -1073,6 +1121,7 @@ components:
         ifExists: {type: boolean}
         ifMatch: {type: string}
         ifVersion: {$ref: "#/components/schemas/Count"}
+        versionId: {$ref: "#/components/schemas/VersionId"}
     Rename:
       type: object
       required: [key, to]
@@ -1102,6 +1151,7 @@ components:
         contentType: {type: string}
         userMetadata: {type: object, additionalProperties: {type: string}}
         attributes: {$ref: "#/components/schemas/Bytes"}
+        versionId: {$ref: "#/components/schemas/VersionId"}
     Patch:
       type: object
       required: [key, attributes]
@@ -1110,6 +1160,7 @@ components:
         attributes: {$ref: "#/components/schemas/Bytes"}
         ifMatch: {type: string}
         ifVersion: {$ref: "#/components/schemas/Count"}
+        versionId: {$ref: "#/components/schemas/VersionId"}
     Check:
       type: object
       required: [key]
@@ -1153,6 +1204,9 @@ components:
         version: {$ref: "#/components/schemas/Count"}
         uploadId: {type: string}
         partCount: {$ref: "#/components/schemas/Count"}
+        versionId: {$ref: "#/components/schemas/VersionId"}
+        isLatest: {type: boolean}
+        isDeleteMarker: {type: boolean}
         bodyOmitted: {type: boolean, description: This previous record had an inline body}
     UploadName:
       type: object
@@ -1193,6 +1247,7 @@ components:
         quotaBytes: {$ref: "#/components/schemas/Count"}
         quotaObjects: {$ref: "#/components/schemas/Count"}
         countBlobs: {type: boolean}
+        versioning: {$ref: "#/components/schemas/Versioning"}
         objectModel: {type: boolean}
     BucketSettings:
       type: object
@@ -1202,6 +1257,7 @@ components:
         quotaBytes: {$ref: "#/components/schemas/Quota"}
         quotaObjects: {$ref: "#/components/schemas/Quota"}
         countBlobs: {type: boolean, description: It changes only while the bucket is empty}
+        versioning: {$ref: "#/components/schemas/Versioning"}
         settings:
           type: object
           description: An empty value removes its name
@@ -1215,6 +1271,7 @@ components:
         quotaBytes: {$ref: "#/components/schemas/Count"}
         quotaObjects: {$ref: "#/components/schemas/Count"}
         countBlobs: {type: boolean}
+        versioning: {$ref: "#/components/schemas/Versioning"}
     Quota: {type: integer, format: int64, minimum: -1, description: -1 for none}
     Total: {type: integer, minimum: 0, description: It can pass 64 bits}
     ScannedBucket:
@@ -1234,7 +1291,7 @@ components:
       type: object
       required: [kind, bucket]
       properties:
-        kind: {enum: [put, delete, create-bucket, update-bucket, delete-bucket, upload, parts-freed]}
+        kind: {enum: [put, delete, create-bucket, update-bucket, delete-bucket, upload, parts-freed, old-version]}
         bucket: {type: string}
         key: {$ref: "#/components/schemas/Key"}
         movedTo: {$ref: "#/components/schemas/Key"}

@@ -219,7 +219,7 @@ class VersionsModelTest {
     private long id(ByteString key) {
       List<VersionModel.Version> versions = model.keys.getOrDefault(key.toStringUtf8(), List.of());
       return versions.isEmpty() || random.nextInt(5) == 0
-          ? random.nextInt(2) * random.nextInt(99)
+          ? random.nextLong(2) * random.nextLong(99)
           : versions.get(random.nextInt(1 + random.nextInt(versions.size()))).id();
     }
 

@@ -102,7 +102,8 @@ final class RandomHttp {
     String operation =
         random.oneOf(
             "stat|stat-many|list|summarize|list-buckets|stat-bucket|open-pin|close-pin|scan"
-                + "|list-uploads|list-parts|changes|put|batch|copy|complete-upload|add-voter|%");
+                + "|list-uploads|list-parts|changes|put|batch|copy|complete-upload|add-voter|%"
+                + "|list-versions");
     Http2Headers head =
         body.isEmpty() || random.oneIn(10)
             ? Http2Bytes.request(

@@ -153,7 +153,11 @@ final class ReadTable {
     ByteString parted = ByteString.copyFromUtf8(PARTED);
     wire(Kind.IN_SESSION, (r, _) -> r.getListUploadsBuilder().setBucket(BUCKET));
     wire(Kind.IN_SESSION, (r, _) -> r.getListPartsBuilder().setBucket(BUCKET).setKey(parted));
+    wire(Kind.IN_SESSION, (r, _) -> r.getListVersionsBuilder().setBucket(BUCKET));
+    wire(Kind.IN_SESSION, (r, _) -> r.getStatVersionBuilder().setBucket(BUCKET).setKey(key));
     Kind pinned = Kind.PINNED_IN_SESSION;
+    wire(pinned, (r, pin) -> r.getListVersionsBuilder().setBucket(BUCKET).setPinId(pin));
+    wire(pinned, (r, pin) -> r.getStatVersionBuilder().setBucket(BUCKET).setKey(key).setPinId(pin));
     wire(pinned, (r, pin) -> r.getListUploadsBuilder().setBucket(BUCKET).setPinId(pin));
     wire(
         pinned, (r, pin) -> r.getListPartsBuilder().setBucket(BUCKET).setKey(parted).setPinId(pin));
@@ -184,6 +188,9 @@ final class ReadTable {
         Map.of("sinceMs", Limits.TIME_MS, "bucket", BUCKET, "prefix", "k", "objectModel", true));
     json("summarize", Map.of("bucket", BUCKET));
     json("open-pin", Map.of("leaseMs", 1, "bucket", BUCKET, "ranges", 4));
+    json("stat", Map.of("bucket", BUCKET, "key", KEY, "versionId", "null"));
+    json("list-versions", Map.of("bucket", BUCKET));
+    pinnedJson("list-versions", pin -> Map.of("bucket", BUCKET, "pin", pin));
     json("list-uploads", Map.of("bucket", BUCKET));
     json("list-parts", Map.of("bucket", BUCKET, "key", PARTED));
     pinnedJson("list-uploads", pin -> Map.of("bucket", BUCKET, "pin", pin));
@@ -222,6 +229,10 @@ final class ReadTable {
     java("list", s -> s.list(all.glob("k*")).index());
     java("summarize", s -> s.summarize(BUCKET, "").index());
     java("describeBucket", s -> s.describeBucket(BUCKET).index());
+    java("versions", s -> s.versions().list(all).index());
+    java("versions", s -> s.versions().stat(BUCKET, KEY, "null").index());
+    snapshot("versions", s -> s.versions().list(all).index());
+    snapshot("versions", s -> s.versions().stat(BUCKET, KEY, "null").index());
     java("uploads", s -> newestUpload(s.uploads()) > 0 ? s.index() : 0);
     java("uploads", s -> s.uploads().parts(BUCKET, PARTED).getPartsCount() * s.index());
     java("uploads", s -> s.uploads().parts(BUCKET, PARTED, 0, 1).getPartsCount() * s.index());

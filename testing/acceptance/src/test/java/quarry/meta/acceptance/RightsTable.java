@@ -59,7 +59,8 @@ final class RightsTable {
       boolean withinLimits =
           wire.contains("BUCKET")
               ? bucket.equals(OWN)
-                  && Stream.of("complete: true", "owner:", "quota_").noneMatch(wire::contains)
+                  && Stream.of("complete: true", "owner:", "quota_", "reserve_")
+                      .noneMatch(wire::contains)
               : !wire.contains("full_entries");
       return byRole && (caller.buckets().isEmpty() || withinLimits);
     }
@@ -121,6 +122,7 @@ final class RightsTable {
               "update_bucket {complete: false}",
               "update-bucket {'bucket': 'BUCKET', 'complete': false}"),
           write("update_bucket {owner: ''}", ""),
+          write("update_bucket {reserve_version_ids: 1}", ""),
           write("update_bucket {quota_bytes: -1}", ""),
           write("create_bucket {initial {quota_objects: -1}}", ""),
           write(
@@ -155,6 +157,10 @@ final class RightsTable {
           write(
               "abort_upload {key: 'x' upload_id: 1}",
               "abort-upload {'bucket': 'BUCKET', 'key': 'x', 'uploadId': '1'}"),
+          read("list_versions {bucket: 'BUCKET'}", "list-versions {'bucket': 'BUCKET'}"),
+          read(
+              "stat_version {bucket: 'BUCKET' key: 'k'}",
+              "stat {'bucket': 'BUCKET', 'key': 'k', 'versionId': 'null'}"),
           read("list_uploads {bucket: 'BUCKET'}", "list-uploads {'bucket': 'BUCKET'}"),
           read(
               "list_parts {bucket: 'BUCKET' key: 'k'}",

@@ -71,7 +71,7 @@ final class ObjectRow {
     if (versionId != null && record == null) {
       throw new WriteRefusal(
           ErrorCode.NO_SUCH_KEY, Cause.NO_SUCH_VERSION, "the key has no such version");
-    } else if (versionId != null && Records.isMarker(record)) {
+    } else if (record != null && versionId != null && Records.isMarker(record)) {
       throw new WriteRefusal(
           ErrorCode.NO_SUCH_KEY, Cause.DELETE_MARKER, "the version is a delete marker");
     }
