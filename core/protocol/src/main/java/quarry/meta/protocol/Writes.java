@@ -66,6 +66,11 @@ public final class Writes {
     };
   }
 
+  /** The id of the version that the operation removes for good, or null if it names none. */
+  public static @Nullable Long removedVersion(BatchOp op) {
+    return op.getDelete().hasVersionId() ? op.getDelete().getVersionId() : null;
+  }
+
   /** Only an import sends delete markers. */
   public static boolean isOfImport(Request request) {
     return request.getWriteSource() == WriteSource.FROM_IMPORT
@@ -87,7 +92,7 @@ public final class Writes {
         || write.hasPutPart()
         || write.hasCompleteUpload()
         || write.hasAbortUpload()
-        || operations(write).stream().anyMatch(op -> op.getDelete().hasVersionId());
+        || operations(write).stream().anyMatch(op -> removedVersion(op) != null);
   }
 
   /** Returns the locations that a write gives to records and parts. */

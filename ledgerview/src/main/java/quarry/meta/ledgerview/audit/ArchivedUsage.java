@@ -29,7 +29,6 @@ import quarry.meta.ledgerview.billing.UsageAtIndex;
 import quarry.meta.ledgerview.mirror.RowChanges;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.view.BucketUsage;
-import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -38,7 +37,6 @@ import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.ScanPage;
-import quarry.meta.protocol.wire.StoredRow;
 
 /**
  * Replays an archive's totals by bucket and class. What a bucket with an owner holds is counted a
@@ -94,16 +92,13 @@ public final class ArchivedUsage implements Closeable {
           }
 
           @Override
-          public void otherRow(StoredRow row) {
-            BucketObjects old = OtherRows.asOldVersion(row);
-            if (old != null) {
-              totals.apply(
-                  Change.newBuilder()
-                      .setKind(Change.Kind.OLD_VERSION)
-                      .setBucket(old.getBucket())
-                      .setAfter(old.getObjects(0))
-                      .build());
-            }
+          public void oldVersion(BucketObjects old) {
+            totals.apply(
+                Change.newBuilder()
+                    .setKind(Change.Kind.OLD_VERSION)
+                    .setBucket(old.getBucket())
+                    .setAfter(old.getObjects(0))
+                    .build());
           }
 
           @Override

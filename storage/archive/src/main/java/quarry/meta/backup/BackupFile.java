@@ -39,6 +39,9 @@ public final class BackupFile {
     /** Follows each other row that holds an open upload. */
     default void upload(BucketObjects upload) {}
 
+    /** Follows each other row that holds an old version or a delete marker. */
+    default void oldVersion(BucketObjects version) {}
+
     default void objects(BucketObjects run) {}
 
     /** Gets each bucket, other row and object again, in its stored form. */
@@ -154,6 +157,10 @@ public final class BackupFile {
       BucketObjects upload = OtherRows.asUpload(row);
       if (upload != null) {
         visitor.upload(upload);
+      }
+      BucketObjects version = OtherRows.asOldVersion(row);
+      if (version != null) {
+        visitor.oldVersion(version);
       }
     }
     return header;

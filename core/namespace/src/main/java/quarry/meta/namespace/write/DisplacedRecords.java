@@ -99,7 +99,7 @@ public final class DisplacedRecords {
     Map<RowKey, Integer> positions = new HashMap<>();
     Map<Version, Integer> versions = new HashMap<>();
     boolean namesVersions =
-        Writes.operations(write).stream().anyMatch(op -> op.getDelete().hasVersionId());
+        Writes.operations(write).stream().anyMatch(op -> Writes.removedVersion(op) != null);
     for (int i = 0; i < effects.size(); i++) {
       Effect effect = effects.get(i);
       positions.put(effect.key(), i);
@@ -115,10 +115,8 @@ public final class DisplacedRecords {
     // In wire form, since parsed metadata takes twenty times its size.
     for (BatchOp op : Writes.operations(write)) {
       RowKey object = new RowKey(Keys.object(Writes.bucket(write, op), Writes.target(op)));
-      Integer at =
-          op.getDelete().hasVersionId()
-              ? versions.get(new Version(object, op.getDelete().getVersionId()))
-              : positions.get(object);
+      Long id = Writes.removedVersion(op);
+      Integer at = id != null ? versions.get(new Version(object, id)) : positions.get(object);
       byte[] before = at == null || keepsData(write, op) ? null : effects.get(at).before();
       int previous = body.beginMessage(WriteResult.PREVIOUS_FIELD_NUMBER);
       if (at != null && before != null) {

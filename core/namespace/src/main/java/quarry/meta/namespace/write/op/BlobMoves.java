@@ -76,8 +76,7 @@ final class BlobMoves {
       byte[] old =
           op.hasCheck() || op.hasPatch()
               ? null
-              : new ObjectRow(bucketOf(op), Writes.target(op))
-                  .get(txn, op.getDelete().hasVersionId() ? op.getDelete().getVersionId() : null);
+              : new ObjectRow(bucketOf(op), Writes.target(op)).get(txn, Writes.removedVersion(op));
       if (old != null && (buckets.size() > 1 || Records.hasFlaggedFields(old))) {
         dropped.add(new Dropped(i, bucketOf(op), Records.decode(old)));
       }

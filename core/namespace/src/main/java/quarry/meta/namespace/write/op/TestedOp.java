@@ -39,9 +39,7 @@ final class TestedOp implements WriteOp {
     this.testedVersion =
         copy.hasVersionId()
             ? Long.valueOf(copy.getVersionId())
-            : write.getDelete().hasVersionId()
-                ? Long.valueOf(write.getDelete().getVersionId())
-                : null;
+            : Writes.removedVersion(Writes.operations(write).getFirst());
     this.needsTarget = copy.hasIfTargetMatch();
     ByteString fromBucket =
         copy.hasFromBucket() ? copy.getFromBucketBytes() : write.getBucketBytes();
