@@ -1,5 +1,6 @@
 package quarry.meta.faults.workload;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.util.List;
@@ -12,6 +13,7 @@ import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryException;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Freshness;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.FourthLevelFields;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
@@ -117,7 +119,9 @@ final class Tour implements Actor {
     try {
       return api.send(read, freshness).getIndex();
     } catch (QuarryException e) {
-      if (upgraded
+      if (read.hasStatVersion() && e.code() == ErrorCode.NO_SUCH_KEY) {
+        return e.index();
+      } else if (upgraded
           || e.code() != ErrorCode.UPGRADE_REQUIRED
           || FourthLevelFields.refusalOf(read.build()) == null) {
         throw e;
@@ -137,6 +141,11 @@ final class Tour implements Actor {
         read.setField(part, cursor);
       } else if (part.getName().equals("object_model")) {
         read.setField(part, true);
+      } else if (part.getName().equals("key")) {
+        read.setField(part, ByteString.copyFromUtf8("absent"));
+      } else if (part.getName().equals("known_kinds")) {
+        ChangeKinds.OF_FOURTH_LEVEL.forEach(
+            kind -> read.addRepeatedField(part, kind.getValueDescriptor()));
       } else if (SET_TO_ONE.contains(part.getName())) {
         read.setField(part, 1);
       }
