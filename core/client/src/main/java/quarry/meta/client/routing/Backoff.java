@@ -28,17 +28,26 @@ final class Backoff {
         TimeUnit.MILLISECONDS.toNanos(2), TimeUnit.MILLISECONDS.toNanos(100), random);
   }
 
-  /** Failures during a pause come from requests sent before it, so they do not lengthen it. */
   void fail(long now) {
+    fail(now, 0);
+  }
+
+  /** Failures during a pause come from requests sent before it, so they do not lengthen it. */
+  void fail(long now, long atLeastNanos) {
     if (!isPausing(now)) {
       boolean isNewTrouble = pauseNanos == 0 || now - until > FORGET_NANOS;
       pauseNanos = isNewTrouble ? firstNanos : Math.min(maxNanos, pauseNanos * 2);
+      pauseNanos = Math.max(pauseNanos, atLeastNanos);
       until = now + pauseNanos + random.nextLong(pauseNanos / 4);
     }
   }
 
   void succeed() {
     pauseNanos = 0;
+  }
+
+  void succeedUnlessPausing(long now) {
+    pauseNanos = isPausing(now) ? pauseNanos : 0;
   }
 
   boolean isPausing(long now) {

@@ -2,8 +2,10 @@ package quarry.meta.client.routing;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +47,8 @@ final class Balancer {
   /** Where it can, one member in this many is from another zone, in case the client's own fails. */
   private static final int ELSEWHERE_ONE_IN = 4;
 
-  /** A voter's connections are closed once reads have gone elsewhere for this long. */
-  private static final long VOTER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** A client none of whose nodes works may hold this many more, and pays for any further. */
+  private static final int FREE_DIALS = 2;
 
   private final RoutingOptions options;
   private final Remotes remotes;
@@ -57,12 +59,8 @@ final class Balancer {
   private final ListenerShortage shortage;
   private final List<Remote> subset = new ArrayList<>();
 
-  /** The members of the subset that are in this client's zone. */
-  private final List<Remote> nearby = new ArrayList<>();
-
   private long answersSeen;
   private long updatedAt;
-  private long readAt;
   private @Nullable Link burstLink;
   private int burstLeft;
   private long burstAt;
@@ -79,10 +77,9 @@ final class Balancer {
     this.discovery = discovery;
     this.hedging = hedging;
     this.random = random;
-    this.spread = new ReadSpread(hedging.budget, now);
+    this.spread = new ReadSpread(now);
     this.shortage = new ListenerShortage(now);
     this.updatedAt = now;
-    this.readAt = now;
     options.readNodes().forEach(address -> subset.add(remotes.get(address, now)));
   }
 
@@ -93,48 +90,40 @@ final class Balancer {
   void onStarted(Call call, long now) {
     if (call.isRead() && call.node == null) {
       spread.onRead(now);
-      readAt = now;
     }
   }
 
-  void poll(List<Remote> nodes, long now) {
-    // Voters have few places, and a crowd that turned to them in an overload would keep them all.
-    for (Remote node : nodes) {
-      if (node.isUnusedSince(readAt - VOTER_IDLE_NANOS, now)
-          && node.servedWrites() == 0
-          && !subset.isEmpty()
-          && discovery.voters().contains(node.address)) {
-        node.closeIdle();
-      }
-    }
+  /** Whether it is a voter that this client needs only while its listeners fail. */
+  boolean isStandIn(Remote node) {
+    return !subset.isEmpty()
+        && node.servedWrites() == 0
+        && discovery.topology().voters().contains(node.address);
+  }
+
+  void poll(long now) {
     if (answersSeen > 0) {
       shortage.count(subset, now);
     }
   }
 
   /** The listeners that reads go to. */
-  List<Remote> serving(long now) {
-    List<Remote> near = serving(nearby, now);
-    return near.isEmpty() ? serving(subset, now) : near;
-  }
-
-  private List<Remote> serving(List<Remote> nodes, long now) {
-    return needed(
-        nodes.stream().filter(node -> node.isForCalls() && canServe(node, now)).toList(), now);
+  List<Remote> serving() {
+    return subset.stream()
+        .filter(node -> node.isForCalls() && node.firstLink() != null)
+        .sorted(Comparator.comparing(node -> !node.isNear))
+        .limit(spread.nodes())
+        .toList();
   }
 
   /** Whether reads may only be waiting for a new connection, or for a node that is overloaded. */
   boolean mayBeAnsweredSoon(long now) {
     return remotes.all().stream()
-        .anyMatch(node -> node.isForCalls() && (node.isSilent() || isOpeningUp(node, now)));
-  }
-
-  private static boolean awaitsFirstAnswers(Remote node) {
-    return node.window.isEasingIn() && node.owedReads() >= node.window.size();
-  }
-
-  private boolean isOpeningUp(Remote node, long now) {
-    return node.isStarting(now) || (awaitsFirstAnswers(node) && canServe(node, now));
+        .filter(Remote::isForCalls)
+        .anyMatch(
+            node ->
+                node.mayOnlyBeLate()
+                    || node.isStarting()
+                    || (node.window.isEasingIn() && !hasRoom(node) && canServe(node, now)));
   }
 
   /** Returns null if the read must wait. */
@@ -145,78 +134,49 @@ final class Balancer {
         || now - burstAt > BURST_NANOS
         || !link.isOpen()
         || link.isFull()
-        || link.remote.isRefusing(now)) {
-      Remote remote = choose(null, now);
-      link = remote == null ? null : remote.nextLink();
+        || !canServe(link.remote, now)) {
+      link = choose(node -> true, null, now);
       burstLink = link;
       burstAt = now;
       // A node that has been slow is tried with one read, or trials alone would set the p99.
-      burstLeft = remote != null && isSlow(remote) ? 0 : BURST - 1;
+      burstLeft = link != null && isSlow(link.remote) ? 0 : BURST - 1;
     }
     return link;
   }
 
-  /** For a read that these nodes can never answer: another listener, a follower, or the leader. */
+  /** For a read that these nodes can never answer. */
   @Nullable Link pickBeyond(List<String> addresses, long now) {
-    List<Remote> nodes = new ArrayList<>(subset);
-    nodes.removeIf(node -> addresses.contains(node.address));
-    Remote best = bestOf(nodes, null, options.connectionsPerNode(), now);
-    if (best == null && options.readNodes().isEmpty() && !isWorthWaitingFor(nodes, now)) {
-      best = bestVoter(addresses, null, now);
-    }
-    return best == null ? null : best.nextLink();
+    return choose(node -> !addresses.contains(node.address), null, now);
   }
 
   /**
-   * For a read that some node has failed, so that it tries every node before it repeats one: sound
-   * listeners, then followers, the leader, and last the listeners that have failed other reads.
-   * Returns null if the next in that order cannot take it yet, or if all have been tried.
+   * For a read that some node has failed, so that it tries sound listeners and then the voters
+   * before it repeats a node. Returns null if the next cannot take it yet, or if all have been
+   * tried.
    */
   @Nullable Link pickUntried(Call call, long now) {
-    List<Remote> untried = new ArrayList<>(subset);
-    untried.removeIf(node -> call.failedAt.contains(node.address));
+    // An overload stays with the listeners, even if it shows only as a backlog without answers.
+    boolean mayBeOverload =
+        subset.stream()
+            .anyMatch(node -> node.isBusy(now) || (call.overdueAttempts > 0 && node.hasBacklog()));
     // Listeners may hang together, and there is no time to wait for each.
-    List<Remote> sound =
-        call.overdueAttempts > 1
-            ? List.of()
-            : untried.stream().filter(node -> !node.hasFailed(now)).toList();
-    List<Remote> near = sound.stream().filter(nearby::contains).toList();
-    Remote best = bestOf(needed(near, now), null, options.connectionsPerNode(), now);
-    if (best == null) {
-      best = bestOf(needed(sound, now), null, options.connectionsPerNode(), now);
-    }
-    if (best != null || isWorthWaitingFor(sound, now)) {
-      return linkUnlessOwing(best, Integer.MAX_VALUE);
-    }
-    if (options.readNodes().isEmpty() && !mayBeOverload(call, now)) {
-      best = bestVoter(call.failedAt, null, now);
-      if (best != null || isWorthWaitingFor(voters(call.failedAt, now), now)) {
-        return linkUnlessOwing(best, mostOwedBy(best));
-      }
-    }
-    best = bestOf(needed(untried, now), null, options.connectionsPerNode(), now);
-    if (best == null && call.liveAttempts == 0 && !isWorthWaitingFor(untried, now)) {
+    Predicate<Remote> fit =
+        node ->
+            !call.failedAt.contains(node.address)
+                && (uses(node)
+                    ? call.overdueAttempts <= 1 && !node.hasFailed(now)
+                    : !mayBeOverload);
+    if (call.liveAttempts == 0 && !isWorthWaitingFor(candidates(fit, now), now)) {
       call.failedAt = List.of();
+      return null;
     }
-    return linkUnlessOwing(best, Integer.MAX_VALUE);
-  }
-
-  /** An overload stays with the listeners, even if it shows only as a backlog without answers. */
-  private boolean mayBeOverload(Call call, long now) {
-    return subset.stream()
-        .anyMatch(
-            node -> node.isBusy(now) || (call.overdueAttempts > 0 && node.hasHungWithBacklog(now)));
-  }
-
-  private static @Nullable Link linkUnlessOwing(@Nullable Remote node, int reads) {
-    Remote free = unlessOwing(node, reads);
-    return free == null ? null : free.nextLink();
+    return choose(fit, null, now);
   }
 
   /** Returns a node other than the slow one that is making progress, if there is one. */
   @Nullable Link pickInsteadOf(Remote slow, long now) {
-    Remote remote = choose(slow, now);
-    return remote == null || hedging.isStalled(remote, now) ? null : remote.nextLink();
+    Link link = choose(node -> true, slow, now);
+    return link == null || hedging.isStalled(link.remote, now) ? null : link;
   }
 
   /**
@@ -232,117 +192,95 @@ final class Balancer {
     return subset.isEmpty() ? discovery.problem() : subset.get(0).problem();
   }
 
-  private @Nullable Remote choose(@Nullable Remote avoid, long now) {
+  private @Nullable Link choose(Predicate<Remote> fit, @Nullable Remote avoid, long now) {
     if (options.readNodes().isEmpty() && answersSeen != discovery.answers()) {
       answersSeen = discovery.answers();
       updateSubset(now);
     }
-    Remote near = bestOf(needed(nearby, now), avoid, options.connectionsPerNode(), now);
-    if (near == null ? isConnectingNearby(now) : hasRoom(near, now)) {
-      return near;
+    List<Remote> near = dialled(subset, fit.and(node -> node.isNear), now);
+    Remote best = bestOf(near, avoid, now);
+    if (best == null && !near.isEmpty() && near.stream().allMatch(Remote::isStarting)) {
+      return null;
+    } else if (best == null || hedging.isStalled(best, now) || !hasRoom(best)) {
+      best = bestOf(candidates(fit, now), avoid, now);
+      if (shortage.isShort(now) && (best == null || best.owedReads() >= best.window.promptSize())) {
+        Remote follower = bestOf(dialled(followers(now), fit, now), avoid, now);
+        best = follower != null && hasRoom(follower) ? follower : best;
+      }
     }
-    Remote best = bestOf(needed(subset, now), avoid, options.connectionsPerNode(), now);
-    if (best != null || !options.readNodes().isEmpty() || isWorthWaitingFor(subset, now)) {
-      Remote follower = shortage.isShort(now) ? followerInsteadOf(best, avoid, now) : null;
-      return follower != null ? follower : unlessOwing(best, Integer.MAX_VALUE);
+    return best != null && hasRoom(best) ? best.nextLink() : null;
+  }
+
+  /** The fit listeners if one can serve or soon will, else the followers, else the leader. */
+  private List<Remote> candidates(Predicate<Remote> fit, long now) {
+    List<Remote> listeners = dialled(subset, fit, now);
+    if (!options.readNodes().isEmpty() || isWorthWaitingFor(listeners, now)) {
+      return listeners;
     }
     if (now - updatedAt > REPLACE_GAP_NANOS) {
       updateSubset(now);
     }
-    best = bestVoter(List.of(), avoid, now);
-    return unlessOwing(best, mostOwedBy(best));
-  }
-
-  private int mostOwedBy(@Nullable Remote voter) {
-    if (subset.isEmpty()) {
-      return Integer.MAX_VALUE;
-    }
-    return voter == null || voter.address.equals(discovery.leader())
-        ? MAX_OWED_BY_STAND_IN
-        : Math.max(MAX_OWED_BY_STAND_IN, voter.window.promptSize());
-  }
-
-  /** Returns null if the listener would answer promptly, or no follower has room. */
-  private @Nullable Remote followerInsteadOf(
-      @Nullable Remote listener, @Nullable Remote avoid, long now) {
-    if (listener != null && listener.owedReads() < listener.window.promptSize()) {
-      return null;
-    }
-    List<Remote> followers = neededFollowers(List.of(), now);
-    Remote best = bestOf(followers, avoid, options.connectionsPerNode(), now);
-    return unlessOwing(best, mostOwedBy(best));
-  }
-
-  private boolean isConnectingNearby(long now) {
-    List<Remote> near = needed(nearby, now);
-    return !near.isEmpty() && near.stream().allMatch(node -> node.isStarting(now));
-  }
-
-  private List<Remote> needed(List<Remote> nodes, long now) {
-    return options.readNodes().isEmpty() ? spread.needed(nodes, subset, now) : nodes;
-  }
-
-  private List<Remote> neededFollowers(List<String> unfit, long now) {
-    List<Remote> followers = followers(unfit, now);
-    return spread.needed(followers, followers, now);
-  }
-
-  private boolean hasRoom(Remote node, long now) {
-    return !hedging.isStalled(node, now) && node.owedReads() < node.window.size();
-  }
-
-  private List<Remote> followers(List<String> unfit, long now) {
-    return remotesOf(discovery.followers(), unfit, now);
-  }
-
-  private List<Remote> voters(List<String> unfit, long now) {
-    return remotesOf(discovery.voters(), unfit, now);
-  }
-
-  private List<Remote> remotesOf(List<String> addresses, List<String> unfit, long now) {
-    return addresses.stream()
-        .filter(each -> !unfit.contains(each))
-        .map(each -> remotes.get(each, now))
-        .toList();
-  }
-
-  private @Nullable Remote bestVoter(List<String> unfit, @Nullable Remote avoid, long now) {
-    List<Remote> followers = followers(unfit, now);
-    String leader = discovery.leader();
-    Remote best = bestOf(neededFollowers(unfit, now), avoid, options.connectionsPerNode(), now);
+    List<Remote> followers = dialled(followers(now), fit, now);
     // Silent listeners may be overloaded by a crowd, for which the leader has no places.
-    boolean isSpared = !followers.isEmpty() && subset.stream().anyMatch(Remote::isSilent);
-    if (best == null
-        && !isSpared
-        && leader != null
-        && !unfit.contains(leader)
-        && !isWorthWaitingFor(followers, now)) {
-      best = bestOf(List.of(remotes.get(leader, now)), avoid, options.connectionsPerNode(), now);
-    }
-    return best;
+    boolean isSpared = !followers.isEmpty() && subset.stream().anyMatch(Remote::mayOnlyBeLate);
+    String leader = discovery.leader();
+    return leader == null || isSpared || isWorthWaitingFor(followers, now)
+        ? followers
+        : dialled(List.of(remotes.get(leader, now)), fit, now);
   }
 
-  private static @Nullable Remote unlessOwing(@Nullable Remote node, int reads) {
-    return node == null || node.owedReads() >= Math.min(reads, node.window.size()) ? null : node;
+  private List<Remote> followers(long now) {
+    return discovery.followers().stream().map(address -> remotes.get(address, now)).toList();
+  }
+
+  /** Connects to as many of the fit nodes as the reads need, and returns those. */
+  private List<Remote> dialled(List<Remote> nodes, Predicate<Remote> fit, long now) {
+    List<Remote> needed = new ArrayList<>(nodes.size());
+    int wanted = options.readNodes().isEmpty() ? spread.nodes() : nodes.size();
+    for (int i = 0, working = 0; working < wanted && i < nodes.size(); i++) {
+      Remote node = nodes.get(i);
+      if (fit.test(node) && (node.isForCalls() || mayDial(nodes, wanted, working, now))) {
+        node.connect(options.connectionsPerNode(), now);
+        needed.add(node);
+        working += node.isWorking(now) ? 1 : 0;
+      }
+    }
+    return needed;
+  }
+
+  /**
+   * Nodes that have stopped answering may only be overloaded, and a handshake would add to that.
+   */
+  private boolean mayDial(List<Remote> peers, int wanted, int working, long now) {
+    long surplus = peers.stream().filter(peer -> peer.mayBeLoaded(now)).count() - wanted;
+    return surplus < 0 || (working == 0 && (surplus < FREE_DIALS || hedging.budget.trySpend(1)));
+  }
+
+  private boolean hasRoom(Remote node) {
+    int most = node.window.size();
+    if (!subset.isEmpty() && !uses(node)) {
+      int prompt = node.address.equals(discovery.leader()) ? 0 : node.window.promptSize();
+      most = Math.min(most, Math.max(MAX_OWED_BY_STAND_IN, prompt));
+    }
+    return node.owedReads() < most;
   }
 
   /** Nodes are dialled a few at a time, so in a partition there would long be one more to await. */
   private static boolean isWorthWaitingFor(List<Remote> nodes, long now) {
     return nodes.stream().anyMatch(node -> node.isBusy(now) || canServe(node, now))
-        || (nodes.stream().anyMatch(node -> node.isStarting(now))
-            && nodes.stream().noneMatch(node -> node.isUnresponsive(now)));
+        || (nodes.stream().anyMatch(Remote::isStarting)
+            && nodes.stream().noneMatch(Remote::isSilent));
   }
 
   private static boolean canServe(Remote node, long now) {
-    return node.firstLink() != null && !node.isSilent() && !node.isRefusing(now);
+    return node.firstLink() != null && !node.isUnfit(now);
   }
 
   /**
    * Compares the first few nodes that make progress and are not slow, drawn at random; else takes a
    * stalled one.
    */
-  private @Nullable Remote bestOf(
-      List<Remote> nodes, @Nullable Remote avoid, int connections, long now) {
+  private @Nullable Remote bestOf(List<Remote> nodes, @Nullable Remote avoid, long now) {
     int count = nodes.size();
     List<Remote> drawn = new ArrayList<>(nodes);
     int toCompare = Math.max(2, Math.min(MAX_COMPARED, count / 2));
@@ -351,7 +289,6 @@ final class Balancer {
     for (int i = 0; i < count && toCompare > 0; i++) {
       Collections.swap(drawn, i, random.nextInt(i, count));
       Remote node = drawn.get(i);
-      node.connect(connections, now);
       if (node.equals(avoid) || !canServe(node, now)) {
         continue;
       }
@@ -378,40 +315,39 @@ final class Balancer {
 
   private void updateSubset(long now) {
     updatedAt = now;
-    List<String> offered = new ArrayList<>(discovery.listeners());
+    List<String> offered = new ArrayList<>(discovery.topology().listeners());
     int max = options.maxListeners();
     boolean canReplace = offered.size() > max;
     subset.removeIf(
         node ->
             canReplace
-                ? node.isDown() || node.isSilent() || node.isRefusing(now)
+                ? node.isUnfit(now)
                 : (node.isDown() || !node.isForCalls()) && !offered.contains(node.address));
-    subset.forEach(node -> offered.remove(node.address));
+    for (Remote node : subset) {
+      // A member that the latest directory's sample leaves out stays in the zone where it was.
+      node.isNear = offered.remove(node.address) ? isNear(node.address) : node.isNear;
+    }
     if (subset.size() >= max && !offered.isEmpty() && random.nextInt(SWAP_ONE_IN) == 0) {
       int leaving = random.nextInt(subset.size());
-      if (!nearby.contains(subset.get(leaving)) || offered.stream().anyMatch(this::isNear)) {
+      if (!subset.get(leaving).isNear || offered.stream().anyMatch(this::isNear)) {
         subset.remove(leaving);
       }
     }
-    findNearby();
     while (subset.size() < max && !offered.isEmpty()) {
-      boolean wantsNear = nearby.size() < max - max / ELSEWHERE_ONE_IN;
+      boolean wantsNear =
+          subset.stream().filter(node -> node.isNear).count() < max - max / ELSEWHERE_ONE_IN;
       List<String> wanted = offered.stream().filter(each -> isNear(each) == wantsNear).toList();
       List<String> choices = wanted.isEmpty() ? offered : wanted;
       String address = choices.get(random.nextInt(choices.size()));
       offered.remove(address);
-      subset.add(random.nextInt(subset.size() + 1), remotes.get(address, now));
-      findNearby();
+      Remote added = remotes.get(address, now);
+      added.isNear = isNear(address);
+      subset.add(random.nextInt(subset.size() + 1), added);
     }
   }
 
-  /** A member that the latest directory's sample leaves out stays in the zone where it was. */
-  private void findNearby() {
-    nearby.removeIf(node -> !subset.contains(node) || discovery.zoneOf(node.address) != null);
-    subset.stream().filter(node -> isNear(node.address)).forEach(nearby::add);
-  }
-
   private boolean isNear(String listener) {
-    return !options.zone().isEmpty() && options.zone().equals(discovery.zoneOf(listener));
+    return !options.zone().isEmpty()
+        && options.zone().equals(discovery.topology().zoneOf(listener));
   }
 }

@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -19,7 +18,6 @@ import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.Discover;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeAddress;
-import quarry.meta.protocol.wire.RangeOwners;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -62,10 +60,10 @@ final class Discovery {
   private static final Request DISCOVER =
       Request.newBuilder().setDiscover(Discover.getDefaultInstance()).build();
 
+  final Topologies topologies;
   private final List<String> seeds;
   private final RandomGenerator random;
   private final Consumer<Call> submit;
-  private final Topologies topologies;
   private final SeedSweep sweep;
   private final Remotes remotes;
   private final int order;
@@ -97,7 +95,8 @@ final class Discovery {
     this.seeds = seeds;
     this.sweep = new SeedSweep(seeds, remotes, random);
     this.remotes = remotes;
-    this.topologies = new Topologies(seeds, this::isBehindSeed, boundHistory, remotes::hint);
+    this.topologies =
+        new Topologies(seeds, this::isBehindSeed, boundHistory, remotes.network::hint);
     this.random = random;
     this.order = random.nextInt();
     this.submit = submit;
@@ -110,44 +109,19 @@ final class Discovery {
     return sweep.includes(address) || compared.contains(address);
   }
 
-  @Nullable String leader() {
-    return topologies.chosen().leader();
+  /** The cluster as it is known, in the history to which calls go. */
+  Topology topology() {
+    return topologies.chosen();
   }
 
-  List<String> voters() {
-    return topologies.chosen().voters();
+  @Nullable String leader() {
+    return topology().leader();
   }
 
   Set<String> seedsAndVoters() {
     Set<String> addresses = new LinkedHashSet<>(seeds);
-    addresses.addAll(voters());
+    addresses.addAll(topology().voters());
     return addresses;
-  }
-
-  List<String> listeners() {
-    return topologies.chosen().listeners();
-  }
-
-  @Nullable String zoneOf(String listener) {
-    return topologies.chosen().zoneOf(listener);
-  }
-
-  RangeOwners owners() {
-    return topologies.chosen().owners();
-  }
-
-  /** The id of the node that should answer at an address, if any directory has said. */
-  @Nullable String nodeAt(String address) {
-    return topologies.chosen().nodeAt(address);
-  }
-
-  /** The newest promotion that is known to be committed in a history. 0 means the chosen one. */
-  int votersAddedIn(long history) {
-    return topologies.votersAddedIn(history);
-  }
-
-  void seekBoundHistory() {
-    topologies.seekBoundHistory();
   }
 
   /** How many directories have arrived. */
@@ -158,16 +132,6 @@ final class Discovery {
   /** Whether no node has answered yet, or nodes name the leaders of different histories. */
   boolean isInDoubt() {
     return answers == 0 || topologies.leaders().size() > 1;
-  }
-
-  Map<Long, String> liveLeaders() {
-    return topologies.liveLeaders();
-  }
-
-  /** Whether most of those addresses that last answered with a history named this one. */
-  boolean areMostIn(long history, List<String> addresses) {
-    long withHistory = addresses.size() - topologies.countIn(0, addresses);
-    return 2 * topologies.countIn(history, addresses) > withHistory;
   }
 
   /** Has searches ask these addresses of the seeds' names too. */
@@ -183,7 +147,8 @@ final class Discovery {
 
   /** The voters but the leader, in an order that differs between clients. */
   List<String> followers() {
-    return inOwnOrder(voters().stream().filter(voter -> !voter.equals(leader())).toList(), order);
+    return inOwnOrder(
+        topology().voters().stream().filter(voter -> !voter.equals(leader())).toList(), order);
   }
 
   /** Why there may be no node to send a call to. */
@@ -196,7 +161,7 @@ final class Discovery {
     try {
       NodeAddress named = NodeAddress.parseFrom(reply.getBody());
       if (from.equals(leader()) && !named.getAddress().isEmpty()) {
-        topologies.chosen().follow(named);
+        topology().follow(named);
       }
     } catch (InvalidProtocolBufferException e) {
       problem = from + ": " + e.getMessage();
@@ -232,12 +197,8 @@ final class Discovery {
     Set<String> targets = seedsAndVoters();
     targets.addAll(topologies.leaders());
     targets.addAll(compared);
-    // Reads dial listeners and the leader themselves, and each further dial adds to an overload.
-    boolean isWide = needsVoters || isInDoubt() || now - searchingSince > REFRESH_NANOS;
-    if (!isWide && !followers().isEmpty()) {
-      targets.removeIf(address -> address.equals(leader()) && !remotes.isReached(address));
-    } else if (!listeners().isEmpty()) {
-      targets.add(anyOf(listeners()));
+    if (!topology().listeners().isEmpty()) {
+      targets.add(anyOf(topology().listeners()));
     }
     targets.addAll(sweep.next(awaitsGreeting, now));
     targets.forEach(this::ask);
@@ -263,7 +224,7 @@ final class Discovery {
     List<String> known = List.copyOf(sources(nodes.stream().map(node -> node.address).toList()));
     if (known.isEmpty() || now - voterAskedAt > VOTER_GAP_NANOS) {
       voterAskedAt = now;
-      known = followers().isEmpty() ? voters() : followers();
+      known = followers().isEmpty() ? topology().voters() : followers();
     }
     ask(anyOf(known.isEmpty() ? seeds : known));
   }
@@ -281,7 +242,7 @@ final class Discovery {
 
   private Set<String> sources(List<String> serving) {
     Set<String> sources = new LinkedHashSet<>(serving);
-    for (List<String> others : List.of(listeners(), followers(), voters())) {
+    for (List<String> others : List.of(topology().listeners(), followers(), topology().voters())) {
       for (String address : inOwnOrder(others, spare)) {
         if (sources.size() >= MIN_SOURCES) {
           return sources;
@@ -323,7 +284,7 @@ final class Discovery {
       spare++;
       topologies.onSilent(address);
       if (problem.contains(Network.REVOKED_NODE)) {
-        topologies.chosen().onRevoked(address);
+        topology().onRevoked(address);
       }
       return;
     }
@@ -332,7 +293,7 @@ final class Discovery {
       voterAskedAt = answers++ == 0 ? askedAt : voterAskedAt;
       version = remotes.get(address, askedAt).directoryVersion;
       topologies.onDirectory(address, directory);
-      if (voters().contains(address)) {
+      if (topology().voters().contains(address)) {
         sweep.onVoterAnswered();
       }
     } catch (InvalidProtocolBufferException e) {

@@ -3,7 +3,6 @@ package quarry.meta.client.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -64,7 +63,7 @@ public final class Dispatcher {
     this.now = nanoClock.getAsLong();
     this.submittedAt = now;
     this.budget = new RetryBudget(now);
-    this.remotes = new Remotes(network, new LinkEvents(), budget, random);
+    this.remotes = new Remotes(network, new LinkEvents(), random);
     this.hedging = new Hedging(options.hedging(), budget, now);
     this.router = new Router(options, identity, remotes, inFlight, hedging, random, now);
   }
@@ -81,7 +80,7 @@ public final class Dispatcher {
     router.onSubmitted(call);
     router.start(call);
     if (router.discovery.answers() == 0 && call.node == null) {
-      router.discovery.search(!call.isRead(), remotes.isAnyStarting(now), now);
+      router.discovery.search(!call.isRead(), remotes.isAnyStarting(), now);
     }
   }
 
@@ -91,32 +90,32 @@ public final class Dispatcher {
       return IDLE_POLL_NANOS;
     }
     readClock();
-    boolean busy = now - submittedAt < WAITING_POLL_NANOS;
     budget.poll(now);
-    List<Remote> nodes = remotes.all();
-    for (Remote remote : nodes) {
+    int attempts = 0;
+    for (Remote remote : remotes.all()) {
       remote.expect(router.discovery, now);
-      remote.poll(now, hedging.delayNanos());
-      busy |= remote.load() > 0;
+      remote.poll(now, hedging.quietNanos(remote));
+      attempts += remote.load();
     }
+    boolean busy = attempts > 0 || now - submittedAt < WAITING_POLL_NANOS;
     if (router.deadlines.beginSearch(now)) {
       endLateCalls();
     }
-    if (hedging.beginSearch(nodes, now)) {
+    if (hedging.beginSearch(attempts, now)) {
       router.hedge();
     }
     router.session.dropSettled();
     router.session.closeRetired(router::linkToLeader);
-    remotes.closeIdle(router.balancer::uses, now);
-    router.balancer.poll(nodes, now);
+    remotes.closeIdle(router.balancer, now);
+    router.balancer.poll(now);
     router.shed().forEach(call -> call.finish(SHED, ""));
     advance();
     Remote leader = router.leader();
     if (router.needsDiscovery()
         || (leader != null && leader.stallNanos(now) > LEADER_STALL_NANOS)) {
-      router.discovery.search(router.needsVoters(), remotes.isAnyStarting(now), now);
+      router.discovery.search(router.needsVoters(), remotes.isAnyStarting(), now);
     } else if (busy || router.discovery.isStale(now)) {
-      router.discovery.refresh(() -> router.balancer.serving(now), now);
+      router.discovery.refresh(router.balancer::serving, now);
     }
     if (router.hasWaiting()) {
       return BUSY_POLL_NANOS;
@@ -265,24 +264,14 @@ public final class Dispatcher {
     switch (verdict) {
       case ANSWER -> {
         isNew = isNew && call.request.hasDiscover();
-        if (call.isPrompt()) {
-          remote.onServed(attempt, now);
-        } else if (call.isRead() && call.node == null) {
-          remote.onReadNotRefused(now);
-        }
-        if (!call.done && !call.request.hasDiscover()) {
-          budget.onAnswered();
-        }
+        remote.onAnswered(attempt, hedging.delayNanos(), now);
         if (call.done && call.request.hasOpenPin()) {
           closeUnwantedPin(attempt, reply);
+        } else if (!call.done && !call.request.hasDiscover()) {
+          budget.onAnswered();
         }
-        if (call.kind == Call.Kind.QUICK_READ) {
-          remote.onReadAnswered(now - attempt.sentAt, now);
-          // Capped, so that one pause does not have the node shunned for long.
-          remote.latency.add(Math.min(now - attempt.sentAt, hedging.delayNanos()), now);
-          if (!call.done) {
-            hedging.onAnswered(now - attempt.sentAt, now);
-          }
+        if (!call.done && call.kind == Call.Kind.QUICK_READ) {
+          hedging.onAnswered(now - attempt.sentAt, now);
         }
         if (call.search != null) {
           router.searches.onAnswered(call, remote.address, now);
@@ -406,9 +395,6 @@ public final class Dispatcher {
       router.seeds.onGreeting(link.historyId());
       link.heard(now);
       link.remote.onOpen(link.sinceProbeNanos(now), now);
-      if (link.remote.owedReads() == 0) {
-        link.remote.window.onConnected();
-      }
       link.remote.expect(router.discovery, now);
       advance();
     }
@@ -423,8 +409,7 @@ public final class Dispatcher {
         // first.
         if (id != Link.UNHEEDED_ID
             && (ReplyOutcome.isDecided(reply) || reply.getCause() == Cause.TOO_LATE)) {
-          link.remote.onNotRefused(now);
-          link.remote.onLateReply(now);
+          link.remote.onLateAnswer(now);
         }
         return;
       }

@@ -1,6 +1,5 @@
 package quarry.meta.client.routing;
 
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,6 +25,12 @@ final class Hedging {
   /** The deviation covers about 2,000 reads, since those of one burst all take about as long. */
   private static final int DEVIATION_SHIFT = 11;
 
+  /** Longer than a healthy read, so a working node gets no pings. */
+  private static final long MIN_QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Some twenty times what it costs to look at an attempt. */
   private static final long SEARCH_GAP_NANOS_PER_ATTEMPT = 500;
 
@@ -36,6 +41,7 @@ final class Hedging {
   private final boolean enabled;
   private long meanNanos = MIN_DELAY_NANOS;
   private long deviationNanos = MIN_DELAY_NANOS;
+  private long gapNanos = MAX_GAP_NANOS;
   private long searchedAt;
   private long answeredAt;
 
@@ -51,6 +57,7 @@ final class Hedging {
     long error = Math.min(latencyNanos, 2 * delayNanos()) - meanNanos;
     long samples = MEAN_OVER_NANOS / Math.max(1, now - answeredAt);
     meanNanos += error / Math.max(FEWEST_SAMPLES, Math.min(MOST_SAMPLES, samples));
+    gapNanos += (Math.min(now - answeredAt, MAX_GAP_NANOS) - gapNanos) / 4;
     answeredAt = now;
     deviationNanos += (Math.abs(error) - deviationNanos) >> DEVIATION_SHIFT;
   }
@@ -77,6 +84,16 @@ final class Hedging {
     return Math.min(delayNanos(), Math.max(MIN_DELAY_NANOS, unusual));
   }
 
+  /**
+   * How long a node may owe replies and be quiet before it is pinged. Pings could double the
+   * packets of a crowd of small clients, so those wait longer, by about half their gap between
+   * answers.
+   */
+  long quietNanos(Remote node) {
+    long late = Math.max(MIN_QUIET_NANOS, Math.max(delayNanos(), node.excusedNanos()));
+    return late + (node.owedReads() > 0 ? Math.max(0, gapNanos - BUSY_GAP_NANOS) / 2 : 0);
+  }
+
   /** Whether the node has answered nothing for as long as makes a read slow, or has hung. */
   boolean isStalled(Remote node, long now) {
     return node.stallNanos(now) > delayNanos() || node.isHung(now);
@@ -85,14 +102,8 @@ final class Hedging {
   /**
    * Whether to look through the attempts now. Under a backlog, that must not add to the overload.
    */
-  boolean beginSearch(List<Remote> nodes, long now) {
-    long attempts = 0;
-    boolean affordable = false;
-    for (Remote node : nodes) {
-      attempts += node.load();
-      affordable |= node.isSilent() || node.owesFewReads() || budget.hasForHedge();
-    }
-    if (!enabled || !affordable || now - searchedAt < attempts * SEARCH_GAP_NANOS_PER_ATTEMPT) {
+  boolean beginSearch(long attempts, long now) {
+    if (!enabled || now - searchedAt < attempts * SEARCH_GAP_NANOS_PER_ATTEMPT) {
       return false;
     }
     searchedAt = now;
@@ -107,32 +118,23 @@ final class Hedging {
     if (call.done || !call.isRead() || call.node != null || call.search != null) {
       return false;
     }
-    Remote node = attempt.link.remote;
-    if (isOverdue && !attempt.hedged) {
-      return canPayFor(attempt, now);
-    }
     // Nodes that stop together all look well at first, so a hedge can need one of its own.
-    if (call.liveAttempts > 1 && (attempt.hedged || !node.isSilent())) {
-      return false;
-    }
-    return (call.isPrompt() || node.isSilent()) && canPayFor(attempt, now);
+    boolean hasFailed = isOverdue || attempt.link.remote.isSilent();
+    boolean isAlone = call.liveAttempts == 1;
+    int price = priceOf(attempt, now);
+    return (isAlone ? hasFailed || call.isPrompt() : hasFailed && !attempt.hedged)
+        && (price == STRAGGLER_TOKENS ? budget.hasSpare() : price == 0 || budget.hasToken());
   }
 
   void onHedged(Attempt attempt, long now) {
-    budget.spend(priceOf(attempt, now));
+    budget.trySpend(priceOf(attempt, now));
     attempt.hedged = true;
   }
 
-  private boolean canPayFor(Attempt attempt, long now) {
-    int price = priceOf(attempt, now);
-    return price == STRAGGLER_TOKENS ? budget.hasSpare() : price == 0 || budget.hasForHedge();
-  }
-
-  /** A read leaves a node that has stopped or hung for nothing, unless load may be the cause. */
+  /** A read leaves a node that is silent or has hung for nothing, unless load may be the cause. */
   private int priceOf(Attempt attempt, long now) {
     Remote node = attempt.link.remote;
-    boolean hasStopped = attempt.call.isPrompt() ? node.hasStopped(now) : node.isSilent();
-    if (hasStopped || (attempt.overdue && attempt.isUnexplained() && node.owesFewReads())) {
+    if (node.isSilent() || (attempt.overdue && attempt.isUnexplained() && !node.hasBacklog())) {
       return 0;
     }
     return isStalled(node, now) ? 1 : STRAGGLER_TOKENS;

@@ -26,9 +26,6 @@ final class Link implements Network.Events {
     boolean isNewClient();
   }
 
-  /** For a connection whose node speaks on others, or whose client has spent its budget. */
-  private static final long FREE_PING_AFTER_NANOS = MILLISECONDS.toNanos(1000);
-
   /** Reads and writes have moved elsewhere long before, so this can outlast a bad pause. */
   private static final long DEAD_AFTER_NANOS = MILLISECONDS.toNanos(3000);
 
@@ -44,6 +41,8 @@ final class Link implements Network.Events {
   /** No attempt has this id, so an answer to it is only a sign of life. */
   static final long UNHEEDED_ID = 0;
 
+  static final String TIMED_OUT = "no answer for ";
+
   private static final Request PING =
       Request.newBuilder().setDiscover(Discover.newBuilder().setPing(true)).build();
 
@@ -58,7 +57,6 @@ final class Link implements Network.Events {
 
   private boolean open;
   private boolean closed;
-  private boolean timedOut;
   private boolean queued;
   private int owed;
   private long quietSince;
@@ -87,10 +85,6 @@ final class Link implements Network.Events {
     return open || queued;
   }
 
-  boolean isQueued() {
-    return queued;
-  }
-
   /** Who answered the greeting. */
   String nodeId() {
     return nodeId;
@@ -102,7 +96,7 @@ final class Link implements Network.Events {
    * client may have met the image first.
    */
   boolean isOutgrown(Discovery known) {
-    if (votersAdded < known.votersAddedIn(historyId)) {
+    if (votersAdded < known.topologies.votersAddedIn(historyId)) {
       return true;
     }
     if (!observer.isNewClient()) {
@@ -113,10 +107,6 @@ final class Link implements Network.Events {
 
   boolean isFull() {
     return connection.isFull();
-  }
-
-  boolean hasTimedOut() {
-    return timedOut;
   }
 
   boolean owesReplies() {
@@ -155,35 +145,26 @@ final class Link implements Network.Events {
     return probing && !closed ? Math.max(0, now - probedAt - excusedNanos) : 0;
   }
 
-  void poll(long now, long slowNanos) {
+  void poll(long now, long pingAfterNanos) {
     if (arriving) {
       arriving = false;
       heard(now);
     }
     // A node that has been cut off or has moved is found sooner by a new dial.
     boolean isPatient = !open && (queued || !remote.hasBeenOpen());
-    long limit = isPatient ? SLOW_GREETING_NANOS : Math.max(DEAD_AFTER_NANOS, slowNanos);
+    long limit = isPatient ? SLOW_GREETING_NANOS : DEAD_AFTER_NANOS;
     if (silenceNanos(now) > limit) {
-      timedOut = true;
-      close("no answer for " + limit / 1_000_000 + " ms");
-    } else if (isQuietFor(Math.max(FREE_PING_AFTER_NANOS, slowNanos), now)) {
-      ping(now);
+      close(TIMED_OUT + limit / 1_000_000 + " ms");
+    } else if (!probing && (owed > 0 || isFull()) && now - quietSince > pingAfterNanos) {
+      probing = true;
+      probedAt = now;
+      sendUnheeded(PING);
     }
   }
 
-  /** Whether it has owed something and said nothing for this long, and has had no ping. */
-  boolean isQuietFor(long nanos, long now) {
-    return open && !probing && (owed > 0 || isFull()) && now - quietSince > nanos;
-  }
-
-  void ping(long now) {
-    probing = true;
-    probedAt = now;
-    sendUnheeded(PING);
-  }
-
-  boolean awaitsPing() {
-    return open && probing;
+  /** Whether a greeting or a ping is unanswered. */
+  boolean isAwaited() {
+    return probing;
   }
 
   void close(String reason) {

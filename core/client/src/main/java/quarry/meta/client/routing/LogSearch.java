@@ -110,11 +110,11 @@ final class LogSearch {
             .allMatch(
                 address ->
                     waits.spentNanos - waits.sinceNanos.getOrDefault(address, 0L) >= waitNanos
-                        && (refused.contains(address) || isAway(remotes.get(address, now), now)));
+                        && (refused.contains(address) || isAway(remotes.get(address, now))));
   }
 
-  private static boolean isAway(Remote node, long now) {
-    return node.isDown() || (node.firstLink() == null && node.isUnresponsive(now));
+  private static boolean isAway(Remote node) {
+    return node.isGone() && node.firstLink() == null;
   }
 
   /** Returns the connection to the next node, or null if the call must wait. */
@@ -134,7 +134,7 @@ final class LogSearch {
         pending.add(address);
         return link;
       }
-      if (remote.isStarting(now) && ++connecting == MAX_CONNECTING) {
+      if (remote.isStarting() && ++connecting == MAX_CONNECTING) {
         break;
       }
     }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,8 +90,8 @@ final class LogSearches {
       return shuffled(readNodes, List.of());
     }
     Directory named = directoryIn(compacted);
-    List<String> nodes = shuffled(discovery.listeners(), named.getListenersList());
-    nodes.addAll(shuffled(discovery.voters(), named.getVotersList()));
+    List<String> nodes = shuffled(discovery.topology().listeners(), named.getListenersList());
+    nodes.addAll(shuffled(discovery.topology().voters(), named.getVotersList()));
     String leader = discovery.leader();
     if (leader != null && nodes.removeIf(leader::equals)) {
       nodes.add(leader);
@@ -104,10 +103,7 @@ final class LogSearches {
     List<String> nodes = new ArrayList<>();
     Stream.concat(known.stream(), named.stream().map(NodeAddress::getAddress))
         .filter(address -> !address.isEmpty())
-        .forEach(nodes::add);
-    for (int i = nodes.size() - 1; i > 0; i--) {
-      Collections.swap(nodes, i, random.nextInt(i + 1));
-    }
+        .forEach(address -> nodes.add(random.nextInt(nodes.size() + 1), address));
     return nodes;
   }
 

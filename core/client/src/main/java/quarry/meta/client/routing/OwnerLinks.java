@@ -101,7 +101,7 @@ final class OwnerLinks {
       Member member = members.get(order[(from + i) % order.length]);
       Remote node = remotes.get(member.address, now);
       node.connect(connectionsPerNode, now);
-      if (node.isStarting(now)) {
+      if (node.isStarting()) {
         return null;
       }
       Link link =
@@ -115,15 +115,11 @@ final class OwnerLinks {
 
   private boolean hasFailed(String address, long now) {
     Remote node = remotes.find(address);
-    return node != null && isFailing(node, now);
-  }
-
-  private static boolean isFailing(Remote node, long now) {
-    return node.isDown() || node.isSilent() || node.isRefusing(now);
+    return node != null && node.isUnfit(now);
   }
 
   private boolean isWell(Member member, Remote node, long now) {
-    return !isFailing(node, now)
+    return !node.isUnfit(now)
         && !hedging.isStalled(node, now)
         && node.owedReads() < Math.min(maxOwedReads, node.window.size())
         && (!node.latency.isStillAbove(slowNanos) || isDueForTrial(member, node, now));

@@ -93,7 +93,7 @@ final class RangeRouter {
     if (call.kind != Call.Kind.QUICK_READ || call.node != null) {
       return;
     }
-    follow(discovery.owners(), now);
+    follow(discovery.topology().owners(), now);
     if (groups.isEmpty()) {
       isBusy = false;
       isRouting = false;

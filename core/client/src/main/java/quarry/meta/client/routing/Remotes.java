@@ -6,23 +6,23 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes in use, by address. */
 final class Remotes {
   /** After this long unused, a node's connections are closed. */
-  static final long IDLE_NANOS = SECONDS.toNanos(30);
+  private static final long IDLE_NANOS = SECONDS.toNanos(30);
 
+  /** Voters have few places, and a crowd that only asked them for directories would keep all. */
+  private static final long VOTER_IDLE_NANOS = SECONDS.toNanos(5);
+
+  final Network network;
   private final RandomGenerator random;
   private final Map<String, Remote> byAddress = new LinkedHashMap<>();
-  private final RetryBudget budget;
-  private final Network network;
   private final Link.Observer observer;
 
-  Remotes(Network network, Link.Observer observer, RetryBudget budget, RandomGenerator random) {
-    this.budget = budget;
+  Remotes(Network network, Link.Observer observer, RandomGenerator random) {
     this.random = random;
     this.network = network;
     this.observer = observer;
@@ -31,7 +31,7 @@ final class Remotes {
   Remote get(String address, long now) {
     Remote remote = byAddress.get(address);
     if (remote == null) {
-      remote = new Remote(address, network, observer, budget, random, now);
+      remote = new Remote(address, network, observer, random, now);
       byAddress.put(address, remote);
     }
     return remote;
@@ -42,8 +42,8 @@ final class Remotes {
     return byAddress.get(address);
   }
 
-  boolean isAnyStarting(long now) {
-    return byAddress.values().stream().anyMatch(remote -> remote.isStarting(now));
+  boolean isAnyStarting() {
+    return byAddress.values().stream().anyMatch(Remote::isStarting);
   }
 
   boolean isAnyAwaited() {
@@ -56,27 +56,18 @@ final class Remotes {
     return remote != null && remote.isReached();
   }
 
-  void hint(String address, List<String> ips) {
-    network.hint(address, ips);
-  }
-
-  List<String> addressesBehind(String seed) {
-    return network.addressesBehind(seed);
-  }
-
   /** Returns a copy, so that the caller may cause nodes to be added. */
   List<Remote> all() {
     return new ArrayList<>(byAddress.values());
   }
 
-  /**
-   * @param remember the nodes that are not forgotten when their connections close
-   */
-  void closeIdle(Predicate<Remote> remember, long now) {
+  /** The balancer's listeners are not forgotten when their connections close. */
+  void closeIdle(Balancer balancer, long now) {
     for (Remote remote : all()) {
-      if (remote.idleNanos(now) > IDLE_NANOS) {
+      long idleNanos = remote.idleNanos(now);
+      if (idleNanos > IDLE_NANOS || (idleNanos > VOTER_IDLE_NANOS && balancer.isStandIn(remote))) {
         remote.closeIdle();
-        if (!remember.test(remote)) {
+        if (!balancer.uses(remote)) {
           byAddress.remove(remote.address);
         }
       }

@@ -91,7 +91,7 @@ final class Router {
       namedHistory = call.request.getHistoryId();
     }
     discovery.onCall();
-    discovery.seekBoundHistory();
+    discovery.topologies.seekBoundHistory();
   }
 
   void setTime(long now) {
@@ -145,7 +145,7 @@ final class Router {
     if (readsGoFirst && drainReads()) {
       readsGoFirst = false;
     }
-    int waitingWrites = retries.size() + writes.size() + aside.size();
+    int waitingWrites = waitingWrites();
     // A leader that has served nothing since it refused a write is first probed with the others.
     drainAside(refused -> refused.isOvertaken() || !isAtLeader(refused));
     drainInOrder(retries);
@@ -153,7 +153,7 @@ final class Router {
       drainInOrder(writes);
     }
     drainAside(refused -> true);
-    readsGoFirst |= retries.size() + writes.size() + aside.size() < waitingWrites;
+    readsGoFirst |= waitingWrites() < waitingWrites;
     drainReads();
   }
 
@@ -251,11 +251,11 @@ final class Router {
   }
 
   boolean hasWaiting() {
-    return !reads.isEmpty()
-        || !writes.isEmpty()
-        || !retries.isEmpty()
-        || !aside.isEmpty()
-        || !others.isEmpty();
+    return !reads.isEmpty() || !others.isEmpty() || waitingWrites() > 0;
+  }
+
+  private int waitingWrites() {
+    return retries.size() + writes.size() + aside.size();
   }
 
   boolean holdsCalls() {
@@ -272,11 +272,8 @@ final class Router {
 
   /** Whether calls wait that not just any listener can answer. */
   boolean needsVoters() {
-    return !writes.isEmpty()
-        || !retries.isEmpty()
-        || !aside.isEmpty()
-        || (!others.isEmpty()
-            && others.stream().anyMatch(call -> call.node == null && !call.isPausing(now)));
+    return waitingWrites() > 0
+        || others.stream().anyMatch(call -> call.node == null && !call.isPausing(now));
   }
 
   List<Call> removeWaiting(Predicate<Call> filter) {
@@ -372,7 +369,7 @@ final class Router {
 
   private @Nullable Link linkTo(Remote remote, Call call, boolean wait) {
     if (call.request.hasDiscover()) {
-      remote.connectToAsk(now);
+      remote.dial(1, now);
     } else {
       remote.connect(1, now);
     }

@@ -71,7 +71,9 @@ final class SeedComparison {
     }
     if (!identity.isConfirmed() || identity.isHistoryInDoubt()) {
       bySeed =
-          seeds.stream().map(seed -> Seeds.compared(seed, remotes.addressesBehind(seed))).toList();
+          seeds.stream()
+              .map(seed -> Seeds.compared(seed, remotes.network.addressesBehind(seed)))
+              .toList();
       addresses = bySeed.stream().flatMap(List::stream).toList();
       if (addresses.size() == 1) {
         identity.confirm();
@@ -99,14 +101,15 @@ final class SeedComparison {
       identity.confirm();
     }
     if (call.request.getHistoryId() == 0) {
-      discovery.seekBoundHistory(); // Any of the client's threads may just have chosen it.
+      discovery.topologies
+          .seekBoundHistory(); // Any of the client's threads may just have chosen it.
     }
     return true;
   }
 
   private boolean hasOneLiveHistory(Call call, long now) {
     if (leaders.size() <= 1) {
-      leaders = discovery.liveLeaders();
+      leaders = discovery.topologies.liveLeaders();
     }
     if (leaders.size() > 1) {
       return refuse(
@@ -124,7 +127,7 @@ final class SeedComparison {
       return call.request.hasDiscover();
     }
     long led = leaders.keySet().iterator().next();
-    if (2 * bySeed.stream().filter(seed -> discovery.areMostIn(led, seed)).count()
+    if (2 * bySeed.stream().filter(seed -> discovery.topologies.areMostIn(led, seed)).count()
         <= seeds.size()) {
       return refuse(
           call,
@@ -146,7 +149,7 @@ final class SeedComparison {
     int silent = 0;
     for (String address : addresses) {
       Remote seed = remotes.get(address, now);
-      seed.connectToAsk(now);
+      seed.dial(1, now);
       agreeing += seed.hasBeenOpen() ? 1 : 0;
       silent += seed.hasBeenOpen() || seed.isDown() ? 0 : 1;
     }

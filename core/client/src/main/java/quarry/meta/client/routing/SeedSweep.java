@@ -64,7 +64,8 @@ final class SeedSweep {
       return List.of();
     }
     dueAt = now + (awaitsGreeting ? GREETING_STEP_NANOS : STEP_NANOS);
-    addresses = seeds.stream().flatMap(seed -> remotes.addressesBehind(seed).stream()).toList();
+    addresses =
+        seeds.stream().flatMap(seed -> remotes.network.addressesBehind(seed).stream()).toList();
     long reached = lastStep.stream().filter(remotes::isReached).count();
     long width = reached == 0 ? (long) WIDENING * lastStep.size() : lastStep.size() / reached;
     lastStep =

@@ -64,6 +64,7 @@ final class Topologies {
     soughtHistory = bound;
   }
 
+  /** The newest promotion that is known to be committed in a history. 0 means the chosen one. */
   int votersAddedIn(long history) {
     return history == 0 || history == chosenHistory ? chosen.votersAdded() : 0;
   }
@@ -135,7 +136,12 @@ final class Topologies {
     return taken == seeds.size() || (wasNeverMet && 2 * taken > seeds.size());
   }
 
-  long countIn(long history, Collection<String> addresses) {
+  /** Whether most of those addresses that last answered with a history named this one. */
+  boolean areMostIn(long history, List<String> addresses) {
+    return 2 * countIn(history, addresses) > addresses.size() - countIn(0, addresses);
+  }
+
+  private long countIn(long history, Collection<String> addresses) {
     return addresses.stream().filter(each -> historyAt.getOrDefault(each, 0L) == history).count();
   }
 

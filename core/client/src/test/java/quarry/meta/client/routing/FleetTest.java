@@ -27,7 +27,6 @@ class FleetTest {
     assertThat(after.slowestMs).isLessThan(600);
   }
 
-  /** The first seconds also have what each client has saved, and its first false alarms. */
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(ints = {1, 2, 3})
   void aCrowdAddsLittleToAnOverloadAndRecoversWithIt(int seed) {
@@ -39,6 +38,7 @@ class FleetTest {
     fleet.run(8000);
     Counts after = fleet.finish(fleet.run(2000));
 
+    assertThat(onset.exchangesPerRead()).as("%s", onset).isLessThan(1.3);
     assertThat(overload.slowestMs).isGreaterThan(1000);
     assertThat(overload.exchangesPerRead()).as("%s", overload).isLessThan(1.3);
     assertThat(after.slowestMs).isLessThan(500);

@@ -10,9 +10,11 @@ import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 
 class LateReplyTest {
+  private static final Request STAT = Request.newBuilder().setStat(Stat.newBuilder()).build();
   private static final Request WRITE =
       Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();
 
@@ -32,5 +34,24 @@ class LateReplyTest {
     leader.cut.addAll(leader.connections);
 
     assertThat(cluster.call(WRITE).code()).isEqualTo(OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1000, 2000, 4500})
+  void aDeadConnectionToTheOnlyNodeFailsNoReadHoweverLateItsLastReplyWas(int lateMs) {
+    ScriptedCluster cluster =
+        new ScriptedCluster(1, new RoutingOptions(List.of("l1"), List.of("l1"), 8, 1, true, ""));
+    Node only = cluster.node("l1");
+    for (int i = 0; i < 10; i++) {
+      only.holdsReads = true;
+      Result late = cluster.start(STAT);
+      cluster.run(lateMs);
+      only.releaseReads();
+      assertThat(cluster.finish(late).code()).isEqualTo(OK);
+    }
+
+    only.cut.addAll(only.connections);
+
+    assertThat(cluster.call(STAT).code()).isEqualTo(OK);
   }
 }
