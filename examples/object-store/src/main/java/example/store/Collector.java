@@ -1,5 +1,12 @@
 package example.store;
 
+import quarry.meta.client.Uploads;
+import quarry.meta.client.VersionListPage;
+import quarry.meta.client.ObjectVersion;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.protocol.ChangeKinds;
+import java.util.function.Supplier;
+import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
@@ -83,7 +90,7 @@ public final class Collector {
   }
 
   private void follow(Cursor start) throws IOException {
-    ChangeStream stream = metadata.changesAfter(start);
+    ChangeStream stream = metadata.changesAfter(start).knowing(ChangeKinds.OF_FOURTH_LEVEL);
     while (true) {
       List<Path> dead = new ArrayList<>();
       for (ChangeEntry entry : stream.next(WAIT)) {
@@ -141,18 +148,30 @@ public final class Collector {
     return start;
   }
 
-  private static void forEachBlob(Snapshot snapshot, String bucket, Consumer<Part> action) {
+  private void forEachBlob(Snapshot snapshot, String bucket, Consumer<Part> action) {
     Consumer<PartPage> ofParts = page -> page.getPartsList().forEach(action);
-    snapshot
-        .listAll(ListQuery.of(bucket).fullRecords())
-        .objects()
-        .forEach(
-            object -> {
-              action.accept(Part.newBuilder().setLocation(object.location()).build());
-              if (object.partCount() > 0) {
-                ofParts.accept(snapshot.uploads().parts(bucket, object.key()));
-              }
-            });
+    BiConsumer<ObjectInfo, Supplier<PartPage>> ofObject =
+        (object, parts) -> {
+          action.accept(Part.newBuilder().setLocation(object.location()).build());
+          if (object.partCount() > 0) {
+            ofParts.accept(parts.get());
+          }
+        };
+    ListQuery all = ListQuery.of(bucket).fullRecords();
+    Uploads uploads = snapshot.uploads();
+    // This is asked after the snapshot was taken, so it misses no version that is still there.
+    if (store.isVersioned(bucket)) {
+      for (VersionListPage page : snapshot.versions().listAll(all)) {
+        for (ObjectVersion each : page.versions()) {
+          ofObject.accept(each.object(), () -> uploads.partsOfVersion(bucket, each.key(), each.id()));
+        }
+      }
+    } else {
+      snapshot
+          .listAll(all)
+          .objects()
+          .forEach(each -> ofObject.accept(each, () -> uploads.parts(bucket, each.key())));
+    }
     for (UploadPage page : snapshot.uploads().list(bucket, "")) {
       for (ObjectRecord open : page.getUploadsList()) {
         Upload upload = new Upload(bucket, open.getKey().toStringUtf8(), open.getUploadId());

@@ -1,5 +1,9 @@
 package example.store;
 
+import quarry.meta.protocol.wire.Versioning;
+import quarry.meta.protocol.VersionIds;
+import quarry.meta.client.ObjectVersion;
+import quarry.meta.client.ObjectInfo;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -210,6 +214,9 @@ public final class ObjectStore implements DataLayer {
       return object.getBody().substring((int) first, (int) (first + length)).newInput();
     }
     String key = object.getKey().toStringUtf8();
+    // A null version that has no rank is its key's current object, perhaps below format level 4.
+    boolean isCurrent = object.getVersionId() == VersionIds.NULL && object.getNullRank() == 0;
+    String id = isCurrent ? null : VersionIds.format(object.getVersionId());
     BlobReader reader = new BlobReader(first, length);
     boolean isOpen = false;
     try {
@@ -220,7 +227,10 @@ public final class ObjectStore implements DataLayer {
                   .setLocation(object.getLocation())
                   .build());
       if (object.getPartCount() > 0) {
-        PartPage found = metadata.uploads().parts(bucket, key, first, first + length);
+        PartPage found =
+            id == null
+                ? metadata.uploads().parts(bucket, key, first, first + length)
+                : metadata.uploads().partsOfVersion(bucket, key, id, first, first + length);
         if (found.getRecord().getUploadId() != object.getUploadId()) {
           return null;
         }
@@ -232,11 +242,11 @@ public final class ObjectStore implements DataLayer {
         }
       } catch (NoSuchFileException missing) {
         // The object may have been replaced, and its blobs collected, since it was found.
-        if (metadata
-            .stat(bucket, key)
-            .object()
-            .filter(now -> now.version() == object.getVersion())
-            .isPresent()) {
+        Optional<ObjectInfo> now =
+            id == null
+                ? metadata.stat(bucket, key).object()
+                : metadata.versions().stat(bucket, key, id).value().map(ObjectVersion::object);
+        if (now.filter(found -> found.version() == object.getVersion()).isPresent()) {
           throw missing;
         }
         return null;
@@ -283,14 +293,25 @@ public final class ObjectStore implements DataLayer {
         return forward(create.build());
       } else if (write.hasBeginUpload()) {
         requireCounts(write.getBucket());
-      } else if (write.hasDeleteBucket()
-          && metadata.list(ListQuery.of(write.getBucket()).maxKeys(1)).objects().isEmpty()) {
+      } else if (write.hasDeleteBucket() && hasNoRecord(write.getBucket())) {
         abortStaging(write.getBucket(), Long.MAX_VALUE);
       }
       return forward(request);
     } catch (QuarryException e) {
       return replyOf(e);
     }
+  }
+
+  private boolean hasNoRecord(String bucket) {
+    ListQuery first = ListQuery.of(bucket).maxKeys(1);
+    return isVersioned(bucket)
+        ? metadata.versions().list(first).versions().isEmpty()
+        : metadata.list(first).objects().isEmpty();
+  }
+
+  /** A bucket that has been versioned stays so. */
+  boolean isVersioned(String bucket) {
+    return metadata.describeBucket(bucket).value().versioning() != Versioning.UNVERSIONED;
   }
 
   /** Hides staging uploads, which a job that cleans up after itself would abort. */

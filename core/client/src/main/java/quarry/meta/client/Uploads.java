@@ -169,6 +169,12 @@ public final class Uploads {
     return allParts(partsOf(bucket, key).setVersionId(VersionIds.parse(versionId)));
   }
 
+  /** The same, with only the parts that have a byte from {@code from} and below {@code to}. */
+  public PartPage partsOfVersion(String bucket, String key, String versionId, long from, long to) {
+    ListParts.Builder list = partsOf(bucket, key).setFromByte(from).setToByte(to);
+    return allParts(list.setVersionId(VersionIds.parse(versionId)));
+  }
+
   private ListParts.Builder partsOf(String bucket, String key) {
     return ListParts.newBuilder().setBucket(bucket).setKey(Utf8.encode(key)).setPinId(pinId);
   }

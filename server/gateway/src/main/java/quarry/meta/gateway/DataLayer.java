@@ -31,7 +31,7 @@ public interface DataLayer {
    */
   Reply write(Write write, InputStream data, Commit commit) throws IOException;
 
-  /** Opens some of an object's bytes. Returns null if its key has had another write since. */
+  /** Opens some bytes of an object or an old version. Returns null if it has gone since its stat. */
   @Nullable InputStream read(String bucket, ObjectRecord object, long first, long length)
       throws IOException;
 }

@@ -1,5 +1,7 @@
 package quarry.meta.gateway.http;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +13,15 @@ public final class Refusal extends RuntimeException {
   private final String code;
   private final String detail;
 
+  private final transient Map<String, String> headers;
+
   public Refusal(int status, String code, String detail) {
+    this(status, code, detail, Map.of());
+  }
+
+  private Refusal(int status, String code, String detail, Map<String, String> headers) {
     super(detail, null, false, false);
+    this.headers = headers;
     this.status = status;
     this.code = code;
     this.detail = detail;
@@ -40,6 +49,17 @@ public final class Refusal extends RuntimeException {
 
   public HttpResponseStatus status() {
     return HttpResponseStatus.valueOf(status);
+  }
+
+  /** Returns it with more headers, which only the S3 front end sends. */
+  public Refusal withHeaders(Map<String, String> more) {
+    Map<String, String> all = new TreeMap<>(headers);
+    all.putAll(more);
+    return new Refusal(status, code, detail, all);
+  }
+
+  public Map<String, String> headers() {
+    return headers;
   }
 
   public String code() {

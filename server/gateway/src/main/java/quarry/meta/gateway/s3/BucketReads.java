@@ -21,9 +21,9 @@ final class BucketReads {
     respondIfPresent(call, response);
   }
 
-  /** An empty element is how S3 says "us-east-1", and "never versioned". */
-  static void emptySetting(S3Call call, String element) {
-    respondIfPresent(call, Xml.result(element).finish(HttpResponseStatus.OK));
+  /** An empty element is how S3 says "us-east-1". */
+  static void location(S3Call call) {
+    respondIfPresent(call, Xml.result("LocationConstraint").finish(HttpResponseStatus.OK));
   }
 
   private static void respondIfPresent(S3Call call, Response response) {

@@ -1,5 +1,9 @@
 package quarry.meta.gateway.s3;
 
+import quarry.meta.protocol.wire.WriteResult;
+import quarry.meta.protocol.VersionIds;
+import quarry.meta.gateway.http.Response;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -15,10 +19,26 @@ import quarry.meta.protocol.Limits;
  * @param quiet whether the reply should leave them out
  */
 record DeleteList(Set<Entry> objects, boolean quiet) {
-  record Entry(String key, @Nullable String versionId) {}
+  record Entry(String key, @Nullable Long versionId) {}
 
   static DeleteList parse(byte[] body) {
     return XmlBody.parse(body, "Delete", DeleteList::read);
+  }
+
+  /** Takes the result of the batch that had the entries without a version. */
+  Response toResponse(WriteResult result) {
+    Xml xml = Xml.result("DeleteResult");
+    for (Entry object : quiet ? Set.<Entry>of() : objects) {
+      xml.markup("<Deleted>").element("Key", object.key());
+      if (object.versionId() != null) {
+        xml.element("VersionId", VersionIds.format(object.versionId()));
+      } else if (result.hasVersionId()) {
+        xml.element("DeleteMarker", "true");
+        xml.element("DeleteMarkerVersionId", VersionIds.format(result.getVersionId()));
+      }
+      xml.markup("</Deleted>");
+    }
+    return xml.finish(HttpResponseStatus.OK);
   }
 
   private static DeleteList read(XmlBody xml) throws XMLStreamException {
@@ -50,7 +70,7 @@ record DeleteList(Set<Entry> objects, boolean quiet) {
 
   private static Entry readObject(XmlBody xml) throws XMLStreamException {
     String key = null;
-    String versionId = null;
+    Long versionId = null;
     while (xml.nextChild()) {
       switch (xml.name()) {
         case "Key" -> {
@@ -59,10 +79,7 @@ record DeleteList(Set<Entry> objects, boolean quiet) {
           }
           key = xml.text();
         }
-        case "VersionId" -> {
-          versionId = xml.text();
-          S3Request.requireNullVersion(versionId);
-        }
+        case "VersionId" -> versionId = VersionHeaders.parse(xml.text());
         default -> throw Refusal.notImplemented(xml.name() + " in DeleteObjects");
       }
     }

@@ -15,10 +15,8 @@ import quarry.meta.protocol.wire.ObjectRecord;
 final class ListedEntries {
   /** The parts of an object's markup that depend on the request. */
   static final class Template {
-    static final Template OBJECTS = new Template("Contents", "", "");
-    static final Template OBJECTS_WITH_OWNER = new Template("Contents", "", Xml.OWNER);
-    static final Template VERSIONS =
-        new Template("Version", "<VersionId>null</VersionId><IsLatest>true</IsLatest>", Xml.OWNER);
+    static final Template OBJECTS = new Template("");
+    static final Template OBJECTS_WITH_OWNER = new Template(Xml.OWNER);
 
     /** An id, and perhaps a space and a display name. Neither needs escaping. */
     private static final Pattern OWNER =
@@ -44,18 +42,18 @@ final class ListedEntries {
       String name =
           owner.group(2) == null ? "" : "<DisplayName>" + owner.group(2) + "</DisplayName>";
       return new Template(
-          "Contents", "", "<Owner><ID>" + owner.group(1) + "</ID>" + name + "</Owner>");
+"<Owner><ID>" + owner.group(1) + "</ID>" + name + "</Owner>");
     }
 
-    private Template(String element, String version, String owner) {
-      opening = ascii('<' + element + "><Key>");
-      String beforeTime = "</Key>" + version + "<LastModified>";
+    private Template(String owner) {
+      opening = ascii("<Contents><Key>");
+      String beforeTime = "</Key><LastModified>";
       String beforeEtag = beforeTime + Dates.IsoWriter.FORM + "</LastModified><ETag>&quot;";
       timeAt = beforeTime.length();
       keyToEtag = ascii(beforeEtag);
       keyToSizeWithoutEtag = ascii(beforeTime + Dates.IsoWriter.FORM + "</LastModified><Size>");
       keyToSize = ascii(beforeEtag + "0".repeat(ListedPage.MD5_DIGITS) + AFTER_ETAG);
-      String end = owner + "</" + element + '>';
+      String end = owner + "</Contents>";
       closing = ascii(end);
       standardClosing =
           ascii("</Size><StorageClass>" + StorageClasses.STANDARD + AFTER_CLASS + end);

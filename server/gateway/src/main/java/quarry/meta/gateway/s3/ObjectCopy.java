@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import quarry.meta.protocol.VersionIds;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -29,12 +30,14 @@ final class ObjectCopy {
   private final S3Call call;
   private final S3Request request;
   private final Copy asked;
+  private final @Nullable Long sourceId;
   private final RecordTest test;
 
   ObjectCopy(S3Call call) {
     this.call = call;
     this.request = call.request();
     this.asked = parse(request);
+ this.sourceId = sourceId(request);
     // Sharing a blob would shut out a collector that knows nothing of copies.
     this.test =
         ReadConditions.OF_COPY_SOURCE
@@ -64,7 +67,7 @@ final class ObjectCopy {
       copy.getDescriptionBuilder()
           .setContentType(request.contentType())
           .addAllUserMetadata(UserMetadata.read(request));
-    } else if (storageClass == null
+    } else if (storageClass == null && sourceId(request) == null
         && source.bucket().equals(request.bucket())
         && source.key().equals(request.key())) {
       throw new Refusal(
@@ -88,17 +91,20 @@ final class ObjectCopy {
     if (source.key().isEmpty() || !Set.of("versionId").containsAll(source.query().keySet())) {
       throw Refusal.invalidArgument(RequestField.COPY_SOURCE + " must be BUCKET/KEY, URL-encoded");
     }
-    S3Request.requireNullVersion(source.parameter("versionId"));
     return source;
+  }
+
+  /** Null unless the request names a version of its source. */
+  static @Nullable Long sourceId(S3Request request) {
+    return VersionHeaders.parse(
+        source(request.getOrEmpty(RequestField.COPY_SOURCE)).parameter("versionId"));
   }
 
   /**
    * The leader judges the source. This stat only finds the etag that the copy is likely to have.
    */
   void start() {
-    call.ask(
-        stat(asked.getFromBucket(), asked.getKey()),
-        body -> copy(ObjectRecord.parseFrom(body)),
+    call.stat(asked.getFromBucket(), asked.getKey(), sourceId, this::copy,
         refusal -> {
           if (refusal.getError() != ErrorCode.NO_SUCH_KEY
               && refusal.getError() != ErrorCode.NO_SUCH_BUCKET) {
@@ -112,8 +118,12 @@ final class ObjectCopy {
   private void copy(@Nullable ObjectRecord source) {
     Write.Builder write =
         Write.newBuilder().setBucket(request.bucket()).setCopy(asked).setTest(test);
+    Long id = call.toSend(sourceId);
+    if (id != null) {
+      write.getCopyBuilder().setVersionId(id);
+    }
     Idempotency key = SdkCalls.identify(call, write.build(), "");
-    call.write(write, key, body -> onCopied(WriteResult.parseFrom(body), source));
+    call.write(write, key, body -> onCopied(WriteResult.parseFrom(body), source), _ -> false);
   }
 
   /**
@@ -140,19 +150,16 @@ final class ObjectCopy {
             ? giveUp
             : () ->
                 findEtag(
-                    stat(asked.getFromBucket(), asked.getKey()),
-                    source.getVersion(),
+asked.getFromBucket(), asked.getKey(), sourceId, source.getVersion(),
                     finish,
                     giveUp);
-    findEtag(stat(request.bucket(), request.key()), result.getVersion(), finish, trySource);
+    findEtag(request.bucket(), request.key(), null, result.getVersion(), finish, trySource);
   }
 
   private void findEtag(
-      Request.Builder stat, long version, Consumer<String> then, Runnable otherwise) {
-    call.ask(
-        stat,
-        body -> {
-          ObjectRecord found = ObjectRecord.parseFrom(body);
+String bucket, ByteString key, @Nullable Long versionId, long version, Consumer<String> then, Runnable otherwise) {
+    call.stat(bucket, key, versionId,
+        found -> {
           if (found.getVersion() == version) {
             then.accept(found.getEtag());
           } else {
@@ -165,20 +172,23 @@ final class ObjectCopy {
         });
   }
 
-  private static Request.Builder stat(String bucket, ByteString key) {
-    return Request.newBuilder().setStat(Stat.newBuilder().setBucket(bucket).setKey(key));
-  }
 
   private void respond(WriteResult result, String etag) {
-    call.respond(result("CopyObjectResult", result.getModifiedMs(), etag));
+    call.respond(result(request, result, etag));
   }
 
-  static Response result(String root, long modifiedMs, String etag) {
-    return Xml.result(root)
+  static Response result(S3Request request, WriteResult result, String etag) {
+    boolean isPart = request.operation() == Operation.COPY_PART;
+    Response response = Xml.result(isPart ? "CopyPartResult" : "CopyObjectResult")
         .markup("<LastModified>")
-        .time(modifiedMs)
+        .time(result.getModifiedMs())
         .markup("</LastModified>")
         .element("ETag", '"' + etag + '"')
         .finish(OK);
+    Long sourceId = sourceId(request);
+    if (sourceId != null) {
+      response.add(VersionHeaders.SOURCE_ID, VersionIds.format(sourceId));
+    }
+    return VersionHeaders.add(result, response);
   }
 }

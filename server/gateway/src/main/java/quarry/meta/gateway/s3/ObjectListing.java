@@ -15,8 +15,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.StatBucket;
 
 /**
- * One page of ListObjectsV2, ListObjects or ListObjectVersions. Each object has one version, so
- * they differ only in their markup, and in how they say where to go on.
+ * One page of ListObjectsV2 or ListObjects.
  */
 final class ObjectListing {
   /** What a URL decoder would change, and what XML cannot carry. */
@@ -48,12 +47,6 @@ final class ObjectListing {
     requireIfSet(RequestField.ENCODING_TYPE, "url");
     urlEncoded = request.has(RequestField.ENCODING_TYPE);
     maxKeys = Math.min(request.count(RequestField.MAX_KEYS, Limits.PAGE_KEYS), Limits.PAGE_KEYS);
-    if (!request.getOrEmpty(RequestField.VERSION_ID_MARKER).isEmpty()) {
-      S3Request.requireNullVersion(request.get(RequestField.VERSION_ID_MARKER));
-      if (request.getOrEmpty(RequestField.KEY_MARKER).isEmpty()) {
-        throw Refusal.invalidArgument("version-id-marker needs a key-marker");
-      }
-    }
   }
 
   private void requireIfSet(RequestField parameter, String onlyValue) {
@@ -114,11 +107,7 @@ final class ObjectListing {
 
   private void fetch(String token) {
     RequestField startAfter =
-        switch (operation) {
-          case LIST_OBJECTS_V2 -> RequestField.START_AFTER;
-          case LIST_VERSIONS -> RequestField.KEY_MARKER;
-          default -> RequestField.MARKER;
-        };
+operation == Operation.LIST_OBJECTS_V2 ? RequestField.START_AFTER : RequestField.MARKER;
     ListObjects.Builder list =
         ListObjects.newBuilder()
             .setBucket(request.bucket())
@@ -161,14 +150,9 @@ final class ObjectListing {
       fetch(page.continuationToken());
       return;
     }
-    String root = operation == Operation.LIST_VERSIONS ? "ListVersionsResult" : "ListBucketResult";
-    Xml xml = Xml.result(root);
+    Xml xml = Xml.result("ListBucketResult");
     xml.element("Name", request.bucket()).element("Prefix", shownPrefix());
-    switch (operation) {
-      case LIST_OBJECTS_V2 -> writeV2Position(xml, page, entries);
-      case LIST_VERSIONS -> writeVersionsPosition(xml, page);
-      default -> writeV1Position(xml, page);
-    }
+if (operation == Operation.LIST_OBJECTS_V2) { writeV2Position(xml, page, entries); } else { writeV1Position(xml, page); }
     xml.markup("<MaxKeys>").number(maxKeys).markup("</MaxKeys>");
     xml.element("Delimiter", shownUnlessEmpty(RequestField.DELIMITER));
     xml.element("EncodingType", request.get(RequestField.ENCODING_TYPE));
@@ -196,21 +180,9 @@ final class ObjectListing {
     }
   }
 
-  private void writeVersionsPosition(Xml xml, ListedPage page) {
-    xml.element("KeyMarker", shown(request.getOrEmpty(RequestField.KEY_MARKER)));
-    xml.element("VersionIdMarker", request.getOrEmpty(RequestField.VERSION_ID_MARKER));
-    if (!page.continuationToken().isEmpty()) {
-      xml.element("NextKeyMarker", shown(page.name.copy().toStringUtf8()));
-      xml.element("NextVersionIdMarker", S3Request.NULL_VERSION);
-    }
-  }
 
   private static ListedEntries.Template templateOf(S3Request request) {
-    Operation operation = request.operation();
-    if (operation == Operation.LIST_VERSIONS) {
-      return ListedEntries.Template.VERSIONS;
-    }
-    return operation == Operation.LIST_OBJECTS
+    return request.operation() == Operation.LIST_OBJECTS
             || Boolean.parseBoolean(request.get(RequestField.FETCH_OWNER))
         ? ListedEntries.Template.OBJECTS_WITH_OWNER
         : ListedEntries.Template.OBJECTS;

@@ -1,5 +1,12 @@
 package quarry.meta.gateway.s3;
 
+import quarry.meta.protocol.VersionIds;
+import quarry.meta.protocol.wire.VersionPage;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.ListVersions;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Cause;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -46,6 +53,7 @@ final class ObjectReads {
       throw new Refusal(400, "InvalidRequest", "Range and partNumber exclude each other");
     }
     call.stat(
+ request.bucket(), request.key(), request.versionId(),
         record -> {
           if (request.has(RequestField.PART_NUMBER) && part <= record.getPartCount()) {
             PartReads.find(
@@ -62,7 +70,39 @@ final class ObjectReads {
           } else {
             call.respond(answer(request, record, null, data));
           }
+        },
+        refusal -> onMiss(call, refusal));
+  }
+
+  /** Only a GET looks for a marker that hides its key, since a HEAD's miss must stay one lookup. */
+  private static boolean onMiss(S3Call call, Reply miss) {
+    S3Request request = call.request();
+    if (miss.getCause() == Cause.DELETE_MARKER) {
+      throw VersionHeaders.ofNamedMarker(miss);
+    } else if (request.operation() != Operation.GET_OBJECT
+        || request.versionId() != null
+        || miss.getError() != ErrorCode.NO_SUCH_KEY) {
+      return false;
+    }
+    Runnable restoreIndex = call.keepIndex();
+    ListVersions.Builder latest =
+        ListVersions.newBuilder().setBucket(request.bucket()).setPrefix(request.key()).setMaxKeys(1);
+    call.ask(
+        Request.newBuilder().setListVersions(latest),
+        body -> {
+          for (ObjectRecord first : VersionPage.parseFrom(body).getVersionsList()) {
+            if (first.getDeleteMarker() && first.getKey().equals(request.key())) {
+              throw VersionHeaders.hiddenBy(first, miss);
+            }
+          }
+          restoreIndex.run();
+          throw ReplyErrors.toRefusal(miss);
+        },
+        _ -> {
+          restoreIndex.run();
+          throw ReplyErrors.toRefusal(miss);
         });
+    return true;
   }
 
   private static Response answer(
@@ -85,6 +125,10 @@ final class ObjectReads {
           RequestField.STORAGE_CLASS.toString(), EncodedWords.encodeIfNeeded(storageClass));
     }
     UserMetadata.write(record.getUserMetadataList(), response);
+    if (record.getVersionId() != VersionIds.NULL) {
+      // An id that was copied from an earlier store's headers names nothing here.
+      response.set(VersionHeaders.ID, VersionIds.format(record.getVersionId()));
+    }
     for (RequestField override : OVERRIDES) {
       String value = request.get(override);
       if (value != null) {

@@ -34,6 +34,7 @@ enum Operation {
   // After every other GET of a bucket, since the first that fits is taken.
   LIST_OBJECTS("ListObjects", "GET", Resource.BUCKET, null),
   HEAD_BUCKET("HeadBucket", "HEAD", Resource.BUCKET, null),
+  PUT_VERSIONING("PutBucketVersioning", "PUT", Resource.BUCKET, "versioning"),
   CREATE_BUCKET("CreateBucket", "PUT", Resource.BUCKET, null),
   DELETE_BUCKET("DeleteBucket", "DELETE", Resource.BUCKET, null),
   LIST_BUCKETS("ListBuckets", "GET", Resource.SERVICE, null);
@@ -92,6 +93,7 @@ enum Operation {
     return this == PUT_OBJECT
         || this == DELETE_OBJECTS
         || this == CREATE_BUCKET
+ || this == PUT_VERSIONING
         || this == COMPLETE_UPLOAD;
   }
 
@@ -109,7 +111,7 @@ enum Operation {
               "EntityTooLarge",
               "quarry-meta keeps bodies of up to %d bytes; write larger objects through Quarry"
                   .formatted(Limits.INLINE_BODY_BYTES));
-      case DELETE_OBJECTS, CREATE_BUCKET, COMPLETE_UPLOAD ->
+      case DELETE_OBJECTS, CREATE_BUCKET, PUT_VERSIONING, COMPLETE_UPLOAD ->
           new Refusal(
               400, "EntityTooLarge", "%s takes up to %d bytes".formatted(this, maxSentBytes()));
       default -> new Refusal(400, "UnexpectedContent", this + " takes no body");

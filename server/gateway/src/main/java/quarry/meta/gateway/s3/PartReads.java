@@ -18,7 +18,7 @@ final class PartReads {
   static void list(S3Call call) {
     S3Request request = call.request();
     ListParts list =
-        partsOf(request)
+        partsOf(call)
             .setUploadId(UploadIds.parse(request.getOrEmpty(RequestField.UPLOAD_ID)))
             .setAfterNumber(request.count(RequestField.PART_NUMBER_MARKER, 0))
             .setMaxParts(
@@ -70,7 +70,7 @@ final class PartReads {
       return;
     }
     // If no number is above the count, none was skipped, and the pages before need not be read.
-    ListParts.Builder beyond = partsOf(call.request()).setAfterNumber(object.getPartCount());
+    ListParts.Builder beyond = partsOf(call).setAfterNumber(object.getPartCount());
     call.ask(
         Request.newBuilder().setListParts(beyond.setMaxParts(1)),
         body -> {
@@ -88,7 +88,7 @@ final class PartReads {
       Runnable onReplaced) {
     call.ask(
         Request.newBuilder()
-            .setListParts(partsOf(call.request()).setAfterNumber(number).setMaxParts(place)),
+            .setListParts(partsOf(call).setAfterNumber(number).setMaxParts(place)),
         body -> {
           PartPage page = PartPage.parseFrom(body);
           if (page.getRecord().getUploadId() != object.getUploadId()) {
@@ -102,7 +102,10 @@ final class PartReads {
         });
   }
 
-  private static ListParts.Builder partsOf(S3Request request) {
-    return ListParts.newBuilder().setBucket(request.bucket()).setKey(request.key());
+  private static ListParts.Builder partsOf(S3Call call) {
+    S3Request request = call.request();
+    ListParts.Builder list = ListParts.newBuilder().setBucket(request.bucket()).setKey(request.key());
+    Long versionId = call.toSend(request.versionId());
+    return versionId == null ? list : list.setVersionId(versionId);
   }
 }

@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import static quarry.meta.gateway.s3.Operation.PUT_VERSIONING;
 import static quarry.meta.gateway.s3.Operation.ABORT_UPLOAD;
 import static quarry.meta.gateway.s3.Operation.COMPLETE_UPLOAD;
 import static quarry.meta.gateway.s3.Operation.COPY_OBJECT;
@@ -51,7 +52,7 @@ enum RequestField {
   UPLOAD_ID(
       parameter("uploadId", LIST_PARTS, UPLOAD_PART, COPY_PART, COMPLETE_UPLOAD, ABORT_UPLOAD)),
   LOCATION(parameter("location", GET_LOCATION).only("")),
-  VERSIONING(parameter("versioning", GET_VERSIONING).only("")),
+  VERSIONING(parameter("versioning", GET_VERSIONING, PUT_VERSIONING).only("")),
 
   // Listings.
   PREFIX(

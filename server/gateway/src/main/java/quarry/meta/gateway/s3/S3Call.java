@@ -1,5 +1,9 @@
 package quarry.meta.gateway.s3;
 
+import quarry.meta.protocol.VersionIds;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.StatVersion;
+import com.google.protobuf.ByteString;
 import io.netty.util.AsciiString;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,6 +32,9 @@ final class S3Call {
   private final Signature signature;
   private final CommonHeaders commonHeaders;
 
+  /** The cluster is below format level 4, so each object is its key's null version. */
+  private boolean predatesVersions;
+
   S3Call(Responder exchange, S3Request request, Signature signature, CommonHeaders commonHeaders) {
     this.exchange = exchange;
     this.request = request;
@@ -55,14 +62,14 @@ final class S3Call {
   }
 
   /**
-   * Has the leader decide a write. An error ends the call.
+   * Has the leader decide a write.
    *
    * @param key null if the caller has sent no id
    */
-  void write(Write.Builder write, @Nullable Idempotency key, Exchange.Continuation then) {
+  void write(Write.Builder write, @Nullable Idempotency key, Exchange.Continuation then, Predicate<Reply> onError) {
     // S3 shows no location, and its one way to move an object, a copy, keeps the object's blobs.
     Request.Builder asked = Request.newBuilder().setWrite(write.setObjectModel(true));
-    ask(key == null ? asked : asked.setIdempotency(key), then);
+    ask(key == null ? asked : asked.setIdempotency(key), then, onError);
   }
 
   /** Returns a step that makes the answer name the index of the last reply so far, again. */
@@ -80,10 +87,41 @@ final class S3Call {
     return exchange.head().headers().contains(REQUIRE_COMPLETE);
   }
 
-  /** Looks up the request's object. A missing one ends the call. */
-  void stat(Consumer<ObjectRecord> then) {
-    Stat.Builder stat = Stat.newBuilder().setBucket(request.bucket()).setKey(request.key());
-    ask(Request.newBuilder().setStat(stat), body -> then.accept(ObjectRecord.parseFrom(body)));
+  /** Looks up an object, or one of a key's versions. */
+  void stat(
+      String bucket,
+      ByteString key,
+      @Nullable Long versionId,
+      Consumer<ObjectRecord> then,
+      Predicate<Reply> onError) {
+    Long id = toSend(versionId);
+    Exchange.Continuation parse = body -> then.accept(ObjectRecord.parseFrom(body));
+    if (id == null) {
+      ask(Request.newBuilder().setStat(Stat.newBuilder().setBucket(bucket).setKey(key)), parse, onError);
+    } else {
+      StatVersion.Builder stat = StatVersion.newBuilder().setBucket(bucket).setKey(key).setVersionId(id);
+      ask(
+          Request.newBuilder().setStatVersion(stat),
+          parse,
+          orWithoutVersions(() -> stat(bucket, key, versionId, then, onError)).or(onError));
+    }
+  }
+
+  /** Returns the version to name in a request to the node, or null for none. */
+  @Nullable Long toSend(@Nullable Long versionId) {
+    return predatesVersions && versionId != null && versionId == VersionIds.NULL ? null : versionId;
+  }
+
+  /** Takes a refusal for the format level, once, and runs a step that needs no versions. */
+  Predicate<Reply> orWithoutVersions(Runnable step) {
+    return refusal -> {
+      if (predatesVersions || refusal.getError() != ErrorCode.UPGRADE_REQUIRED) {
+        return false;
+      }
+      predatesVersions = true;
+      step.run();
+      return true;
+    };
   }
 
   /** See {@link Exchange#maxResponseBytes}. */
@@ -92,8 +130,8 @@ final class S3Call {
   }
 
   void respond(Response response) {
-    if (request.has(RequestField.VERSION_ID)) {
-      response.add("x-amz-version-id", S3Request.NULL_VERSION);
+    if (request.versionId() != null) {
+      response.set(VersionHeaders.ID, request.getOrEmpty(RequestField.VERSION_ID));
     }
     commonHeaders.addTo(response, commonHeaders.nextRequestId());
     exchange.respond(response);

@@ -116,13 +116,15 @@ public final class S3FrontEnd implements FrontEnd {
   static void run(S3Call call, byte[] body) {
     switch (call.request().operation()) {
       case HEAD_OBJECT, GET_OBJECT -> ObjectReads.serve(call, ObjectReads::inline);
-      case LIST_OBJECTS, LIST_OBJECTS_V2, LIST_VERSIONS -> new ObjectListing(call).start();
+      case LIST_OBJECTS, LIST_OBJECTS_V2 -> new ObjectListing(call).start();
+ case LIST_VERSIONS -> new VersionListing(call).start();
       case LIST_BUCKETS -> new BucketListing(call).start();
       case LIST_UPLOADS -> new UploadListing(call).start();
       case LIST_PARTS -> PartReads.list(call);
       case HEAD_BUCKET -> BucketReads.head(call);
-      case GET_LOCATION -> BucketReads.emptySetting(call, "LocationConstraint");
-      case GET_VERSIONING -> BucketReads.emptySetting(call, "VersioningConfiguration");
+      case GET_LOCATION -> BucketReads.location(call);
+      case GET_VERSIONING -> BucketVersioning.get(call);
+ case PUT_VERSIONING -> new S3Writes(call).putVersioning(body);
       case COPY_OBJECT -> new ObjectCopy(call).start();
       case DELETE_OBJECT -> new S3Writes(call).deleteObject();
       case DELETE_OBJECTS -> new S3Writes(call).deleteObjects(body);
@@ -144,6 +146,7 @@ public final class S3FrontEnd implements FrontEnd {
             ? Response.head(refusal.status(), HttpHeaderValues.APPLICATION_XML, 0)
             : explain(refusal, head, requestId.toString());
     commonHeaders.addTo(response, requestId);
+    refusal.headers().forEach(response::add);
     if (head.headers().contains(WHICH_CLUSTER)) {
       response.add(CLUSTER, PercentCoding.encodePath(clusterId));
     }

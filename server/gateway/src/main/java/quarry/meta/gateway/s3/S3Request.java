@@ -18,12 +18,10 @@ import quarry.meta.gateway.http.Utf8;
 
 /** A request's head, once {@link RequestField} has allowed each of its headers and parameters. */
 final class S3Request {
-  /** The id of the one version that an object has in a bucket without versioning. */
-  static final String NULL_VERSION = "null";
-
   private final Operation operation;
   private final Target target;
   private final boolean isInStore;
+  private final @Nullable Long versionId;
 
   private final Map<RequestField, String> values = new EnumMap<>(RequestField.class);
 
@@ -61,7 +59,7 @@ final class S3Request {
     if (owner != null && !owner.equals(Xml.OWNER_ID)) {
       throw Refusal.accessDenied("the owner of every bucket here is " + Xml.OWNER_ID);
     }
-    requireNullVersion(get(RequestField.VERSION_ID));
+    this.versionId = VersionHeaders.parse(get(RequestField.VERSION_ID));
   }
 
   /** A presigned URL may carry S3's headers as parameters, and the JavaScript SDK's all do. */
@@ -112,10 +110,9 @@ final class S3Request {
     return sent;
   }
 
-  static void requireNullVersion(@Nullable String versionId) {
-    if (versionId != null && !versionId.equals(NULL_VERSION)) {
-      throw Refusal.invalidArgument("buckets are not versioned, so the only version id is null");
-    }
+  /** Null unless it names a version of its key. */
+  @Nullable Long versionId() {
+    return versionId;
   }
 
   Operation operation() {

@@ -1,5 +1,15 @@
 package quarry.meta.gateway.s3;
 
+import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.WriteResult;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.gateway.http.ReplyErrors;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.Set;
+import java.util.List;
+import static java.util.stream.Collectors.toSet;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
@@ -92,32 +102,66 @@ final class S3Writes {
         .addAllUserMetadata(UserMetadata.read(request));
   }
 
-  void deleteObject() {
-    Delete.Builder delete = Delete.newBuilder().setKey(request.key());
-    submit(Write.newBuilder().setDelete(delete), Response.empty(NO_CONTENT));
+  void putVersioning(byte[] body) {
+    UpdateBucket.Builder update = UpdateBucket.newBuilder().setVersioning(BucketVersioning.parse(body));
+    submit(Write.newBuilder().setUpdateBucket(update), Response.empty(OK));
   }
 
-  /** One atomic batch, which is more than S3 promises. */
+  void deleteObject() {
+    Delete delete = deleteOf(request.key(), request.versionId());
+    submit(
+        Write.newBuilder().setDelete(delete),
+        result -> call.respond(VersionHeaders.add(result, Response.empty(NO_CONTENT))),
+        delete.hasVersionId() ? call.orWithoutVersions(this::deleteObject) : _ -> false);
+  }
+
+  private Delete deleteOf(ByteString key, @Nullable Long versionId) {
+    Delete.Builder delete = Delete.newBuilder().setKey(key);
+    Long id = call.toSend(versionId);
+    return (id == null ? delete : delete.setVersionId(id)).build();
+  }
+
+  /**
+   * One atomic batch, which is more than S3 promises. But a batch cannot name a key both with and
+   * without a version, and the deletes without one then follow in a second.
+   */
   void deleteObjects(byte[] body) {
     DeleteList list = DeleteList.parse(body);
+    List<Delete> deletes =
+        list.objects().stream()
+            .map(entry -> deleteOf(ByteString.copyFromUtf8(entry.key()), entry.versionId()))
+            .distinct()
+            .toList();
+    Set<ByteString> withIds =
+        deletes.stream().filter(Delete::hasVersionId).map(Delete::getKey).collect(toSet());
+    boolean isSplit = deletes.stream().anyMatch(d -> !d.hasVersionId() && withIds.contains(d.getKey()));
+    Consumer<WriteResult> finish = result -> call.respond(list.toResponse(result));
+    submit(
+        batchOf(deletes, delete -> !isSplit || delete.hasVersionId()),
+        !isSplit
+            ? finish
+            : _ ->
+                submit(
+                    batchOf(deletes, delete -> !delete.hasVersionId()),
+                    finish,
+                    _ -> {
+                      throw ReplyErrors.outcomeUnknown();
+                    }),
+        withIds.isEmpty() ? _ -> false : call.orWithoutVersions(() -> deleteObjects(body)));
+  }
+
+  private static Write.Builder batchOf(List<Delete> deletes, Predicate<Delete> wanted) {
     Batch.Builder batch = Batch.newBuilder();
-    list.objects().stream()
-        .map(DeleteList.Entry::key)
-        .distinct()
-        .forEach(
-            key -> batch.addOpsBuilder().getDeleteBuilder().setKey(ByteString.copyFromUtf8(key)));
-    Xml result = Xml.result("DeleteResult");
-    if (!list.quiet()) {
-      for (DeleteList.Entry object : list.objects()) {
-        result.markup("<Deleted>").element("Key", object.key());
-        result.element("VersionId", object.versionId()).markup("</Deleted>");
-      }
-    }
-    submit(Write.newBuilder().setBatch(batch), result.finish(OK));
+    deletes.stream().filter(wanted).forEach(delete -> batch.addOpsBuilder().setDelete(delete));
+    return Write.newBuilder().setBatch(batch);
+  }
+
+  private void submit(Write.Builder write, Response onSuccess) {
+    submit(write, result -> call.respond(VersionHeaders.add(result, onSuccess)), _ -> false);
   }
 
   /** Only a put or a delete can have an {@code If-Match}. */
-  private void submit(Write.Builder write, Response onSuccess) {
+  private void submit(Write.Builder write, Consumer<WriteResult> then, Predicate<Reply> onError) {
     String ifMatch = request.get(RequestField.IF_MATCH);
     String etag = ifMatch == null ? null : Etags.single(ifMatch);
     if (etag != null && write.hasPut()) {
@@ -134,7 +178,7 @@ final class S3Writes {
     if (ifMatch != null && etag == null) {
       requireAnyOf(ifMatch, write);
     }
-    call.write(write, key, _ -> call.respond(onSuccess));
+    call.write(write, key, body -> then.accept(WriteResult.parseFrom(body)), onError);
   }
 
   private static void requireAnyOf(String etags, Write.Builder write) {

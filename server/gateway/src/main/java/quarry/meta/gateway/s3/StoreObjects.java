@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import quarry.meta.protocol.wire.Cause;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
@@ -39,12 +40,15 @@ final class StoreObjects {
     private static final long serialVersionUID = 1L;
   }
 
-  private record Stored(String etag, long modifiedMs) {}
+  private record Stored(String etag, WriteResult result) {}
 
   private final S3Call call;
   private final S3Request request;
   private final StoreExchange exchange;
   private final DataLayer data;
+
+  /** The last record whose bytes could not be opened. */
+  private @Nullable ObjectRecord replaced;
 
   StoreObjects(S3Call call, StoreExchange exchange, DataLayer data) {
     this.call = call;
@@ -72,7 +76,7 @@ final class StoreObjects {
     ByteRange wanted = range == null ? new ByteRange(0, record.getSize() - 1) : range;
     ObjectRecord object = record.toBuilder().setKey(request.key()).build();
     try {
-      InputStream content = data.read(request.bucket(), object, wanted.first(), wanted.length());
+      InputStream content = open(request.bucket(), object, wanted);
       if (content == null) {
         throw new Replaced();
       }
@@ -81,6 +85,17 @@ final class StoreObjects {
       throw new UncheckedIOException(e);
     }
     return Response.head(status, type, wanted.length());
+  }
+
+  /** Null if the record has been replaced. A layer that reads only current objects says so twice. */
+  private @Nullable InputStream open(String bucket, ObjectRecord object, ByteRange range)
+      throws IOException {
+    InputStream content = data.read(bucket, object, range.first(), range.length());
+    if (content == null && object.equals(replaced)) {
+      throw Refusal.notImplemented("reading this version in this store");
+    }
+    replaced = object;
+    return content;
   }
 
   /** PutObject and UploadPart. */
@@ -94,7 +109,7 @@ final class StoreObjects {
     long size =
         decoded == null ? HttpUtil.getContentLength(exchange.head(), 0L) : Long.parseLong(decoded);
     Stored stored = store(S3Writes.described(request).setSize(size), payload);
-    call.respond(S3Writes.stored(stored.etag(), payload));
+    call.respond(VersionHeaders.add(stored.result(), S3Writes.stored(stored.etag(), payload)));
   }
 
   /** CopyObject and UploadPartCopy. Only the records of one bucket share a blob. */
@@ -106,25 +121,37 @@ final class StoreObjects {
       return;
     }
     while (true) {
-      Stat.Builder stat = Stat.newBuilder().setBucket(from.bucket()).setKey(from.key());
-      ObjectRecord source =
-          ObjectRecord.parseFrom(exchange.ask(Request.newBuilder().setStat(stat))).toBuilder()
-              .setKey(from.key())
-              .build();
+      ObjectRecord source = statSource(from);
       if (!RecordTests.meetsConditions(
           ReadConditions.OF_COPY_SOURCE.forWrite(request).build(), source)) {
         throw Refusal.preconditionFailed();
       }
       ByteRange range = sourceRange(source.getSize());
-      try (InputStream bytes = data.read(from.bucket(), source, range.first(), range.length())) {
+      try (InputStream bytes = open(from.bucket(), source, range)) {
         if (bytes != null) {
           Stored stored = store(describeCopy(source).setSize(range.length()), bytes);
-          String root = isPart ? "CopyPartResult" : "CopyObjectResult";
-          call.respond(ObjectCopy.result(root, stored.modifiedMs(), stored.etag()));
+call.respond(ObjectCopy.result(request, stored.result(), stored.etag()));
           return;
         }
       }
     }
+  }
+
+  /** A store's calls block, so the record is there when the call returns. */
+  private ObjectRecord statSource(Target from) {
+    ObjectRecord.Builder source = ObjectRecord.newBuilder().setKey(from.key());
+    call.stat(
+        from.bucket(),
+        from.key(),
+        ObjectCopy.sourceId(request),
+        source::mergeFrom,
+        refusal -> {
+          if (refusal.getCause() == Cause.DELETE_MARKER) {
+            throw new Refusal(400, "InvalidRequest", "the version is a delete marker");
+          }
+          return false;
+        });
+    return source.build();
   }
 
   private ByteRange sourceRange(long size) {
@@ -184,18 +211,18 @@ final class StoreObjects {
               return exchange.whileCallerWaits(SdkCalls.identify(call, asked.getWrite(), md5));
             });
     if (reply.getError() == ErrorCode.OK) {
-      return new Stored(etag.get(), WriteResult.parseFrom(reply.getBody()).getModifiedMs());
+      return new Stored(etag.get(), WriteResult.parseFrom(reply.getBody()));
     }
-    Long repeatedMs =
+    WriteResult repeated =
         reply.getError() != ErrorCode.OUTCOME_UNKNOWN || etag.get().isEmpty()
             ? null
             : write.hasPut()
                 ? repeat(write.getPut(), etag.get())
                 : repeat(write.getPutPart(), etag.get());
-    if (repeatedMs == null) {
+    if (repeated == null) {
       throw ReplyErrors.toRefusal(asked, reply);
     }
-    return new Stored(etag.get(), repeatedMs);
+    return new Stored(etag.get(), repeated);
   }
 
   /** Those of a put, or of the completion of an upload. */
@@ -215,10 +242,10 @@ final class StoreObjects {
   /**
    * The leader lets an SDK's retry change nothing, and cannot see that two attempts have the same
    * bytes in different blobs. If the key already holds what the put would leave, this method gives
-   * that record a new version and time, as the put would, and returns the time. A condition must
+   * that record a new version and time, as the put would, and returns the result. A condition must
    * not be won twice, so a conditional put's outcome stays unknown.
    */
-  private @Nullable Long repeat(Put put, String etag) throws IOException {
+  private @Nullable WriteResult repeat(Put put, String etag) throws IOException {
     if (put.getIfAbsent() || put.getIfExists() || put.hasIfMatch()) {
       return null;
     }
@@ -246,12 +273,12 @@ final class StoreObjects {
         .setIfVersion(found.getVersion());
     Reply renewed = exchange.send(Request.newBuilder().setWrite(renew).build());
     return renewed.getError() == ErrorCode.OK
-        ? WriteResult.parseFrom(renewed.getBody()).getModifiedMs()
+        ? WriteResult.parseFrom(renewed.getBody())
         : null;
   }
 
-  /** The same for a part. Returns its upload's time. */
-  private @Nullable Long repeat(PutPart put, String etag) throws IOException {
+  /** The same for a part. The result has its upload's time. */
+  private @Nullable WriteResult repeat(PutPart put, String etag) throws IOException {
     int number = put.getPart().getNumber();
     ListParts.Builder list =
         ListParts.newBuilder()
@@ -267,7 +294,7 @@ final class StoreObjects {
     PartPage page = PartPage.parseFrom(reply.getBody());
     for (Part part : page.getPartsList()) {
       if (part.getNumber() == number && part.getEtag().equals(etag)) {
-        return page.getRecord().getModifiedMs();
+        return VersionHeaders.resultOf(page.getRecord());
       }
     }
     return null;

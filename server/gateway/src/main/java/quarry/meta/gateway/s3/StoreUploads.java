@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import org.jspecify.annotations.Nullable;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
@@ -92,13 +93,17 @@ final class StoreUploads {
           exchange.whileCallerWaits(SdkCalls.identify(call, write.build(), ""));
       reply = exchange.send(commit.setWrite(write).build());
     }
-    if (reply.getError() != ErrorCode.OK && !isCompleted(complete.getEtag(), reply)) {
+    WriteResult done =
+        reply.getError() == ErrorCode.OK
+            ? WriteResult.parseFrom(reply.getBody())
+            : findCompleted(complete.getEtag(), reply);
+    if (done == null) {
       throw ReplyErrors.toRefusal(asked.build(), reply);
     }
     call.respond(
-        result("CompleteMultipartUploadResult")
+VersionHeaders.add(done, result("CompleteMultipartUploadResult")
             .element("ETag", '"' + complete.getEtag() + '"')
-            .finish(OK));
+            .finish(OK)));
   }
 
   /** Each part's checksum was verified when the part arrived, and its etag names those bytes. */
@@ -173,21 +178,21 @@ final class StoreUploads {
     return reply;
   }
 
-  /** Whether an earlier attempt has made this very upload the key's object. */
-  private boolean isCompleted(String etag, Reply refusal) throws IOException {
+  /** Null unless an earlier attempt has made this very upload the key's object. */
+  private @Nullable WriteResult findCompleted(String etag, Reply refusal) throws IOException {
     if (refusal.getError() != ErrorCode.NO_SUCH_UPLOAD
         && refusal.getError() != ErrorCode.OUTCOME_UNKNOWN) {
-      return false;
+      return null;
     }
     Stat.Builder stat = Stat.newBuilder().setBucket(request.bucket()).setKey(request.key());
     Reply reply = exchange.send(Request.newBuilder().setStat(stat).build());
     if (reply.getError() == ErrorCode.NO_SUCH_KEY) {
-      return false;
+      return null;
     } else if (reply.getError() != ErrorCode.OK) {
       throw ReplyErrors.outcomeUnknown();
     }
     ObjectRecord object = ObjectRecord.parseFrom(reply.getBody());
-    return object.getUploadId() == uploadId() && object.getEtag().equals(etag);
+    return object.getUploadId() == uploadId() && object.getEtag().equals(etag) ? VersionHeaders.resultOf(object) : null;
   }
 
   private long uploadId() {

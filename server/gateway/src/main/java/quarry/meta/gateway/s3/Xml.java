@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import quarry.meta.protocol.wire.ObjectRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -80,6 +81,11 @@ final class Xml {
     XmlText.append(utf8, 0, utf8.length, out);
     out.add('<').add('/').add(name).add('>');
     return this;
+  }
+
+  /** Appends what a whole record says of its object's restore. */
+  void restoreStatus(ObjectRecord record) {
+    RestoreStatus.write(record, out);
   }
 
   /** Replaces the characters that a strict parser refuses. For prose, never for a key. */
