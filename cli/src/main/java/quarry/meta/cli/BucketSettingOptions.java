@@ -46,9 +46,17 @@ final class BucketSettingOptions {
       description = "Have the change stream say when a blob is free. Only for an empty bucket.")
   private @Nullable Boolean countBlobs;
 
+  @Option(
+      names = "--versioning",
+      paramLabel = "enabled|suspended",
+      description =
+          "Whether writes keep what they replace or delete. A bucket never goes back to having no"
+              + " versions, and its collector must know of them.")
+  private @Nullable String versioning;
+
   boolean isEmpty() {
     return owner == null
-        && countBlobs == null
+        && countBlobs == null && versioning == null
         && quotaBytes == null
         && quotaObjects == null
         && settings.isEmpty();
@@ -57,6 +65,13 @@ final class BucketSettingOptions {
   BucketUpdate toUpdate() throws IOException {
     BucketUpdate update = owner == null ? BucketUpdate.of() : BucketUpdate.of().owner(owner);
     update = countBlobs == null ? update : update.countBlobs(countBlobs);
+    update =
+        switch (versioning) {
+          case null -> update;
+          case "enabled" -> update.enableVersioning();
+          case "suspended" -> update.suspendVersioning();
+          default -> throw new IllegalArgumentException("--versioning takes enabled or suspended");
+        };
     if (quotaBytes != null) {
       update =
           quotaBytes.equals(NONE) ? update.noQuotaBytes() : update.quotaBytes(size(quotaBytes));

@@ -72,6 +72,10 @@ final class CheckBlobsCommand extends ClientCommand {
             .filter(BucketDetails::countsBlobs)
             .map(bucket -> bucket.info().name())
             .collect(Collectors.toSet());
+    otherRows(snapshot)
+        .map(OtherRows::asOldVersion)
+        .filter(version -> version != null && !counting.contains(version.getBucket()))
+        .forEach(this::checkObjects);
     for (Snapshot.Range range : snapshot.ranges()) {
       for (ScanPage page : snapshot.scan(range, true)) {
         page.getBucketsList().stream()

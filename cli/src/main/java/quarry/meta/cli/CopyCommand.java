@@ -29,6 +29,7 @@ final class CopyCommand extends ClientCommand {
   private String target;
 
   @Mixin private ConditionOptions only;
+  @Mixin private VersionOption version;
 
   @Mixin private TargetOptions onto;
 
@@ -71,7 +72,7 @@ final class CopyCommand extends ClientCommand {
     ObjectPath to = ObjectPath.object(target);
     to.requireWholeKeyFor(from);
     CopyOp copy = copy(from.bucket(), from.key(), to.key());
-    copy = only.addTo(copy, CopyOp::ifMatch, CopyOp::ifVersion);
+    copy = only.addTo(version.addTo(copy, CopyOp::versionId), CopyOp::ifMatch, CopyOp::ifVersion);
     copy = onto.ifMatch == null ? copy : copy.ifTargetMatch(onto.ifMatch);
     copy = onto.ifVersion == null ? copy : copy.ifTargetVersion(onto.ifVersion);
     String done = "Copied " + from + " to " + to;
@@ -81,6 +82,7 @@ final class CopyCommand extends ClientCommand {
 
   private void copyFolder(QuarryClient client, ObjectPath from, ObjectPath to) {
     previous.refuseFor("--recursive");
+    version.refuseForFolder();
     onto.requireFitForFolder(only);
     // A copy could land among the sources, and be copied again or replace one.
     if (from.bucket().equals(to.bucket())

@@ -1,5 +1,8 @@
 package quarry.meta.cli;
 
+import quarry.meta.client.VersionListPage;
+import quarry.meta.client.ObjectVersion;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -84,6 +87,10 @@ final class FolderBatches {
   void run(Function<String, Op> operation) {
     refuseMigration();
     walk(operation);
+    printResult();
+  }
+
+  private void printResult() {
     output.print(
         () ->
             isEmpty
@@ -92,12 +99,57 @@ final class FolderBatches {
         () -> Output.object().put("objects", objects).put("index", session.index()));
   }
 
+  /** Old versions go before their key's latest, so that none is uncovered meanwhile. */
+  void removeVersions() {
+    awaitEarlierWrites(folder);
+    refuseMigration();
+    List<ObjectVersion> held = new ArrayList<>();
+    ListQuery query = ListQuery.of(folder.bucket()).prefix(folder.key());
+    for (VersionListPage page : session.versions().listAll(query)) {
+      List<ObjectVersion> ready = new ArrayList<>();
+      for (ObjectVersion version : page.versions()) {
+        if (version.isLatest()) {
+          ready.addAll(held);
+          held.clear();
+        }
+        (version.isLatest() ? held : ready).add(version);
+      }
+      removeVersions(ready);
+    }
+    removeVersions(held);
+    printResult();
+  }
+
+  private void removeVersions(List<ObjectVersion> versions) {
+    for (int from = 0; from < versions.size(); ) {
+      List<ObjectVersion> some = versions.subList(from, Math.min(versions.size(), from + batchKeys));
+      try {
+        session.batch(
+            folder.bucket(),
+            some.stream().<Op>map(each -> DeleteOp.of(each.key()).versionId(each.id())).toList());
+      } catch (QuarryException e) {
+        if (e.code() != ErrorCode.INVALID_ARGUMENT || some.size() == 1) {
+          throw e;
+        }
+        batchKeys = some.size() / 2;
+        continue;
+      }
+      from += some.size();
+      objects += some.size();
+      isEmpty = false;
+      noteDone();
+    }
+  }
+
+  private void noteDone() {
+    output.noteDone(
+        done() + ". Run the command again for the rest.", Output.object().put("objects", objects));
+  }
+
   private void walk(Function<String, Op> operation) {
     long shownAt = System.nanoTime();
     for (int batches = 1; nextBatch(operation); batches++) {
-      output.noteDone(
-          done() + ". Run the command again for the rest.",
-          Output.object().put("objects", objects));
+noteDone();
       if (batches == 2) {
         output.err().println("Each batch of up to 1,000 keys is atomic, but the whole is not.");
       }

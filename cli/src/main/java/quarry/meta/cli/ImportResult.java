@@ -20,8 +20,8 @@ final class ImportResult {
       output
           .err()
           .println(
-              "A key has only one record, so old versions are not listed, billed or kept. If that"
-                  + " is right, add --skip-old-versions");
+              "Old versions are kept only by 'import', in a bucket that has versioning. If they are"
+                  + " not needed, add --skip-old-versions");
     }
     if (report.bad() > 0) {
       return ExitCode.BAD_INPUT;

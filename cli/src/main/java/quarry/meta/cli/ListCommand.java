@@ -1,5 +1,8 @@
 package quarry.meta.cli;
 
+import quarry.meta.client.Versions;
+import quarry.meta.client.ObjectVersion;
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -63,6 +66,11 @@ final class ListCommand extends ClientCommand {
   @Option(names = "--full-records", description = "With --json, show all that stat would.")
   private boolean fullRecords;
 
+  @Option(
+      names = "--versions",
+      description = "Also list old versions and delete markers, newest first, with their ids.")
+  private boolean versions;
+
   @Mixin private ReadOptions freshness;
 
   @Mixin private ObjectModelOption objectModel;
@@ -76,6 +84,8 @@ final class ListCommand extends ClientCommand {
       throw new IllegalArgumentException("--limit must be at least 1");
     } else if (target == null && (glob != null || modifiedSince != null)) {
       throw new IllegalArgumentException("--glob and --modified-since need a bucket");
+    } else if (versions && (target == null || glob != null || modifiedSince != null)) {
+      throw new IllegalArgumentException("--versions needs a bucket, and takes no --glob or --modified-since");
     }
     Session session = objectModel.apply(freshness.apply(client));
     try (Snapshot snapshot = pinned ? session.snapshot() : null) {
@@ -84,9 +94,12 @@ final class ListCommand extends ClientCommand {
             snapshot == null
                 ? session.listBucketsWithIndex("")
                 : new Indexed<>(snapshot.index(), snapshot.listBuckets("")));
+      } else if (versions) {
+        Versions reads = snapshot == null ? session.versions() : snapshot.versions();
+        printPages(reads.listAll(query(ObjectPath.prefix(target))), page -> printPage(page.versions().stream().map(ObjectVersion::object).toList(), page.prefixes(), page.index()));
       } else {
         ListQuery query = query(ObjectPath.prefix(target));
-        printPages(snapshot == null ? session.listAll(query) : snapshot.listAll(query));
+        printPages(snapshot == null ? session.listAll(query) : snapshot.listAll(query), page -> printPage(page.objects(), page.prefixes(), page.index()));
       }
     }
     return ExitCode.OK;
@@ -115,9 +128,9 @@ final class ListCommand extends ClientCommand {
                     () -> ObjectJson.of(bucket).put("index", buckets.index())));
   }
 
-  private void printPages(Listing listing) {
-    for (ListPage page : listing) {
-      printPage(page);
+  private <T> void printPages(Iterable<T> listing, Consumer<T> printer) {
+    for (T page : listing) {
+      printer.accept(page);
       if (remaining == 0 || !output.isOpen()) {
         return;
       }
@@ -125,17 +138,15 @@ final class ListCommand extends ClientCommand {
   }
 
   /** Merges objects and prefixes into the one order that they share. */
-  private void printPage(ListPage page) {
-    List<ObjectInfo> objects = page.objects();
-    List<String> prefixes = page.prefixes();
+  private void printPage(List<ObjectInfo> objects, List<String> prefixes, long index) {
     int object = 0;
     int prefix = 0;
     for (; remaining > 0 && object + prefix < objects.size() + prefixes.size(); remaining--) {
       if (prefix == prefixes.size()
           || (object < objects.size() && isBefore(objects.get(object), prefixes.get(prefix)))) {
-        print(objects.get(object++), page.index());
+        print(objects.get(object++), index);
       } else {
-        print(prefixes.get(prefix++), page.index());
+        print(prefixes.get(prefix++), index);
       }
     }
   }
@@ -146,7 +157,25 @@ final class ListCommand extends ClientCommand {
         < 0;
   }
 
+  private void print(ObjectVersion version, long index) {
+    ObjectInfo object = version.object();
+    String size = version.isDeleteMarker() ? "DELETED" : Long.toString(object.size());
+    String id = "%-18s %s".formatted(version.id(), version.isLatest() ? "*" : " ");
+    output.print(
+        () -> line(secondOf(object.modified()), size, id + ' ' + object.key()),
+        () ->
+            ObjectJson.of(object)
+                .put("versionId", version.id())
+                .put("isLatest", version.isLatest())
+                .put("isDeleteMarker", version.isDeleteMarker())
+                .put("index", index));
+  }
+
   private void print(ObjectInfo object, long index) {
+    if (versions) {
+      print(new ObjectVersion(object), index);
+      return;
+    }
     output.print(
         () -> line(secondOf(object.modified()), Long.toString(object.size()), object.key()),
         () -> ObjectJson.of(object).put("index", index));

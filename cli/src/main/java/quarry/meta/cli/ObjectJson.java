@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import quarry.meta.protocol.VersionIds;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.TreeMap;
 import quarry.meta.client.BucketDetails;
@@ -58,6 +59,12 @@ final class ObjectJson {
             .put("storageClass", object.storageClass())
             .put("modifiedMs", object.modified().toEpochMilli())
             .put("version", object.version());
+    if (object.record().getVersionId() != VersionIds.NULL || object.record().getNullRank() != 0) {
+      json.put("versionId", VersionIds.format(object.record().getVersionId()));
+    }
+    if (object.record().getDeleteMarker()) {
+      json.put("isDeleteMarker", true);
+    }
     if (object.record().getPartial()) {
       return json;
     }

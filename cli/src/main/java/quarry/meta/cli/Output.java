@@ -55,8 +55,18 @@ final class Output {
 
   /** Prints what a write did, such as "Created logs". */
   void printReceipt(String done, Receipt receipt) {
-    print(
-        () -> done + " at index " + receipt.index(), () -> object().put("index", receipt.index()));
+    print(() -> textOf(done, receipt), () -> jsonOf(receipt));
+  }
+
+  static String textOf(String done, Receipt receipt) {
+    String made = receipt.isDeleteMarker() ? ", with the delete marker " : ", as version ";
+    return done + " at index " + receipt.index() + receipt.versionId().map(id -> made + id).orElse("");
+  }
+
+  static ObjectNode jsonOf(Receipt receipt) {
+    ObjectNode json = object().put("index", receipt.index());
+    receipt.versionId().ifPresent(id -> json.put("versionId", id));
+    return receipt.isDeleteMarker() ? json.put("isDeleteMarker", true) : json;
   }
 
   /** Notes all that the command has changed so far, which is told if it then fails. */

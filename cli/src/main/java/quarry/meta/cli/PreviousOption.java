@@ -53,8 +53,7 @@ final class PreviousOption {
       output.printReceipt(done, result.receipt());
       return;
     }
-    long index = result.receipt().index();
-    ObjectNode json = Output.object().put("index", index);
+    ObjectNode json = Output.jsonOf(result.receipt());
     String previous;
     if (result.isGone()) {
       json.put("previousGone", true);
@@ -66,6 +65,6 @@ final class PreviousOption {
     } else {
       previous = "There was no previous record.";
     }
-    output.print(() -> done + " at index " + index + "\n" + previous, () -> json);
+    output.print(() -> Output.textOf(done, result.receipt()) + "\n" + previous, () -> json);
   }
 }

@@ -17,6 +17,12 @@ final class RemoveCommand extends ClientCommand {
   private String target;
 
   @Mixin private ConditionOptions only;
+  @Mixin private VersionOption version;
+
+  @Option(
+      names = "--all-versions",
+      description = "With --recursive: remove every version and delete marker, for good.")
+  private boolean allVersions;
 
   @Option(
       names = {"-r", "--recursive"},
@@ -29,17 +35,20 @@ final class RemoveCommand extends ClientCommand {
   @Override
   int run(QuarryClient client) {
     boolean conditional = only.ifMatch != null || only.ifVersion != null || only.ifExists;
-    if (recursive) {
+    if (allVersions && !recursive) {
+      throw new IllegalArgumentException("--all-versions needs --recursive");
+    } else if (recursive) {
+      version.refuseForFolder();
       previous.refuseFor("--recursive");
       if (conditional) {
         throw new IllegalArgumentException("A condition is on one object, so not for --recursive");
       }
-      new FolderBatches(previous.declare(client), output, ObjectPath.folder(target), "Removed")
-          .remove();
+      FolderBatches folder = new FolderBatches(previous.declare(client), output, ObjectPath.folder(target), "Removed");
+      if (allVersions) { folder.removeVersions(); } else { folder.remove(); }
       return ExitCode.OK;
     }
     ObjectPath path = ObjectPath.object(target);
-    DeleteOp delete = DeleteOp.of(path.key());
+    DeleteOp delete = version.addTo(DeleteOp.of(path.key()), DeleteOp::versionId);
     if (!conditional) {
       removeIfPresent(client, path, delete);
       return ExitCode.OK;
@@ -66,11 +75,11 @@ final class RemoveCommand extends ClientCommand {
       previous.write(client, path.bucket(), delete, output, "Removed " + path, Session::delete);
       return;
     }
-    if (result.isGone() || result.previous().isPresent()) {
+    if (result.isGone() || result.previous().isPresent() || result.receipt().isDeleteMarker()) {
       previous.print(result, output, "Removed " + path);
     } else {
       output.print(
-          () -> "Nothing to do: there is no object " + path + hint(client, path),
+          () -> version.id != null ? "Nothing to do: " + path + " has no such version" : "Nothing to do: there is no object " + path + hint(client, path),
           () -> Output.object().put("index", result.receipt().index()).put("removed", false));
     }
   }

@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import quarry.meta.protocol.wire.Versioning;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,6 +48,9 @@ final class StatBucketCommand extends ClientCommand {
     }
     bucket.quotaBytes().ifPresent(bytes -> table.row("quota of bytes", bytes));
     bucket.quotaObjects().ifPresent(objects -> table.row("quota of objects", objects));
+    if (bucket.versioning() != Versioning.UNVERSIONED) {
+      table.row("versioning", bucket.versioning() == Versioning.VERSIONING_ENABLED ? "enabled" : "suspended");
+    }
     if (bucket.usesObjectModel()) {
       table.row("shares blobs", bucket.countsBlobs() ? "yes, counted" : "yes, not counted");
     }

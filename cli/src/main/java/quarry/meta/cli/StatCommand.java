@@ -1,5 +1,10 @@
 package quarry.meta.cli;
 
+import quarry.meta.client.Session;
+import quarry.meta.client.ObjectVersion;
+import quarry.meta.client.Indexed;
+import java.util.Optional;
+import quarry.meta.protocol.VersionIds;
 import com.google.protobuf.ByteString;
 import java.util.HexFormat;
 import picocli.CommandLine.Command;
@@ -17,12 +22,13 @@ final class StatCommand extends ClientCommand {
   @Parameters(paramLabel = "BUCKET/KEY", description = "The object.")
   private String target;
 
+  @Mixin private VersionOption version;
   @Mixin private ReadOptions freshness;
 
   @Override
   int run(QuarryClient client) {
     ObjectPath path = ObjectPath.object(target);
-    Lookup found = freshness.apply(client).stat(path.bucket(), path.key());
+    Lookup found = lookUp(freshness.apply(client), path);
     ObjectInfo object =
         found
             .object()
@@ -31,7 +37,7 @@ final class StatCommand extends ClientCommand {
                     QuarryException.of(
                         Replies.error(
                                 ErrorCode.NO_SUCH_KEY,
-                                path + " does not exist at index " + found.index())
+                                path + (version.id == null ? " does not exist" : " has no such version") + " at index " + found.index())
                             .toBuilder()
                             .setIndex(found.index())
                             .build()));
@@ -39,6 +45,14 @@ final class StatCommand extends ClientCommand {
         () -> describe(object).row("read at index", found.index()).toString(),
         () -> Output.object().put("index", found.index()).set("object", ObjectJson.of(object)));
     return ExitCode.OK;
+  }
+
+  private Lookup lookUp(Session session, ObjectPath path) {
+    if (version.id == null) {
+      return session.stat(path.bucket(), path.key());
+    }
+    Indexed<Optional<ObjectVersion>> found = session.versions().stat(path.bucket(), path.key(), version.id);
+    return new Lookup(found.index(), found.value().map(ObjectVersion::object));
   }
 
   static TextTable describe(ObjectInfo object) {
@@ -50,6 +64,12 @@ final class StatCommand extends ClientCommand {
             .row("storage class", object.storageClass())
             .row("modified", object.modified())
             .row("version", object.version());
+    if (object.record().getVersionId() != VersionIds.NULL || object.record().getNullRank() != 0) {
+      table.row("version id", object.versionId());
+    }
+    if (object.record().getDeleteMarker()) {
+      table.row("delete marker", true);
+    }
     ByteString location = object.location();
     if (!location.isEmpty()) {
       table.row(

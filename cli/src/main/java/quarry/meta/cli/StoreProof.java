@@ -1,5 +1,9 @@
 package quarry.meta.cli;
 
+import quarry.meta.client.Op;
+import quarry.meta.client.ObjectVersion;
+import quarry.meta.client.ListQuery;
+import quarry.meta.protocol.wire.Versioning;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -77,8 +81,29 @@ final class StoreProof {
       followStoresOwnWrite();
     } catch (Failure | S3Exception e) {
       removeLeftovers();
+      removeVersions();
       throw e;
     }
+    removeVersions();
+  }
+
+  /** They would keep a versioned bucket from ever being empty. If any is another's, all stay. */
+  private void removeVersions() {
+    if (records.describeBucket(bucket).value().versioning() == Versioning.UNVERSIONED) {
+      return;
+    }
+    List<ObjectVersion> all =
+        records.versions().list(ListQuery.of(bucket).prefix(KEY).fullRecords()).versions().stream()
+            .filter(each -> each.key().equals(KEY))
+            .toList();
+    if (!all.isEmpty()
+        && all.stream().allMatch(each -> each.isDeleteMarker() || isOurs(each.object().contentType(), each.object().size()))) {
+      records.batch(bucket, all.stream().<Op>map(each -> DeleteOp.of(KEY).versionId(each.id())).toList());
+    }
+  }
+
+  private static boolean isOurs(String contentType, Long size) {
+    return CONTENT_TYPE.equals(contentType) && Objects.equals(size, 0L);
   }
 
   private void followAddedRecord() {
@@ -150,7 +175,7 @@ final class StoreProof {
   }
 
   private static void requireOurs(String contentType, Long size) {
-    if (!CONTENT_TYPE.equals(contentType) || !Objects.equals(size, 0L)) {
+    if (!isOurs(contentType, size)) {
       throw new Failure("the key " + KEY + " is reserved for the proof, but holds an object");
     }
   }

@@ -37,7 +37,7 @@ final class UpdateBucketCommand extends ClientCommand {
   int run(QuarryClient client) throws IOException {
     if (complete == null && settings.isEmpty()) {
       throw new IllegalArgumentException(
-          "give --owner, --quota-bytes, --quota-objects, --setting or --complete");
+          "give --owner, --quota-bytes, --quota-objects, --setting, --versioning or --complete");
     }
     BucketUpdate update = settings.toUpdate();
     update = complete == null ? update : update.complete(complete);

@@ -1,5 +1,7 @@
 package quarry.meta.cli;
 
+import quarry.meta.protocol.ChangeKinds;
+import quarry.meta.protocol.VersionIds;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,7 +72,7 @@ final class WatchCommand extends ClientCommand {
   @Option(
       names = "--object-model",
       description =
-          "Also print changes to buckets' settings, and to buckets whose records share blobs.")
+          "Also print changes to buckets' settings, and to buckets that keep versions or share blobs.")
   private boolean objectModel;
 
   @Option(
@@ -126,7 +128,7 @@ final class WatchCommand extends ClientCommand {
         nodesFilter
             ? client.changesAfter(position.cursor(), filter.bucket(), filter.key())
             : client.changesAfter(position.cursor());
-    stream = objectModel ? stream.withObjectModel() : stream;
+    stream = objectModel ? stream.withObjectModel().knowing(ChangeKinds.OF_FOURTH_LEVEL) : stream;
     while (remaining > 0 && output.isOpen() && goesOn.getAsBoolean()) {
       for (ChangeEntry entry : next(stream)) {
         if (remaining > 0) {
@@ -175,7 +177,7 @@ final class WatchCommand extends ClientCommand {
     if (after == null) {
       // Only a page gives the log's hash, without which the first cursor shown would be bare.
       ChangeStream now =
-          client.withObjectModel().changesAfter(cursorAt(client, client.readIndex()));
+          client.withObjectModel().changesAfter(cursorAt(client, client.readIndex())).knowing(ChangeKinds.OF_FOURTH_LEVEL);
       now.next(Duration.ZERO);
       return new WatchPosition(now.cursor());
     }
@@ -246,7 +248,9 @@ final class WatchCommand extends ClientCommand {
   private void print(long index, Change change) {
     remaining--;
     ObjectPath path = new ObjectPath(change.getBucket(), change.getKey().toStringUtf8());
-    String size = change.hasAfter() ? "  " + change.getAfter().getSize() + " bytes" : "";
+    String size = change.getAfter().getDeleteMarker() ? "  delete marker" : change.hasAfter() ? "  " + change.getAfter().getSize() + " bytes" : "";
+    long id = (change.hasAfter() ? change.getAfter() : change.getBefore()).getVersionId();
+    String version = id == VersionIds.NULL ? "" : "  version " + VersionIds.format(id);
     String moved =
         change.getMovedTo().isEmpty()
             ? ""
@@ -263,7 +267,7 @@ final class WatchCommand extends ClientCommand {
     output.print(
         () ->
             "%d  %-13s  %s%s%s%s%s%s"
-                .formatted(index, KindNames.of(change), path, size, moved, config, frees, by),
+                .formatted(index, KindNames.of(change), path, size + version, moved, config, frees, by),
         () -> json(index, path, change));
   }
 

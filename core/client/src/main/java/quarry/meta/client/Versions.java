@@ -54,6 +54,10 @@ public final class Versions {
    * @throws IllegalArgumentException if the query has a glob, a time or a range
    */
   public VersionListPage list(ListQuery query) {
+    return list(query, false);
+  }
+
+  private VersionListPage list(ListQuery query, boolean includesStart) {
     ListObjects asked = query.wire;
     if (Operations.isFiltered(asked)) {
       throw new IllegalArgumentException("A listing of versions takes no glob, time or range");
@@ -68,6 +72,9 @@ public final class Versions {
             .setContinuationToken(asked.getContinuationToken())
             .setFullRecords(asked.getFullRecords())
             .setPinId(pinId);
+    if (includesStart) {
+      list.setAfterVersionId(Long.MAX_VALUE);
+    }
     // As in Session.list, the page is decoded on the caller's thread.
     Reply reply =
         scope.await(() -> scope.read(scope.newRead().setListVersions(list), (page, from) -> page));
@@ -85,9 +92,18 @@ public final class Versions {
 
   /** Walks all pages. Writes may fall between them; {@link Snapshot#versions} prevents that. */
   public Iterable<VersionListPage> listAll(ListQuery query) {
+    return listAll(query, false);
+  }
+
+  /** As {@link #listAll}, but it starts at this key's newest version, or else at the next key. */
+  public Iterable<VersionListPage> listAllFrom(ListQuery query, String key) {
+    return listAll(query.startAfter(key), true);
+  }
+
+  private Iterable<VersionListPage> listAll(ListQuery query, boolean includesStart) {
     return () ->
         new Pages<VersionListPage>(
-            last -> list(last == null ? query : query.continuationToken(last.continuationToken())),
+            last -> list(last == null ? query : query.continuationToken(last.continuationToken()), includesStart),
             VersionListPage::hasMore);
   }
 

@@ -185,7 +185,8 @@ class S3ReadTest extends S3Fixture {
   }
 
   @Test
-  void versionsAreListedAsInAnUnversionedBucket() {
+  void belowLevel4VersionsAreListedAsObjects() {
+    node.predateVersions();
     node.answer(
         ObjectPage.class,
         "objects {key:'a b' " + RECORD + "} prefixes:'a/' continuation_token:'t'");

@@ -97,7 +97,8 @@ class S3WriteTest extends S3Fixture {
   }
 
   @Test
-  void onlyTheNullVersionCanBeDeleted() {
+  void belowLevel4TheNullVersionIsTheObject() {
+    node.predateVersions();
     ObjectIdentifier.Builder object = ObjectIdentifier.builder().key("k");
     assertError(() -> deleteAll(List.of(object.versionId("v").build())), 400, "InvalidArgument");
     assertError(

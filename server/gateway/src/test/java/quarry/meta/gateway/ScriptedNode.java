@@ -47,6 +47,7 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
   final Budget budget = new Budget(BudgetLimits.of(256 << 20, 4096));
 
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private volatile boolean predatesVersions;
   private volatile Function<Request, Reply> script = request -> Replies.ok(INDEX);
 
   /** Parses a message from protobuf's text form. */
@@ -105,6 +106,11 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
     script(request -> reply);
   }
 
+  /** Refuses what needs format level 4, and leaves it out of {@link #requests}. */
+  void predateVersions() {
+    predatesVersions = true;
+  }
+
   void refuse(ErrorCode error) {
     script(request -> Reply.newBuilder().setError(error).setIndex(INDEX).build());
   }
@@ -113,6 +119,10 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
   @Override
   public void handle(Call call) {
     Request request = call.request();
+    if (predatesVersions && request.toString().matches("(?s).*(_versions? \\{|version_id:).*")) {
+      call.finish(Replies.error(ErrorCode.UPGRADE_REQUIRED, ""));
+      return;
+    }
     if (request.hasDecideBy()) {
       ageNanos.add(request.getDecideBy().getNanos());
     }

@@ -1,5 +1,6 @@
 package quarry.meta.backup;
 
+import quarry.meta.protocol.wire.Versioning;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -125,6 +126,9 @@ public record PinnedSource(Snapshot snapshot) implements BackupSource {
     BucketRecord.Builder record = bucket.info().toRecord().toBuilder().clearConfig();
     if (bucket.countsBlobs()) {
       record.getConfigBuilder().setCountBlobs(true);
+    }
+    if (bucket.versioning() != Versioning.UNVERSIONED) {
+      record.getConfigBuilder().setVersioning(bucket.versioning());
     }
     return record.setObjectModel(bucket.usesObjectModel()).build();
   }

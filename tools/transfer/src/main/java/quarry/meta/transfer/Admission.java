@@ -22,6 +22,7 @@ record Admission(
     DeleteTracking tracking,
     long seenVersion,
     boolean countsBlobs,
+ boolean isVersioned,
     boolean omitsData,
     @Nullable String refusal,
     boolean takesRows) {
@@ -38,7 +39,7 @@ record Admission(
       DeleteTracking tracking,
       boolean exists,
       long createdMs,
-      boolean countsBlobs,
+      boolean countsBlobs, boolean isVersioned,
       boolean isAlike) {}
 
   static Admission of(String name, InputBucket files, Found found, ImportOptions options) {
@@ -82,7 +83,7 @@ record Admission(
     return new Admission(
         tracking,
         seenVersion,
-        counts,
+        counts, found.isVersioned,
         files.omitsData,
         refusal == null ? null : refusal.replace("%s", name),
         found.exists && !isAnother);
@@ -142,7 +143,7 @@ record Admission(
     return new Admission(
         now,
         Long.MAX_VALUE,
-        countsBlobs,
+        countsBlobs, isVersioned,
         omitsData,
         cause + "; run 'quarry-meta migration begin', and import a file that is made after that",
         takesRows);

@@ -49,6 +49,7 @@ final class BatchWriter {
   private final Semaphore readers = new Semaphore(MAX_READERS);
   private final QuarryClient client;
   private final StoredKeys stored;
+  private final StoredVersions versions;
   private final Map<String, Admission> admissions;
   private final ListingMarks listings;
   private final ImportOptions options;
@@ -62,6 +63,7 @@ final class BatchWriter {
       boolean blobsKept) {
     this.client = client;
     this.stored = new StoredKeys(client);
+    this.versions = new StoredVersions(client);
     this.admissions = admissions;
     this.listings = listings;
     this.options = options;
@@ -71,13 +73,8 @@ final class BatchWriter {
   /** Returns once every row is durable, left out or postponed. */
   void store(Job job, List<KeyRows> keys) {
     Admission admission = requireNonNull(admissions.get(job.bucket));
-    List<StoredKeys.Key> free =
-        keys.stream()
-            .map(key -> new StoredKeys.Key(key, null, 0, Tombstone.getDefaultInstance()))
-            .toList();
-    Plan unread = new Plan(admission, options, blobsKept, 0, free);
-    // Only a write can show that a key is free.
-    if (unread.pending.size() < keys.size() || !isWritten(job, unread)) {
+    // No condition can show that a key has no old version.
+    if (admission.isVersioned() || !isWrittenUnread(job, admission, keys)) {
       readers.acquireUninterruptibly();
       try {
         attempt(job, keys, 1);
@@ -87,7 +84,16 @@ final class BatchWriter {
     }
   }
 
-  private boolean isWritten(Job job, Plan unread) {
+  private boolean isWrittenUnread(Job job, Admission admission, List<KeyRows> keys) {
+    List<StoredKeys.Key> free =
+        keys.stream()
+            .map(key -> new StoredKeys.Key(key, null, 0, Tombstone.getDefaultInstance()))
+            .toList();
+    Plan unread = new Plan(admission, options, blobsKept, 0, free);
+    // Only a write can show that a key is free.
+    if (unread.pending.size() < keys.size()) {
+      return false;
+    }
     try {
       write(job, unread);
       return true;
@@ -109,7 +115,7 @@ final class BatchWriter {
     }
     StoredKeys.Found found = stored.read(job.bucket, keys);
     Admission admission = requireNonNull(admissions.get(job.bucket)).under(found.tracking());
-    Plan plan =
+    PlannedWrites plan = admission.isVersioned() ? new VersionPlan(admission, found.keys(), versions.read(job.bucket, keys)) :
         new Plan(admission, options, blobsKept, listings.ofOthers(job.bucket), found.keys());
     if (admission.refusal() == null && plan.settled.report().unchanged() > 0) {
       Calls.await(listings.raise(job.bucket));
@@ -150,10 +156,11 @@ final class BatchWriter {
     attempt(job, keys.subList(keys.size() / 2, keys.size()), round);
   }
 
-  private void write(Job job, Plan plan) {
-    if (!plan.ops.isEmpty()) {
+  private void write(Job job, PlannedWrites plan) {
+    if (!plan.batches.isEmpty()) {
       Calls.await(listings.raise(job.bucket));
-      send(job.bucket, plan.ops);
+      versions.reserve(job.bucket, plan.highestRank);
+      plan.batches.forEach(ops -> send(job.bucket, ops));
       job.counted.accept(plan.ifStored);
     }
   }

@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.wire.Versioning;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.AsyncSession;
@@ -41,7 +42,11 @@ final class BucketConfigWriter {
         .thenCompose(
             found -> {
               BucketDetails bucket = found.value();
-              if (bucket.countsBlobs() == config.getCountBlobs()) {
+              if (BucketConfigs.isVersioned(config) && bucket.versioning() == Versioning.UNVERSIONED) {
+                throw new IllegalArgumentException(
+                    "the file has the versions of %s, which keeps none in the cluster; if it should, run 'quarry-meta update-bucket %s --versioning enabled'. No object was stored"
+                        .formatted(name, name));
+              } else if (bucket.countsBlobs() == config.getCountBlobs()) {
                 return bucket.usesObjectModel()
                     ? CompletableFuture.completedFuture(null)
                     : cluster.updateBucket(name, BucketUpdate.of().usesObjectModel());
@@ -86,7 +91,7 @@ final class BucketConfigWriter {
               }
               boolean isAsCreated =
                   bucket.getConfig().getVersion() == 1
-                      && (!BucketConfigs.isEmpty(stored) || bucket.getConfig().getCountBlobs())
+                      && (!BucketConfigs.isEmpty(stored) || bucket.getConfig().getCountBlobs() || BucketConfigs.isVersioned(ofRow))
                       && stored.equals(BucketConfigs.withoutQuotas(config));
               boolean isAnother = createdMs != 0 && bucket.getCreatedMs() != createdMs;
               if (isAnother || (bucket.hasConfig() && !isAsCreated)) {

@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.wire.Versioning;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -21,7 +22,7 @@ import quarry.meta.protocol.wire.UpdateBucket;
 final class BucketConfigs {
   private static final String RULE =
       "bucketConfig must be a JSON object with any of owner, quotaBytes, quotaObjects, settings,"
-          + " countBlobs and objectModel";
+          + " countBlobs, objectModel and versioning";
 
   private BucketConfigs() {}
 
@@ -41,7 +42,7 @@ final class BucketConfigs {
     if (config.getCountBlobs()) {
       update.setCountBlobs(true);
     }
-    return update.setObjectModel(bucket.getObjectModel()).build();
+    return update.setVersioning(config.getVersioning()).setObjectModel(bucket.getObjectModel()).build();
   }
 
   static boolean isEmpty(UpdateBucket config) {
@@ -53,7 +54,7 @@ final class BucketConfigs {
   }
 
   static UpdateBucket withoutSharing(UpdateBucket config) {
-    return config.toBuilder().clearCountBlobs().clearObjectModel().build();
+    return config.toBuilder().clearCountBlobs().clearVersioning().clearObjectModel().build();
   }
 
   static UpdateBucket withoutMark(UpdateBucket config) {
@@ -62,7 +63,11 @@ final class BucketConfigs {
 
   /** Whether the bucket's records may share blobs. */
   static boolean shares(UpdateBucket config) {
-    return config.getCountBlobs() || config.getObjectModel();
+    return config.getCountBlobs() || config.getObjectModel() || isVersioned(config);
+  }
+
+  static boolean isVersioned(UpdateBucket config) {
+    return config.getVersioning() != Versioning.UNVERSIONED;
   }
 
   static BucketUpdate toUpdate(UpdateBucket config) {
@@ -72,6 +77,12 @@ final class BucketConfigs {
     update = config.hasQuotaObjects() ? update.quotaObjects(config.getQuotaObjects()) : update;
     update = config.hasCountBlobs() ? update.countBlobs(config.getCountBlobs()) : update;
     update = config.getObjectModel() ? update.usesObjectModel() : update;
+    update =
+        switch (config.getVersioning()) {
+          case VERSIONING_ENABLED -> update.enableVersioning();
+          case VERSIONING_SUSPENDED -> update.suspendVersioning();
+          case UNVERSIONED, UNRECOGNIZED -> update;
+        };
     for (Map.Entry<String, ByteString> setting : config.getSettingsMap().entrySet()) {
       update = update.setting(setting.getKey(), setting.getValue());
     }
@@ -101,6 +112,10 @@ final class BucketConfigs {
           case "quotaObjects" -> config.setQuotaObjects(quota(value));
           case "countBlobs" -> config.setCountBlobs(flag(value));
           case "objectModel" -> config.setObjectModel(flag(value));
+          case "versioning" ->
+              config.setVersioning(
+                  BucketConfigFields.parseVersioning(value.asText())
+                      .orElseThrow(() -> new BadRow("versioning must be enabled or suspended")));
           case "settings" -> {
             for (Map.Entry<String, JsonNode> setting : fields(value)) {
               byte[] bytes = Base64.getDecoder().decode(text(setting.getValue()));

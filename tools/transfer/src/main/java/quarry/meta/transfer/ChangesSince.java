@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.ChangeKinds;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -125,6 +126,6 @@ record ChangesSince(QuarryClient client, long sinceMs) {
   private ChangeStream after(long index) {
     return client
         .withObjectModel()
-        .changesAfter(new Cursor(client.clusterId(), client.historyId(), index, 0));
+        .changesAfter(new Cursor(client.clusterId(), client.historyId(), index, 0)).knowing(ChangeKinds.OF_FOURTH_LEVEL);
   }
 }

@@ -131,15 +131,15 @@ public final class Cutover {
               + Instant.ofEpochMilli(bucket.asOfMs)
               + ", before the writers were paused");
     }
-    add(found, bucket.oldVersions, "old versions in the inventories, which would be lost");
+    add(found, bucket.oldVersions, "old versions in the inventories, which nothing compares");
     Set<String> settings =
         client.describeBucket(bucket.bucket()).value().toRecord().getSettingsMap().keySet();
     for (OldStore.Feature feature : oldStore.featuresOf(bucket.bucket())) {
       String obstacle =
           switch (feature) {
             case VERSIONING ->
-                "the bucket keeps versions, and a key has only one record; suspend versioning";
-            case OLD_VERSIONS -> "the bucket has old versions, which would be lost";
+                "the bucket keeps versions, whose ids would change; suspend versioning";
+            case OLD_VERSIONS -> "the bucket has old versions, which nothing compares";
             case OBJECT_LOCK -> "the bucket has object lock, which nothing would enforce";
             case LIFECYCLE -> "the bucket has lifecycle rules, which nothing would apply";
             case POLICY ->

@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.VersionIds;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -17,14 +18,17 @@ import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
  * An export: JSON Lines with a first line that names the format, a line for each bucket, a line for
- * each object, and a last line that counts those, so that a cut is noticed.
+ * each object or version, and a last line that counts those, so that a cut is noticed.
  */
 final class ExportFormat {
   static final String NAME = "quarry-meta-export";
-  private static final int PLAIN_VERSION = 1;
+  static final int PLAIN_VERSION = 1;
 
   /** It has {@link NewData}, whose fields release 0.3.0 would skip. */
   private static final int NEW_DATA_VERSION = 2;
+
+  /** It has a versioned bucket, whose old versions release 0.5.0 would leave out. */
+  private static final int VERSIONS_VERSION = 3;
 
   /**
    * The log that an export is of, and the index at which it was true.
@@ -59,11 +63,15 @@ final class ExportFormat {
 
   private ExportFormat() {}
 
-  static void writeStart(JsonGenerator out, BackupSource source, boolean hasNewData)
+  static int versionFor(boolean hasNewData, boolean hasVersions) {
+    return hasVersions ? VERSIONS_VERSION : hasNewData ? NEW_DATA_VERSION : PLAIN_VERSION;
+  }
+
+  static void writeStart(JsonGenerator out, BackupSource source, int version)
       throws IOException {
     out.writeStartObject();
     out.writeStringField("format", NAME);
-    out.writeNumberField("version", hasNewData ? NEW_DATA_VERSION : PLAIN_VERSION);
+    out.writeNumberField("version", version);
     out.writeStringField("clusterId", source.clusterId());
     if (source.historyId() != 0) {
       out.writeStringField("historyId", HexFormat.of().toHexDigits(source.historyId()));
@@ -91,8 +99,8 @@ final class ExportFormat {
       return false;
     }
     int version = line.path("version").asInt();
-    if (version != PLAIN_VERSION && version != NEW_DATA_VERSION) {
-      throw new IOException("this program reads versions 1 and 2 of the export format only");
+    if (version < PLAIN_VERSION || version > VERSIONS_VERSION) {
+      throw new IOException("this program reads versions 1 to 3 of the export format only");
     }
     return true;
   }
@@ -157,6 +165,9 @@ final class ExportFormat {
     out.writeStringField("bucket", bucket);
     out.writeFieldName("key");
     out.writeUTF8String(record.getKey().toByteArray(), 0, record.getKey().size());
+    if (record.getVersionId() != VersionIds.NULL || record.getNullRank() != 0) {
+      writeVersion(out, record);
+    }
     out.writeNumberField("size", record.getSize());
     out.writeStringField("etag", record.getEtag());
     out.writeNumberField("modifiedMs", record.getModifiedMs());
@@ -190,6 +201,17 @@ final class ExportFormat {
       out.writeBinaryField("body", record.getBody().toByteArray());
     }
     endLine(out);
+  }
+
+  private static void writeVersion(JsonGenerator out, ObjectRecord record) throws IOException {
+    out.writeStringField("versionId", VersionIds.format(record.getVersionId()));
+    if (record.getVersionId() == VersionIds.NULL) {
+      out.writeNumberField("nullRank", record.getNullRank());
+    }
+    out.writeBooleanField("isLatest", record.getLatest());
+    if (record.getDeleteMarker()) {
+      out.writeBooleanField("isDeleteMarker", true);
+    }
   }
 
   private static void endLine(JsonGenerator out) throws IOException {

@@ -1,5 +1,10 @@
 package quarry.meta.transfer;
 
+import com.google.protobuf.ByteString;
+import quarry.meta.protocol.ScanPosition;
+import quarry.meta.protocol.wire.Versioning;
+import java.util.HashSet;
+import java.util.Set;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -34,8 +39,8 @@ import quarry.meta.protocol.wire.Part;
  * has been read back, and has been found to match the log's own count and digest.
  */
 public final class Exporter {
-  /** What was exported. */
-  public record Result(long index, long buckets, long objects) {}
+  /** What was exported. Delete markers count as old versions. */
+  public record Result(long index, long buckets, long objects, long oldVersions) {}
 
   private interface Lines {
     void write(JsonGenerator out) throws IOException;
@@ -65,11 +70,15 @@ public final class Exporter {
   /** Set if the source has no rows of parts, since its credential is limited. */
   private final @Nullable PinnedParts pinned;
 
+  private final OldVersionSpool oldVersions;
+  private final Set<String> versioned = new HashSet<>();
+
   private List<BucketObjects> page = new ArrayList<>();
   private int pageBytes;
   private boolean hasNewData;
 
-  private Exporter(ExportFile file, boolean gzip, PartSpool spool, @Nullable PinnedParts pinned) {
+  private Exporter(ExportFile file, boolean gzip, PartSpool spool, @Nullable PinnedParts pinned, OldVersionSpool oldVersions) {
+ this.oldVersions = oldVersions;
     this.spool = spool;
     this.pinned = pinned;
     this.file = file;
@@ -82,13 +91,13 @@ public final class Exporter {
    */
   public static Result export(Session session, Path target, boolean mayReplace, Observer observer)
       throws IOException {
-    try (PinnedParts parts = new PinnedParts(target.toAbsolutePath().resolveSibling(""))) {
+    try (PinnedRows rows = new PinnedRows(target.toAbsolutePath().resolveSibling(""))) {
       return new LiveCopies(session, observer)
           .once(
               target,
-              parts,
+              rows,
               source ->
-                  export(source, source.isWhole() ? null : parts, target, mayReplace, observer));
+                  export(source, source.isWhole() ? null : rows, target, mayReplace, observer));
     }
   }
 
@@ -100,21 +109,22 @@ public final class Exporter {
 
   private static Result export(
       BackupSource source,
-      @Nullable PinnedParts pinned,
+      @Nullable PinnedRows pinned,
       Path target,
       boolean mayReplace,
       Observer observer)
       throws IOException {
     Path folder = target.toAbsolutePath().resolveSibling("");
     boolean gzip = TextFile.isGzipped(target);
-    int startBytes = start(source, gzip, false).length;
+    int startBytes = start(source, gzip, ExportFormat.PLAIN_VERSION).length;
     return WholeFile.ORDINARY.make(
         target,
         mayReplace,
         partial -> {
           try (ExportFile file = new ExportFile(partial, startBytes, new DurableFiles());
-              PartSpool spool = new PartSpool(folder)) {
-            return new Exporter(file, gzip, spool, pinned).write(source, folder, observer);
+              PartSpool spool = new PartSpool(folder); OldVersionSpool versions = new OldVersionSpool(folder)) {
+            Exporter exporter = pinned == null ? new Exporter(file, gzip, spool, null, versions) : new Exporter(file, gzip, spool, pinned.parts, pinned.versions);
+            return exporter.write(source, folder, observer);
           }
         });
   }
@@ -134,24 +144,24 @@ public final class Exporter {
       source.scan(
           range,
           run -> {
-            add(run);
+            addInOrder(run);
             tally.add(run);
             long done = tally.objects();
             observer.onProgress((double) done / Math.max(done + 1, source.loggedObjects()), done);
           });
       source.release(range);
     }
+    oldVersions.moveBefore(null, this::add);
     endPage();
     if (source.isWhole()) {
       tally.requireAsLogged(source.loggedObjects(), source.loggedDigest());
     }
     long objects = tally.objects();
-    append(
-        out ->
-            ExportFormat.writeEnd(out, buckets.size() + objects, objects, source.loggedDigest()));
+    long rows = buckets.size() + objects + oldVersions.size();
+    append(out -> ExportFormat.writeEnd(out, rows, objects, source.loggedDigest()));
     drainTo(0);
-    file.finish(start(source, gzip, hasNewData));
-    return new Result(source.index(), buckets.size(), objects);
+    file.finish(start(source, gzip, ExportFormat.versionFor(hasNewData, !versioned.isEmpty())));
+    return new Result(source.index(), buckets.size(), objects, oldVersions.size());
   }
 
   /** Reads all other rows, which the log's digest covers even where an export has no form. */
@@ -162,8 +172,11 @@ public final class Exporter {
         row -> {
           tally.add(row);
           BucketRecord part = OtherRows.asBucket(row);
+          BucketObjects oldVersion = OtherRows.asOldVersion(row);
           if (part != null) {
             details.add(part);
+          } else if (oldVersion != null) {
+            oldVersions.add(oldVersion);
           } else if (OtherRows.isOfParts(row)) {
             spool.add(row);
           } else if (!OtherRows.isDerived(row)) {
@@ -172,7 +185,7 @@ public final class Exporter {
         });
     if (leavesOut.get()) {
       observer.onNotice(
-          "An export holds only buckets and objects. A backup also holds the rest, such as open"
+          "An export holds only buckets, objects and versions. A backup also holds the rest, such as open"
               + " uploads.");
     }
   }
@@ -181,6 +194,9 @@ public final class Exporter {
     List<BucketRecord> whole = new ArrayList<>();
     for (BucketRecord each : bare) {
       whole.add(details.whole(each));
+      if (whole.getLast().getConfig().getVersioning() != Versioning.UNVERSIONED) {
+        versioned.add(each.getName());
+      }
       hasNewData = hasNewData || !BucketConfigs.isEmpty(BucketConfigs.of(whole.getLast()));
     }
     append(
@@ -191,8 +207,20 @@ public final class Exporter {
         });
   }
 
+  /** A key's versions come together, newest first. */
+  private void addInOrder(BucketObjects run) throws IOException {
+    if (!versioned.contains(run.getBucket())) {
+      oldVersions.moveBefore(ScanPosition.of(run.getBucket(), ByteString.EMPTY), this::add);
+      add(run);
+      return;
+    }
+    for (ObjectRecord object : run.getObjectsList()) {
+      oldVersions.merge(run.getBucket(), object, this::add);
+    }
+  }
+
   private void add(BucketObjects run) throws IOException {
-    if (run.getObjectsList().stream().allMatch(object -> object.getPartCount() == 0)) {
+    if (run.getObjectsList().stream().allMatch(object -> object.getPartCount() == object.getPartListCount())) {
       addWhole(run);
       return;
     }
@@ -245,9 +273,9 @@ public final class Exporter {
   }
 
   /** It is not compressed, so that its length is known before the objects are. */
-  private static byte[] start(BackupSource source, boolean gzip, boolean hasNewData) {
+  private static byte[] start(BackupSource source, boolean gzip, int version) {
     return encode(
-        out -> ExportFormat.writeStart(out, source, hasNewData), gzip, Deflater.NO_COMPRESSION);
+        out -> ExportFormat.writeStart(out, source, version), gzip, Deflater.NO_COMPRESSION);
   }
 
   private static byte[] encode(Lines lines, boolean gzip, int level) {

@@ -110,6 +110,10 @@ public final class FileLoad implements BulkSource {
     SortedMap<String, UpdateBucket> configs = new TreeMap<>();
     buckets.forEach(
         (name, bucket) -> {
+          if (BucketConfigs.isVersioned(bucket.config())) {
+            throw new IllegalArgumentException(
+                "the bucket " + name + " keeps versions, which only 'import' can store");
+          }
           long createdMs = bucket.createdMs != 0 ? bucket.createdMs : asOfMs;
           loader.add(BucketRecord.newBuilder().setName(name).setCreatedMs(createdMs).build());
           if (!BucketConfigs.isEmpty(bucket.config())) {

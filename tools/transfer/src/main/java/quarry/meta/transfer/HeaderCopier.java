@@ -1,5 +1,7 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.wire.Versioning;
+import quarry.meta.client.BucketDetails;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -93,7 +95,8 @@ public final class HeaderCopier {
     }
 
     Result run() {
-      long objects = client.describeBucket(bucket).value().toRecord().getTotals().getObjects();
+      BucketDetails details = client.describeBucket(bucket).value();
+      long objects = details.toRecord().getTotals().getObjects();
       int batchKeys = Math.clamp((long) rate * PAGE_SECONDS, 1, MAX_PAGE_KEYS);
       Calls pages = new Calls(PAGES_IN_FLIGHT);
       for (ListPage page : client.listAll(ListQuery.of(bucket).fullRecords())) {
@@ -102,6 +105,10 @@ public final class HeaderCopier {
                 .filter(object -> !StoreHeaders.areIn(object.record()))
                 .map(ObjectInfo::key)
                 .toList();
+        if (!keys.isEmpty() && details.versioning() != Versioning.UNVERSIONED) {
+          throw new IllegalArgumentException(
+              bucket + " keeps versions, so each record that got its headers would be kept twice. Nothing was changed there");
+        }
         present.addAndGet(page.objects().size() - keys.size());
         for (int from = 0; from < keys.size(); from += batchKeys) {
           List<String> some = keys.subList(from, Math.min(keys.size(), from + batchKeys));

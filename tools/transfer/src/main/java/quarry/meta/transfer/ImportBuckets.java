@@ -97,7 +97,7 @@ final class ImportBuckets {
 
   private void judge(String name, InputBucket files) {
     Tombstones deletes = Calls.await(client.migrations().tombstones(name, List.of()));
-    Admission.Found now = new Admission.Found(deletes.getTracking(), false, 0, false, false);
+    Admission.Found now = new Admission.Found(deletes.getTracking(), false, 0, false, false, false);
     if (deletes.getBucketExists()) {
       // If this is already a later bucket, the tracking that was read first fails every write.
       BucketRecord bucket = client.describeBucket(name).value().toRecord();
@@ -107,7 +107,7 @@ final class ImportBuckets {
               deletes.getTracking(),
               true,
               bucket.getCreatedMs(),
-              has.getCountBlobs(),
+              has.getCountBlobs(), BucketConfigs.isVersioned(has),
               has.equals(BucketConfigs.withoutMark(files.config())));
     }
     found.put(name, now);

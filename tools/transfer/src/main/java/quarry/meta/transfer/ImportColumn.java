@@ -28,6 +28,9 @@ enum ImportColumn {
   /** Read only beside a count, since a file from elsewhere may have this with another meaning. */
   PARTS("parts"),
   BODY("body"),
+  /** Read only from an export, since other stores' ids have other forms. */
+  VERSION_ID("versionid"),
+  NULL_RANK("nullrank"),
   IS_LATEST("islatest"),
   IS_DELETE_MARKER("isdeletemarker");
 

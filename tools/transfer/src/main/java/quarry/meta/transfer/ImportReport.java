@@ -9,8 +9,7 @@ package quarry.meta.transfer;
  * @param superseded rows that lost to a newer object or to another row for the same key
  * @param unsettled rows that differ from what is stored, but could not safely replace it
  * @param bad rows that could not be read, or that the cluster cannot hold
- * @param oldVersions versions of objects that are not the latest, for which the cluster has no
- *     place
+ * @param oldVersions versions of objects that are not the latest, in buckets that keep none
  */
 public record ImportReport(
     long written,

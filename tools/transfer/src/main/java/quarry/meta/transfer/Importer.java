@@ -1,5 +1,10 @@
 package quarry.meta.transfer;
 
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Versioning;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,7 +47,7 @@ public final class Importer {
    */
   public ImportReport check(Path scratch) throws IOException {
     try (SortedInput input = new SortedInput(scratch)) {
-      InputReader.read(inputs, options, observer, input);
+      InputReader.read(inputs, options, observer, input, UnaryOperator.identity(), (_, isOfExport) -> isOfExport);
       ImportReport report = input.dropped();
       for (SortedKeys keys = input.keys(); keys.hasMore(); ) {
         ImportCounts tally = settleAlone(keys.next());
@@ -58,6 +63,10 @@ public final class Importer {
     ImportCounts tally = chunk.leftOut;
     for (List<KeyRows> keys : chunk.objects.values()) {
       for (KeyRows key : keys) {
+        if (key.hasOldVersions()) {
+          key.rows().forEach(row -> tally.stored(row.state()));
+          continue;
+        }
         Settlement settlement =
             Settlement.of(null, key, Settlement.Evidence.NONE, options.overwrite());
         tally.add(settlement.others);
@@ -81,8 +90,21 @@ public final class Importer {
   public ImportReport load(QuarryClient client, Path scratch, boolean blobsKept)
       throws IOException {
     try (SortedInput input = new SortedInput(scratch)) {
-      InputReader.read(inputs, options, observer, input, export -> export.placedIn(client));
+      Map<String, Boolean> versioned = new ConcurrentHashMap<>();
+      InputReader.read(inputs, options, observer, input, export -> export.placedIn(client),
+          (bucket, isOfExport) -> isOfExport || versioned.computeIfAbsent(bucket, _ -> isVersioned(client, bucket)));
       return store(client.forImport(), input, blobsKept).plus(input.dropped());
+    }
+  }
+
+  private static boolean isVersioned(QuarryClient client, String bucket) {
+    try {
+      return client.describeBucket(bucket).value().versioning() != Versioning.UNVERSIONED;
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.NO_SUCH_BUCKET && e.code() != ErrorCode.INVALID_BUCKET_NAME) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -20,6 +20,7 @@ final class InputReader {
   private final Observer observer;
   private final SortedInput target;
   private final UnaryOperator<ExportFormat.Origin> placing;
+  private final RowDecoder.History history;
   private final AtomicLong bytesSeen = new AtomicLong();
   private final AtomicLong rowsSeen = new AtomicLong();
   private final Map<String, ExportFormat.Origin> exports = new ConcurrentHashMap<>();
@@ -30,7 +31,8 @@ final class InputReader {
       ImportOptions options,
       Observer observer,
       SortedInput target,
-      UnaryOperator<ExportFormat.Origin> placing) {
+      UnaryOperator<ExportFormat.Origin> placing, RowDecoder.History history) {
+ this.history = history;
     this.placing = placing;
     this.options = options;
     this.observer = observer;
@@ -40,7 +42,7 @@ final class InputReader {
   /** Reads as many files at once as the target has lanes. */
   static void read(List<Input> inputs, ImportOptions options, Observer observer, SortedInput target)
       throws IOException {
-    read(inputs, options, observer, target, UnaryOperator.identity());
+    read(inputs, options, observer, target, UnaryOperator.identity(), RowDecoder.History.NONE);
   }
 
   /** Likewise, with a cluster that can tell which exports are its own. */
@@ -49,9 +51,9 @@ final class InputReader {
       ImportOptions options,
       Observer observer,
       SortedInput target,
-      UnaryOperator<ExportFormat.Origin> placing)
+      UnaryOperator<ExportFormat.Origin> placing, RowDecoder.History history)
       throws IOException {
-    InputReader reader = new InputReader(options, observer, target, placing);
+    InputReader reader = new InputReader(options, observer, target, placing, history);
     for (Input input : inputs) {
       reader.totalBytes += Files.size(input.file());
     }
@@ -66,7 +68,7 @@ final class InputReader {
     try (SortedInput.FileRows sorted = target.open(file);
         TextFile text = TextFile.open(input.file(), input.encoding())) {
       RowGroups groups =
-          new RowGroups(new RowDecoder(options, input.begun()), sorted, decoders, this::report);
+          new RowGroups(new RowDecoder(options, input.begun(), history), sorted, decoders, this::report);
       RowReader rows = open(input, text);
       long count = 0;
       long shownBytes = 0;

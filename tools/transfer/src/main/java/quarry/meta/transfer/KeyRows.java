@@ -22,6 +22,10 @@ record KeyRows(List<Row> rows) {
     return rows.getFirst().state().record().getKey();
   }
 
+  boolean hasOldVersions() {
+    return rows.stream().anyMatch(row -> row.standing() == Row.Standing.OLD);
+  }
+
   /**
    * The one order of a key's rows: by their time of arrival, and then as the files have them. Those
    * with no time keep their places. So do all in a second or minute that one of them stands for.

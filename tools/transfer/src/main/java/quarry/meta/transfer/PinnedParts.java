@@ -24,7 +24,7 @@ import quarry.meta.protocol.wire.Part;
  * through the copy's pin. A completed upload's parts never change, so they outlast a lost pin. For
  * one thread.
  */
-final class PinnedParts implements LiveCopies.WhilePinned, Closeable {
+final class PinnedParts implements Closeable {
   /** Objects without parts may go on for longer than a lease. */
   private static final long KEEP_NANOS = Limits.DEFAULT_PIN_LEASE.toNanos() / 10;
 
@@ -41,11 +41,7 @@ final class PinnedParts implements LiveCopies.WhilePinned, Closeable {
     this.folder = folder;
   }
 
-  @Override
-  public void read(BackupSource copy, PinnedSource pin) throws IOException {
-    if (copy.isWhole()) {
-      return;
-    }
+  void read(BackupSource copy, PinnedSource pin) throws IOException {
     keptNanos = System.nanoTime() - KEEP_NANOS;
     LongStream.Builder ids = LongStream.builder();
     forEachWithParts(copy, pin, (_, object) -> ids.add(object.getUploadId()));
@@ -63,13 +59,11 @@ final class PinnedParts implements LiveCopies.WhilePinned, Closeable {
                 () -> uploads.parts(bucket, object.getKey().toStringUtf8()).getPartsList()));
   }
 
-  @Override
-  public long progress() {
+  long progress() {
     return added;
   }
 
-  @Override
-  public void forget() {
+  void forget() {
     expect(new long[0]);
   }
 

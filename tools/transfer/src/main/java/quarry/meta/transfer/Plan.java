@@ -13,17 +13,11 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Tombstone;
 
 /**
- * One attempt at a batch of keys: the writes that carry out their {@link Settlement}s. Each is
+ * The writes that carry out some keys' {@link Settlement}s. Each is
  * conditional on the bucket's {@link Admission}, and on exactly the record and tombstone that it
  * was planned against. None changes a key that a client has written during the migration.
  */
-final class Plan {
-  private static final String WRITTEN_BY_CLIENT =
-      "a client has written the key since the migration began";
-
-  private static final String DELETED_BY_CLIENT =
-      "a client has deleted the key since the migration began";
-
+final class Plan extends PlannedWrites {
   private static final String FREES_BLOB =
       "the row has no data, and would take a counted blob from its record; if that is right, add"
           + " --blobs-kept";
@@ -31,20 +25,6 @@ final class Plan {
   private static final String MAY_BE_RENAMED =
       "the delete marker would free a counted blob, which a rename may have given to a row that has"
           + " no location; give each row its location, or add --blobs-kept";
-
-  final List<Op> ops = new ArrayList<>();
-
-  /** The keys behind {@link #ops}. */
-  final List<KeyRows> pending = new ArrayList<>();
-
-  /** Those of them that need a second write, and are planned again after this one. */
-  final List<KeyRows> unfinished = new ArrayList<>();
-
-  /** The rows of keys that need no write. They are done with, whatever becomes of the others. */
-  final ImportCounts settled = new ImportCounts();
-
-  /** Counts once the writes have succeeded. */
-  final ImportCounts ifStored = new ImportCounts();
 
   private final Admission admission;
   private final ImportOptions options;
@@ -64,7 +44,10 @@ final class Plan {
     this.listedMs = listedMs;
     for (StoredKeys.Key key : keys) {
       Present object = key.object();
-      if (object == null) {
+      if (key.rows().hasOldVersions()) {
+        List<Row> rows = key.rows().rows();
+        settled.unsettled(rows.getFirst().place(), "the bucket keeps no versions", rows.size());
+      } else if (object == null) {
         settleFree(key);
       } else {
         settleStored(key, object);
@@ -96,8 +79,7 @@ final class Plan {
     } else if (holdsBlobs && !state.hasData()) {
       leave(settlement).unsettledAlike(place, FREES_BLOB);
     } else if (wouldInheritParts(state, stored.record())) {
-      ops.add(delete(stored, key).ifVersion(key.version()));
-      pending.add(key.rows());
+addWrites(key.rows(), List.of(delete(stored, key).ifVersion(key.version())));
       unfinished.add(key.rows());
     } else {
       add(key, settlement, put(winner, key).ifVersion(key.version())).stored(state);
@@ -185,8 +167,7 @@ final class Plan {
 
   /** Plans a write for a key, and returns where its winner counts. */
   private ImportCounts add(StoredKeys.Key key, Settlement settlement, Op op) {
-    ops.add(op);
-    pending.add(key.rows());
+addWrites(key.rows(), List.of(op));
     ifStored.add(settlement.others);
     return ifStored;
   }

@@ -1,5 +1,6 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.VersionIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -33,10 +34,19 @@ import quarry.meta.protocol.wire.Write;
  * value.
  */
 final class RowDecoder {
+  /** Says which old versions are wanted. Others are only counted. Thread-safe. */
+  interface History {
+    History NONE = (_, _) -> false;
+
+    boolean isKept(String bucket, boolean isOfExport);
+  }
+
+  private final History history;
   private final ImportOptions options;
   private final Begun begun;
 
-  RowDecoder(ImportOptions options, Begun begun) {
+  RowDecoder(ImportOptions options, Begun begun, History history) {
+ this.history = history;
     this.begun = begun;
     this.options = options;
   }
@@ -55,7 +65,9 @@ final class RowDecoder {
               newBucket(
                   bucket, BucketConfigs.isEmpty(config) ? create : create.setInitial(config))));
       return input -> input.addBucket(bucket, create.build(), place, row.export, begun);
-    } else if (!flag(row, ImportColumn.IS_LATEST, true)) {
+    }
+    boolean isOld = !flag(row, ImportColumn.IS_LATEST, true);
+    if (isOld && !history.isKept(bucket, row.export != null)) {
       return flag(row, ImportColumn.IS_DELETE_MARKER, false)
           ? SortedInput.FileRows::countOldMarker
           : SortedInput.FileRows::countOldVersion;
@@ -70,11 +82,27 @@ final class RowDecoder {
     if (!row.text(ImportColumn.PLACED_MS).isEmpty()) {
       record.setPlacedMs(number(row, ImportColumn.PLACED_MS, "placedMs"));
     }
+    if (row.export != null && !row.text(ImportColumn.VERSION_ID).isEmpty()) {
+      readVersionId(row, record);
+    }
     KeyState state = dated(row, record, deleted);
     Put put = Put.newBuilder().setRecord(state.record()).setKeepModified(state.dated()).build();
     check(Validation.check(bucket, put));
-    Row good = new Row(place, state, row.export, begun);
+    Row.Standing standing = isOld ? Row.Standing.OLD : row.text(ImportColumn.IS_LATEST).isEmpty() ? Row.Standing.UNSAID : Row.Standing.LATEST;
+    Row good = new Row(place, state, row.export, begun, standing);
     return input -> input.add(bucket, good);
+  }
+
+  private static void readVersionId(ImportRow row, ObjectRecord.Builder record) throws BadRow {
+    try {
+      record.setVersionId(VersionIds.parse(row.text(ImportColumn.VERSION_ID)));
+    } catch (IllegalArgumentException e) {
+      throw new BadRow(String.valueOf(e.getMessage()));
+    }
+    if (record.getVersionId() == VersionIds.NULL
+        && record.setNullRank(number(row, ImportColumn.NULL_RANK, "nullRank")).getNullRank() <= 0) {
+      throw new BadRow("nullRank must be above 0");
+    }
   }
 
   private static Request newBucket(String bucket, CreateBucket.Builder create) {

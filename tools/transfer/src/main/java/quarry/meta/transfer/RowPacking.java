@@ -26,13 +26,15 @@ final class RowPacking {
   static byte[] pack(Row row, int source) throws IOException {
     KeyState state = row.state();
     ObjectRecord record = state.record().toBuilder().clearKey().build();
-    byte[] bytes = new byte[Integer.BYTES + Long.BYTES + 3 + record.getSerializedSize()];
+    byte[] bytes = new byte[Integer.BYTES + Long.BYTES + 5 + record.getSerializedSize()];
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
     out.writeFixed32NoTag(source);
     out.writeFixed64NoTag(row.place().line());
     out.writeBoolNoTag(state.dated());
     out.writeBoolNoTag(state.deleted());
     out.writeBoolNoTag(state.toTheMinute());
+    out.writeBoolNoTag(row.standing() == Row.Standing.LATEST);
+    out.writeBoolNoTag(row.standing() == Row.Standing.OLD);
     record.writeTo(out);
     return bytes;
   }
@@ -44,8 +46,10 @@ final class RowPacking {
     boolean dated = in.readBool();
     boolean deleted = in.readBool();
     boolean toTheMinute = in.readBool();
+    boolean isLatest = in.readBool();
+    Row.Standing standing = in.readBool() ? Row.Standing.OLD : isLatest ? Row.Standing.LATEST : Row.Standing.UNSAID;
     ObjectRecord record = ObjectRecord.newBuilder().mergeFrom(in).setKey(value.key()).build();
     return new Row(
-        place, new KeyState(record, dated, deleted, toTheMinute), source.export, source.begun);
+        place, new KeyState(record, dated, deleted, toTheMinute), source.export, source.begun, standing);
   }
 }
