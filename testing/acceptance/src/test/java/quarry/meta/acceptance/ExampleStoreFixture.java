@@ -29,6 +29,7 @@ abstract class ExampleStoreFixture {
   static final Duration HOUR = Duration.ofHours(1);
 
   private final AtomicInteger buckets = new AtomicInteger();
+  Path clusterDir;
   LocalCluster cluster;
   QuarryClient client;
   Path dir;
@@ -38,7 +39,8 @@ abstract class ExampleStoreFixture {
 
   @BeforeAll
   final void startCluster(@TempDir Path home) throws IOException, InterruptedException {
-    ClusterSpec spec = new ClusterSpec(home.resolve("cluster")).voters(1).listeners(0);
+    clusterDir = home.resolve("cluster");
+    ClusterSpec spec = new ClusterSpec(clusterDir).voters(1).listeners(0);
     cluster = LocalCluster.start(spec.withoutLedgerview().small());
     client =
         QuarryClient.builder(cluster.describe().addresses()).timeout(MixedCluster.PATIENCE).build();

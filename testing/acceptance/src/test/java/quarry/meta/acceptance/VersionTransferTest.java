@@ -1,0 +1,278 @@
+package quarry.meta.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.CompleteOp;
+import quarry.meta.client.CopyOp;
+import quarry.meta.client.DeleteOp;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectVersion;
+import quarry.meta.client.PutOp;
+import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Session;
+import quarry.meta.client.Upload;
+import quarry.meta.client.VersionListPage;
+import quarry.meta.launcher.ClusterSpec;
+import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Part;
+import quarry.meta.transfer.Exporter;
+import quarry.meta.transfer.Observer;
+
+/** Versions in exports, imports and the command line. */
+@Tag("slow")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class VersionTransferTest {
+  private static final String HEADER = "key,size,etag,modifiedMs,versionId,isLatest,isDeleteMarker";
+
+  private static final Observer QUIET =
+      new Observer() {
+        @Override
+        public void onNotice(String message) {}
+
+        @Override
+        public void onProgress(double fraction, long rows) {}
+      };
+
+  private Path temp;
+  private LocalCluster cluster;
+  private QuarryClient client;
+  private Cli cli;
+
+  @BeforeAll
+  void start(@TempDir Path home) throws Exception {
+    temp = home;
+    ClusterSpec spec = new ClusterSpec(home.resolve("cluster")).voters(1).listeners(0);
+    cluster = LocalCluster.start(spec.withoutLedgerview().small());
+    client = QuarryClient.builder(cluster.describe().addresses()).timeout(MixedCluster.PATIENCE).build();
+    cli = new Cli(home.resolve("cluster"));
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    client.close();
+    cluster.discard();
+  }
+
+  @Test
+  void anExportBringsEveryVersionWithItsIdToAnotherCluster(@TempDir Path home) throws Exception {
+    Path whole = temp.resolve("whole.jsonl");
+    Path ofTenant = temp.resolve("tenant.jsonl");
+    List<String> buckets = List.of("acme-a", "acme-a-b", "acme-plain", "acme-z");
+    List<List<ObjectRecord>> before = new ArrayList<>();
+    try (SecureCluster source = new SecureCluster(home);
+        QuarryClient admin = source.client("admin")) {
+      Random random = new Random(1);
+      for (String bucket : buckets) {
+        admin.createBucket(bucket);
+        churn(admin.withObjectModel(), bucket, random, !bucket.endsWith("plain"));
+        before.add(versionsOf(admin, bucket));
+      }
+      admin.updateBucket("acme-z", BucketUpdate.of().quotaObjects(10_000));
+      source.credentials("add", "tenant", "--role=read", "--bucket=acme-*");
+      try (QuarryClient tenant = source.client("tenant")) {
+        Exporter.export(tenant, ofTenant, false, QUIET);
+      }
+      assertThat(Exporter.export(admin, whole, false, QUIET).oldVersions()).isGreaterThan(200);
+    }
+
+    assertThat(objectLines(ofTenant)).isEqualTo(objectLines(whole));
+    assertThat(Files.readAllLines(whole).getFirst()).contains("\"version\":3");
+    assertThat(Cli.PLAIN.run("load", whole, "--dir", temp.resolve("loaded"), "--as-of", Instant.now()).err())
+        .contains("only 'import' can store");
+
+    JsonNode first = importFile(0, whole);
+    JsonNode again = importFile(0, whole);
+
+    assertThat(buckets.stream().map(bucket -> versionsOf(client, bucket))).isEqualTo(before);
+    assertThat(again.get("unchanged").asInt())
+        .isEqualTo(first.get("written").asInt() + first.get("removed").asInt())
+        .isEqualTo(objectLines(whole).size());
+    assertThat(client.describeBucket("acme-z").value().quotaObjects()).hasValue(10_000);
+    client.updateBucket("acme-a", BucketUpdate.of().enableVersioning());
+    String id = client.withObjectModel().put("acme-a", PutOp.of("k0", 1, "new")).versionId().orElseThrow();
+    assertThat(client.versions().list(ListQuery.of("acme-a").prefix("k0")).versions().getFirst().id())
+        .isEqualTo(id);
+  }
+
+  /** With an even seed, an earlier inventory has been imported. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void inventoriesInAnyOrderOfRowsGiveEachKeyItsHistory(int seed) throws IOException {
+    Random random = new Random(seed);
+    String bucket = "inventory-" + seed;
+    cli.ok("mb", bucket, "--versioning", "enabled");
+    List<String> early = new ArrayList<>();
+    List<String> all = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (int key = 100; key < 400; key++) {
+      int count = key == 200 ? 450 : random.nextInt(1, 6);
+      int known = random.nextInt(count + 1);
+      for (int age = count; age >= 1; age--) {
+        boolean isMarker = random.nextInt(4) == 0;
+        String row = "k%d,%s,%d,opaque.%d,%%s,%s".formatted(key, isMarker ? "," : age + ",e" + age, 1000 * age + 1, age, isMarker);
+        all.add(row.formatted(age == count));
+        if (seed % 2 == 0 && age <= known) {
+          early.add(row.formatted(age == known));
+        }
+        expected.add("k%d %d %s".formatted(key, 1000 * age + 1, isMarker));
+      }
+    }
+    Collections.shuffle(all, random);
+    if (!early.isEmpty()) {
+      importFile(0, csv(early), "--bucket", bucket);
+    }
+    JsonNode report = importFile(0, csv(all), "--bucket", bucket);
+
+    assertThat(report.get("unchanged").asInt()).isEqualTo(early.size());
+    assertThat(
+            versionsOf(client, bucket).stream()
+                .map(it -> "%s %d %s".formatted(it.getKey().toStringUtf8(), it.getModifiedMs(), it.getDeleteMarker())))
+        .isEqualTo(expected);
+    assertThat(importFile(0, csv(all), "--bucket", bucket).get("unchanged").asInt())
+        .isEqualTo(all.size());
+  }
+
+  @Test
+  void oldVersionsAreReportedUntilTheBucketKeepsThem() throws IOException {
+    Path file = csv(List.of("k,2,new,2001,b,true,false", "k,1,old,1001,a,false,false"));
+
+    assertThat(importFile(4, file, "--bucket", "later").get("oldVersions").asInt()).isOne();
+    cli.ok("update-bucket", "later", "--versioning", "enabled");
+    assertThat(importFile(0, file, "--bucket", "later").get("written").asInt()).isOne();
+
+    assertThat(versionsOf(client, "later")).extracting(ObjectRecord::getEtag).containsExactly("new", "old");
+  }
+
+  @Test
+  void noImportHidesAClientsWriteOrBringsBackAVersionThatOneRemoved() throws IOException {
+    String bucket = "shared";
+    Session writer = client.withObjectModel();
+    client.createBucket(bucket, BucketUpdate.of().enableVersioning());
+    cli.ok("migration", "begin", bucket);
+    Instant begun = Instant.ofEpochMilli(client.migrations().tracking(bucket).getSinceMs());
+    List<String> rows = new ArrayList<>();
+    for (String key : List.of("free", "removed", "written")) {
+      rows.addAll(List.of(key + ",2,new,2001,b,true,false", key + ",1,old,1001,a,false,false"));
+    }
+    importFile(0, csv(rows.subList(2, 4)), "--bucket", bucket, "--as-of", begun);
+    writer.delete(bucket, DeleteOp.of("removed").versionId("1"));
+    writer.put(bucket, PutOp.of("written", 3, "client"));
+    writer.put(bucket, PutOp.of("raced", 3, "client").modified(Instant.ofEpochMilli(5)));
+    rows.add("raced,2,new,2001,b,true,false");
+    rows.add("headless,1,old,1001,a,false,false");
+
+    assertThat(importFile(4, csv(rows), "--bucket", bucket, "--as-of", begun).get("unsettled").asInt())
+        .isEqualTo(4);
+    assertThat(versionsOf(client, bucket).stream().map(it -> it.getKey().toStringUtf8() + " " + it.getEtag()))
+        .containsExactly("free new", "free old", "raced client", "removed new", "written client", "written new", "written old");
+  }
+
+  @Test
+  void theCommandsNameVersions() {
+    cli.ok("mb", "notes", "--versioning", "enabled");
+    String first = put("notes/k", "one");
+    put("notes/k", "two");
+    JsonNode removed = cli.ok("rm", "notes/k", "--json").json();
+    assertThat(removed.get("isDeleteMarker").asBoolean()).isTrue();
+
+    assertThat(cli.ok("ls", "notes").out()).isEmpty();
+    assertThat(cli.ok("ls", "notes", "--versions").out().lines()).hasSize(3).first().asString()
+        .containsPattern("DELETED  " + removed.get("versionId").asText() + " +\\* k");
+    assertThat(cli.ok("stat", "notes/k", "--version-id", first).out()).contains("one");
+    assertThat(cli.run("stat", "notes/k", "--version-id", "x").code()).isEqualTo(2);
+    assertThat(cli.run("rm", "-r", "notes", "--version-id", first).code()).isEqualTo(2);
+    cli.ok("rm", "notes/k", "--version-id", removed.get("versionId").asText());
+    assertThat(client.stat("notes", "k").object().orElseThrow().etag()).isEqualTo("two");
+    cli.ok("cp", "notes/k", "notes/k", "--version-id", first);
+    assertThat(client.stat("notes", "k").object().orElseThrow().etag()).isEqualTo("one");
+    assertThat(cli.ok("stat-bucket", "notes").out()).containsPattern("versioning +enabled");
+    assertThat(cli.ok("watch", "notes", "--object-model", "--after", 0, "--limit", 4).out())
+        .contains("old-version", "version " + first);
+
+    assertThat(cli.run("rb", "notes").code()).isEqualTo(4);
+    assertThat(cli.ok("rm", "-r", "--all-versions", "notes", "--json").json().get("objects").asInt())
+        .isEqualTo(3);
+    cli.ok("rb", "notes");
+  }
+
+  private String put(String path, String etag) {
+    return cli.ok("put", path, "--size", 1, "--etag", etag, "--json").json().get("versionId").asText();
+  }
+
+  private static void churn(Session session, String bucket, Random random, boolean isVersioned) {
+    for (int step = 1; step <= 150; step++) {
+      if (isVersioned && step % 10 == 0) {
+        BucketUpdate update = BucketUpdate.of();
+        session.updateBucket(bucket, step % 30 == 0 ? update.suspendVersioning() : update.enableVersioning());
+      }
+      String key = "k" + "0\0/é".charAt(random.nextInt(4)) + "x".repeat(random.nextInt(3));
+      int kind = random.nextInt(6);
+      if (kind == 0) {
+        session.delete(bucket, key);
+      } else if (kind == 1) {
+        Upload upload = session.uploads().begin(bucket, PutOp.of(key, 0, ""));
+        Part part =
+            Part.newBuilder().setNumber(2).setSize(5).setEtag("p").setLocation(ByteString.copyFromUtf8(bucket + step)).build();
+        session.uploads().putPart(upload, part);
+        session.uploads().complete(upload, CompleteOp.of("parts", List.of(part)));
+      } else if (kind == 2 && session.stat(bucket, key).object().isPresent()) {
+        session.copy(bucket, CopyOp.of(key, "k0"));
+      } else {
+        session.put(bucket, PutOp.of(key, 1, "e" + step).body(new byte[] {1}).metadata("step", "" + step));
+      }
+    }
+  }
+
+  /** With their parts, and without what a cluster assigns. */
+  private static List<ObjectRecord> versionsOf(Session session, String bucket) {
+    List<ObjectRecord> all = new ArrayList<>();
+    for (VersionListPage page : session.versions().listAll(ListQuery.of(bucket).fullRecords())) {
+      for (ObjectVersion each : page.versions()) {
+        ObjectRecord.Builder record = each.object().record().toBuilder();
+        if (record.getPartCount() > 0) {
+          record.addAllPartList(session.uploads().partsOfVersion(bucket, each.key(), each.id()).getPartsList());
+        }
+        all.add(record.clearVersion().clearUploadId().clearNullRank().build());
+      }
+    }
+    return all;
+  }
+
+  private static List<String> objectLines(Path export) throws IOException {
+    return Files.readAllLines(export).stream().filter(line -> line.contains("\"key\"")).toList();
+  }
+
+  private Path csv(List<String> rows) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(temp, "rows", ".csv"), HEADER + '\n' + String.join("\n", rows) + '\n');
+  }
+
+  private JsonNode importFile(int code, Path file, Object... more) {
+    List<Object> args = new ArrayList<>(List.of("import", file, "--state-dir", temp, "--json"));
+    args.addAll(List.of(more));
+    Cli.Run run = cli.run(args.toArray());
+    assertThat(run.code()).as(run.err()).isEqualTo(code);
+    return run.json();
+  }
+}
