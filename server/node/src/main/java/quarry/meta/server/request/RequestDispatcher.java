@@ -11,12 +11,10 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.protocol.PlainReads;
-import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.Cause;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.requests.ChangeFeed;
@@ -116,11 +114,6 @@ public final class RequestDispatcher implements RequestHandler {
   private void dispatch(Call call) {
     Request request = call.request();
     Reply invalid = Validation.check(request);
-    if (invalid == null
-        && (request.getWrite().getUpdateBucket().getVersioningValue() != 0
-            || request.getWrite().getCreateBucket().getInitial().getVersioningValue() != 0)) {
-      invalid = Replies.error(ErrorCode.INVALID_ARGUMENT, "this release keeps no versions");
-    }
     if (invalid == null) {
       invalid = parts.level().refusalOf(request);
     }
