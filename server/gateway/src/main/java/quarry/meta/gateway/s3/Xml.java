@@ -85,7 +85,7 @@ final class Xml {
 
   /** Appends what a whole record says of its object's restore. */
   void restoreStatus(ObjectRecord record) {
-    RestoreStatus.write(record, out);
+    RestoreStatus.write(record, /* isAlwaysRecorded= */ false, out);
   }
 
   /** Replaces the characters that a strict parser refuses. For prose, never for a key. */
