@@ -158,6 +158,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [one-copier](one-copier.md) | Views, backups, exports and bases scan without a pin, and patch from the log | Yes |
 | [ledgerview-lag](ledgerview-lag.md) | SQLite's log starts over after a number of pages, which bounds the wait for a checkpoint | Yes |
 | [outside-clock](outside-clock.md) | A mirror's or archiver's clock confirms the log's time | Yes |
+| [versions-in-the-tools](versions-in-the-tools.md) | An import only adds versions, and a HEAD's miss does not name its marker | Yes |
 | [archiver-proves-kept-logs](archiver-proves-kept-logs.md) | The archiver follows a kept log's hashes too, and leaves one that leads nowhere | Yes |
 | [detached-pages-are-proved-by-hashes](detached-pages-are-proved-by-hashes.md) | A mirror follows a kept log's hashes before it uses it | Yes |
 

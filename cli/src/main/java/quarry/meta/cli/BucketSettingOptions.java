@@ -56,7 +56,8 @@ final class BucketSettingOptions {
 
   boolean isEmpty() {
     return owner == null
-        && countBlobs == null && versioning == null
+        && countBlobs == null
+        && versioning == null
         && quotaBytes == null
         && quotaObjects == null
         && settings.isEmpty();

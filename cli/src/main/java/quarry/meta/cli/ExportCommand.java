@@ -103,7 +103,13 @@ final class ExportCommand implements Callable<Integer> {
             String.format(
                 Locale.ROOT,
                 "Exported %,d objects %sin %,d buckets at index %d%s",
-                result.objects(), result.oldVersions() == 0 ? "" : String.format(Locale.ROOT, "and %,d old versions or delete markers ", result.oldVersions()),
+                result.objects(),
+                result.oldVersions() == 0
+                    ? ""
+                    : String.format(
+                        Locale.ROOT,
+                        "and %,d old versions or delete markers ",
+                        result.oldVersions()),
                 result.buckets(),
                 result.index(),
                 leftOut == 0
@@ -115,7 +121,9 @@ final class ExportCommand implements Callable<Integer> {
                   .put("index", result.index())
                   .put("buckets", result.buckets())
                   .put("objects", result.objects());
-          if (result.oldVersions() > 0) { json.put("oldVersions", result.oldVersions()); }
+          if (result.oldVersions() > 0) {
+            json.put("oldVersions", result.oldVersions());
+          }
           return deleted ? json.put("leftOut", leftOut) : json;
         });
     return ExitCode.OK;

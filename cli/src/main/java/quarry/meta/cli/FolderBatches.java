@@ -1,9 +1,7 @@
 package quarry.meta.cli;
 
-import quarry.meta.client.VersionListPage;
-import quarry.meta.client.ObjectVersion;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -12,9 +10,11 @@ import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.Op;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
+import quarry.meta.client.VersionListPage;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -122,7 +122,8 @@ final class FolderBatches {
 
   private void removeVersions(List<ObjectVersion> versions) {
     for (int from = 0; from < versions.size(); ) {
-      List<ObjectVersion> some = versions.subList(from, Math.min(versions.size(), from + batchKeys));
+      List<ObjectVersion> some =
+          versions.subList(from, Math.min(versions.size(), from + batchKeys));
       try {
         session.batch(
             folder.bucket(),
@@ -149,7 +150,7 @@ final class FolderBatches {
   private void walk(Function<String, Op> operation) {
     long shownAt = System.nanoTime();
     for (int batches = 1; nextBatch(operation); batches++) {
-noteDone();
+      noteDone();
       if (batches == 2) {
         output.err().println("Each batch of up to 1,000 keys is atomic, but the whole is not.");
       }

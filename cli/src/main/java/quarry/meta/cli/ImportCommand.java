@@ -20,7 +20,8 @@ import quarry.meta.transfer.Importer;
       "Load objects from S3 Inventory, CSV with a header, or JSON Lines.",
       "A bucket must be in a migration that began before the files, or never have had a delete. If"
           + " the import stops, run it again. Rows that are bad, or not provably newer or older"
-          + " than what is stored, are reported and left out, as are old versions unless" + " the bucket has versioning. The exit code is"
+          + " than what is stored, are reported and left out, as are old versions unless"
+          + " the bucket has versioning. The exit code is"
           + " then 2 if any is bad, and otherwise 4."
     })
 final class ImportCommand extends ClientCommand {

@@ -1,13 +1,11 @@
 package quarry.meta.cli;
 
-import quarry.meta.client.Versions;
-import quarry.meta.client.ObjectVersion;
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,13 +13,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.Indexed;
-import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
-import quarry.meta.client.Listing;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
+import quarry.meta.client.Versions;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Texts;
 
@@ -85,7 +83,8 @@ final class ListCommand extends ClientCommand {
     } else if (target == null && (glob != null || modifiedSince != null)) {
       throw new IllegalArgumentException("--glob and --modified-since need a bucket");
     } else if (versions && (target == null || glob != null || modifiedSince != null)) {
-      throw new IllegalArgumentException("--versions needs a bucket, and takes no --glob or --modified-since");
+      throw new IllegalArgumentException(
+          "--versions needs a bucket, and takes no --glob or --modified-since");
     }
     Session session = objectModel.apply(freshness.apply(client));
     try (Snapshot snapshot = pinned ? session.snapshot() : null) {
@@ -96,10 +95,18 @@ final class ListCommand extends ClientCommand {
                 : new Indexed<>(snapshot.index(), snapshot.listBuckets("")));
       } else if (versions) {
         Versions reads = snapshot == null ? session.versions() : snapshot.versions();
-        printPages(reads.listAll(query(ObjectPath.prefix(target))), page -> printPage(page.versions().stream().map(ObjectVersion::object).toList(), page.prefixes(), page.index()));
+        printPages(
+            reads.listAll(query(ObjectPath.prefix(target))),
+            page ->
+                printPage(
+                    page.versions().stream().map(ObjectVersion::object).toList(),
+                    page.prefixes(),
+                    page.index()));
       } else {
         ListQuery query = query(ObjectPath.prefix(target));
-        printPages(snapshot == null ? session.listAll(query) : snapshot.listAll(query), page -> printPage(page.objects(), page.prefixes(), page.index()));
+        printPages(
+            snapshot == null ? session.listAll(query) : snapshot.listAll(query),
+            page -> printPage(page.objects(), page.prefixes(), page.index()));
       }
     }
     return ExitCode.OK;

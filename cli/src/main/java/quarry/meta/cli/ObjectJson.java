@@ -1,12 +1,12 @@
 package quarry.meta.cli;
 
-import quarry.meta.protocol.VersionIds;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.TreeMap;
 import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.protocol.BucketConfigFields;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.BucketConfig;
 
 /** An object or a bucket under the JSON API's field names. */

@@ -60,7 +60,10 @@ final class Output {
 
   static String textOf(String done, Receipt receipt) {
     String made = receipt.isDeleteMarker() ? ", with the delete marker " : ", as version ";
-    return done + " at index " + receipt.index() + receipt.versionId().map(id -> made + id).orElse("");
+    return done
+        + " at index "
+        + receipt.index()
+        + receipt.versionId().map(id -> made + id).orElse("");
   }
 
   static ObjectNode jsonOf(Receipt receipt) {

@@ -28,7 +28,8 @@ final class PatchCommand extends ClientCommand {
   int run(QuarryClient client) throws IOException {
     ObjectPath path = ObjectPath.object(target);
     PatchOp patch = PatchOp.of(path.key(), SmallFiles.attributes(attributesFile));
-    patch = only.addTo(version.addTo(patch, PatchOp::versionId), PatchOp::ifMatch, PatchOp::ifVersion);
+    patch =
+        only.addTo(version.addTo(patch, PatchOp::versionId), PatchOp::ifMatch, PatchOp::ifVersion);
     output.printReceipt("Patched " + path, client.patch(path.bucket(), patch));
     return ExitCode.OK;
   }

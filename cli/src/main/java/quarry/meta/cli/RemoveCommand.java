@@ -43,8 +43,13 @@ final class RemoveCommand extends ClientCommand {
       if (conditional) {
         throw new IllegalArgumentException("A condition is on one object, so not for --recursive");
       }
-      FolderBatches folder = new FolderBatches(previous.declare(client), output, ObjectPath.folder(target), "Removed");
-      if (allVersions) { folder.removeVersions(); } else { folder.remove(); }
+      FolderBatches folder =
+          new FolderBatches(previous.declare(client), output, ObjectPath.folder(target), "Removed");
+      if (allVersions) {
+        folder.removeVersions();
+      } else {
+        folder.remove();
+      }
       return ExitCode.OK;
     }
     ObjectPath path = ObjectPath.object(target);
@@ -79,7 +84,10 @@ final class RemoveCommand extends ClientCommand {
       previous.print(result, output, "Removed " + path);
     } else {
       output.print(
-          () -> version.id != null ? "Nothing to do: " + path + " has no such version" : "Nothing to do: there is no object " + path + hint(client, path),
+          () ->
+              version.id != null
+                  ? "Nothing to do: " + path + " has no such version"
+                  : "Nothing to do: there is no object " + path + hint(client, path),
           () -> Output.object().put("index", result.receipt().index()).put("removed", false));
     }
   }

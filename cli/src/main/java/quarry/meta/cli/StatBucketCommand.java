@@ -1,6 +1,5 @@
 package quarry.meta.cli;
 
-import quarry.meta.protocol.wire.Versioning;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -9,6 +8,7 @@ import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.Indexed;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.protocol.wire.Versioning;
 
 @Command(description = "Show a bucket's owner, quotas, settings and totals.")
 final class StatBucketCommand extends ClientCommand {
@@ -49,7 +49,9 @@ final class StatBucketCommand extends ClientCommand {
     bucket.quotaBytes().ifPresent(bytes -> table.row("quota of bytes", bytes));
     bucket.quotaObjects().ifPresent(objects -> table.row("quota of objects", objects));
     if (bucket.versioning() != Versioning.UNVERSIONED) {
-      table.row("versioning", bucket.versioning() == Versioning.VERSIONING_ENABLED ? "enabled" : "suspended");
+      table.row(
+          "versioning",
+          bucket.versioning() == Versioning.VERSIONING_ENABLED ? "enabled" : "suspended");
     }
     if (bucket.usesObjectModel()) {
       table.row("shares blobs", bucket.countsBlobs() ? "yes, counted" : "yes, not counted");

@@ -1,20 +1,20 @@
 package quarry.meta.cli;
 
-import quarry.meta.client.Session;
-import quarry.meta.client.ObjectVersion;
-import quarry.meta.client.Indexed;
-import java.util.Optional;
-import quarry.meta.protocol.VersionIds;
 import com.google.protobuf.ByteString;
 import java.util.HexFormat;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import quarry.meta.client.Indexed;
 import quarry.meta.client.Lookup;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.client.Session;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.ErrorCode;
 
 @Command(description = "Show an object's metadata.")
@@ -37,7 +37,12 @@ final class StatCommand extends ClientCommand {
                     QuarryException.of(
                         Replies.error(
                                 ErrorCode.NO_SUCH_KEY,
-                                path + (version.id == null ? " does not exist" : " has no such version") + " at index " + found.index())
+                                path
+                                    + (version.id == null
+                                        ? " does not exist"
+                                        : " has no such version")
+                                    + " at index "
+                                    + found.index())
                             .toBuilder()
                             .setIndex(found.index())
                             .build()));
@@ -51,7 +56,8 @@ final class StatCommand extends ClientCommand {
     if (version.id == null) {
       return session.stat(path.bucket(), path.key());
     }
-    Indexed<Optional<ObjectVersion>> found = session.versions().stat(path.bucket(), path.key(), version.id);
+    Indexed<Optional<ObjectVersion>> found =
+        session.versions().stat(path.bucket(), path.key(), version.id);
     return new Lookup(found.index(), found.value().map(ObjectVersion::object));
   }
 

@@ -1,19 +1,19 @@
 package quarry.meta.cli;
 
-import quarry.meta.client.Op;
-import quarry.meta.client.ObjectVersion;
-import quarry.meta.client.ListQuery;
-import quarry.meta.protocol.wire.Versioning;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import quarry.meta.client.DeleteOp;
+import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.ObjectVersion;
+import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
+import quarry.meta.protocol.wire.Versioning;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -97,8 +97,13 @@ final class StoreProof {
             .filter(each -> each.key().equals(KEY))
             .toList();
     if (!all.isEmpty()
-        && all.stream().allMatch(each -> each.isDeleteMarker() || isOurs(each.object().contentType(), each.object().size()))) {
-      records.batch(bucket, all.stream().<Op>map(each -> DeleteOp.of(KEY).versionId(each.id())).toList());
+        && all.stream()
+            .allMatch(
+                each ->
+                    each.isDeleteMarker()
+                        || isOurs(each.object().contentType(), each.object().size()))) {
+      records.batch(
+          bucket, all.stream().<Op>map(each -> DeleteOp.of(KEY).versionId(each.id())).toList());
     }
   }
 

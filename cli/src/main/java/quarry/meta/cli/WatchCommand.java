@@ -1,7 +1,5 @@
 package quarry.meta.cli;
 
-import quarry.meta.protocol.ChangeKinds;
-import quarry.meta.protocol.VersionIds;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +21,9 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.UnavailableException;
 import quarry.meta.gateway.json.KindNames;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.Texts;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -72,7 +72,8 @@ final class WatchCommand extends ClientCommand {
   @Option(
       names = "--object-model",
       description =
-          "Also print changes to buckets' settings, and to buckets that keep versions or share blobs.")
+          "Also print changes to buckets' settings, and to buckets that keep versions or share"
+              + " blobs.")
   private boolean objectModel;
 
   @Option(
@@ -177,7 +178,10 @@ final class WatchCommand extends ClientCommand {
     if (after == null) {
       // Only a page gives the log's hash, without which the first cursor shown would be bare.
       ChangeStream now =
-          client.withObjectModel().changesAfter(cursorAt(client, client.readIndex())).knowing(ChangeKinds.OF_FOURTH_LEVEL);
+          client
+              .withObjectModel()
+              .changesAfter(cursorAt(client, client.readIndex()))
+              .knowing(ChangeKinds.OF_FOURTH_LEVEL);
       now.next(Duration.ZERO);
       return new WatchPosition(now.cursor());
     }
@@ -248,7 +252,10 @@ final class WatchCommand extends ClientCommand {
   private void print(long index, Change change) {
     remaining--;
     ObjectPath path = new ObjectPath(change.getBucket(), change.getKey().toStringUtf8());
-    String size = change.getAfter().getDeleteMarker() ? "  delete marker" : change.hasAfter() ? "  " + change.getAfter().getSize() + " bytes" : "";
+    String size =
+        change.getAfter().getDeleteMarker()
+            ? "  delete marker"
+            : change.hasAfter() ? "  " + change.getAfter().getSize() + " bytes" : "";
     long id = (change.hasAfter() ? change.getAfter() : change.getBefore()).getVersionId();
     String version = id == VersionIds.NULL ? "" : "  version " + VersionIds.format(id);
     String moved =
@@ -267,7 +274,8 @@ final class WatchCommand extends ClientCommand {
     output.print(
         () ->
             "%d  %-13s  %s%s%s%s%s%s"
-                .formatted(index, KindNames.of(change), path, size + version, moved, config, frees, by),
+                .formatted(
+                    index, KindNames.of(change), path, size + version, moved, config, frees, by),
         () -> json(index, path, change));
   }
 

@@ -1,12 +1,5 @@
 package example.store;
 
-import quarry.meta.client.Uploads;
-import quarry.meta.client.VersionListPage;
-import quarry.meta.client.ObjectVersion;
-import quarry.meta.client.ObjectInfo;
-import quarry.meta.protocol.ChangeKinds;
-import java.util.function.Supplier;
-import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
@@ -18,18 +11,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.InterruptedCallException;
 import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.client.Upload;
+import quarry.meta.client.Uploads;
+import quarry.meta.client.VersionListPage;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -163,7 +163,8 @@ public final class Collector {
     if (store.isVersioned(bucket)) {
       for (VersionListPage page : snapshot.versions().listAll(all)) {
         for (ObjectVersion each : page.versions()) {
-          ofObject.accept(each.object(), () -> uploads.partsOfVersion(bucket, each.key(), each.id()));
+          ofObject.accept(
+              each.object(), () -> uploads.partsOfVersion(bucket, each.key(), each.id()));
         }
       }
     } else {

@@ -1,9 +1,5 @@
 package example.store;
 
-import quarry.meta.protocol.wire.Versioning;
-import quarry.meta.protocol.VersionIds;
-import quarry.meta.client.ObjectVersion;
-import quarry.meta.client.ObjectInfo;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +16,8 @@ import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -29,6 +27,7 @@ import quarry.meta.gateway.DataLayer;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.CompleteUpload;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -40,6 +39,7 @@ import quarry.meta.protocol.wire.PutPart;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.UploadPage;
+import quarry.meta.protocol.wire.Versioning;
 import quarry.meta.protocol.wire.Write;
 
 /**

@@ -103,7 +103,10 @@ public final class Versions {
   private Iterable<VersionListPage> listAll(ListQuery query, boolean includesStart) {
     return () ->
         new Pages<VersionListPage>(
-            last -> list(last == null ? query : query.continuationToken(last.continuationToken()), includesStart),
+            last ->
+                list(
+                    last == null ? query : query.continuationToken(last.continuationToken()),
+                    includesStart),
             VersionListPage::hasMore);
   }
 

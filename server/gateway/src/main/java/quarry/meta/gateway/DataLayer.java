@@ -31,7 +31,9 @@ public interface DataLayer {
    */
   Reply write(Write write, InputStream data, Commit commit) throws IOException;
 
-  /** Opens some bytes of an object or an old version. Returns null if it has gone since its stat. */
+  /**
+   * Opens some bytes of an object or an old version. Returns null if it has gone since its stat.
+   */
   @Nullable InputStream read(String bucket, ObjectRecord object, long first, long length)
       throws IOException;
 }

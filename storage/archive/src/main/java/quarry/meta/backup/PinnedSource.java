@@ -1,6 +1,5 @@
 package quarry.meta.backup;
 
-import quarry.meta.protocol.wire.Versioning;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -21,6 +20,7 @@ import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ScanPage;
 import quarry.meta.protocol.wire.StoredRow;
+import quarry.meta.protocol.wire.Versioning;
 
 /** A running node's namespace, through the public client. */
 public record PinnedSource(Snapshot snapshot) implements BackupSource {

@@ -89,7 +89,8 @@ class S3VersionsTest extends ExampleStoreFixture {
     }
     String id =
         s3.completeMultipartUpload(
-                r -> r.bucket(bucket).key("k").uploadId(upload).multipartUpload(u -> u.parts(parts)))
+                r ->
+                    r.bucket(bucket).key("k").uploadId(upload).multipartUpload(u -> u.parts(parts)))
             .versionId();
     put("k", "later");
     String other = bucket + "-next";
@@ -115,8 +116,18 @@ class S3VersionsTest extends ExampleStoreFixture {
 
   @Test
   void badInputChangesNothing() {
-    assertRefused(400, () -> s3.putBucketVersioning(r -> r.bucket(bucket).versioningConfiguration(c -> c.status("On"))));
-    assertRefused(501, () -> s3.putBucketVersioning(r -> r.bucket(bucket).versioningConfiguration(c -> c.status("Enabled").mfaDelete("Enabled"))));
+    assertRefused(
+        400,
+        () ->
+            s3.putBucketVersioning(
+                r -> r.bucket(bucket).versioningConfiguration(c -> c.status("On"))));
+    assertRefused(
+        501,
+        () ->
+            s3.putBucketVersioning(
+                r ->
+                    r.bucket(bucket)
+                        .versioningConfiguration(c -> c.status("Enabled").mfaDelete("Enabled"))));
     assertRefused(501, () -> s3.getObjectLockConfiguration(r -> r.bucket(bucket)));
     assertRefused(400, () -> s3.deleteObject(r -> r.bucket(bucket).key("k").versionId("-1")));
     assertRefused(404, () -> s3.headObject(r -> r.bucket(bucket).key("k").versionId("7")));
@@ -124,7 +135,8 @@ class S3VersionsTest extends ExampleStoreFixture {
   }
 
   private void setStatus(S3Client through, BucketVersioningStatus status) {
-    through.putBucketVersioning(r -> r.bucket(bucket).versioningConfiguration(c -> c.status(status)));
+    through.putBucketVersioning(
+        r -> r.bucket(bucket).versioningConfiguration(c -> c.status(status)));
     assertThat(through.getBucketVersioning(r -> r.bucket(bucket)).status()).isEqualTo(status);
   }
 
@@ -163,7 +175,10 @@ class S3VersionsTest extends ExampleStoreFixture {
     void run(Runnable beforeEachCheck) {
       for (int step = 1; step <= 120; step++) {
         if (step % 12 == 0) {
-          status = random.nextInt(3) == 0 ? BucketVersioningStatus.SUSPENDED : BucketVersioningStatus.ENABLED;
+          status =
+              random.nextInt(3) == 0
+                  ? BucketVersioningStatus.SUSPENDED
+                  : BucketVersioningStatus.ENABLED;
           setStatus(api, status);
         }
         write(KEYS.get(random.nextInt(KEYS.size())));
@@ -183,7 +198,10 @@ class S3VersionsTest extends ExampleStoreFixture {
       int kind = random.nextInt(9);
       if (named == null || kind < 4) {
         String data = "data " + random.nextInt();
-        add(key, api.putObject(r -> r.bucket(bucket).key(key), RequestBody.fromString(data)).versionId(), data);
+        add(
+            key,
+            api.putObject(r -> r.bucket(bucket).key(key), RequestBody.fromString(data)).versionId(),
+            data);
       } else if (kind == 4) {
         var deleted = api.deleteObject(r -> r.bucket(bucket).key(key));
         assertThat(deleted.deleteMarker()).isEqualTo(status == null ? null : true);
@@ -214,7 +232,13 @@ class S3VersionsTest extends ExampleStoreFixture {
       Runnable copy =
           () -> {
             var copied =
-                api.copyObject(r -> r.sourceBucket(bucket).sourceKey(key).sourceVersionId(named.id).destinationBucket(bucket).destinationKey(to));
+                api.copyObject(
+                    r ->
+                        r.sourceBucket(bucket)
+                            .sourceKey(key)
+                            .sourceVersionId(named.id)
+                            .destinationBucket(bucket)
+                            .destinationKey(to));
             assertThat(copied.copySourceVersionId()).isEqualTo(named.id);
             add(to, copied.versionId(), named.data);
           };
@@ -229,7 +253,7 @@ class S3VersionsTest extends ExampleStoreFixture {
       if (status == BucketVersioningStatus.ENABLED) {
         assertThat(told).isNotNull().isNotEqualTo(NULL);
       } else {
-        assertThat(told).isEqualTo(status == null ? null : NULL);
+        assertThat(told).isEqualTo(status == null || data != null ? null : NULL);
       }
       String id = Objects.requireNonNullElse(told, NULL);
       of(key).removeIf(version -> version.id.equals(id));
@@ -254,7 +278,8 @@ class S3VersionsTest extends ExampleStoreFixture {
       assertThat(list(null, 1)).isEqualTo(expected);
       assertThat(list(null, 1000)).containsExactlyInAnyOrderElementsOf(expected);
       assertThat(list("/", 1))
-          .isEqualTo(expected.stream().map(it -> it.startsWith("a b/") ? "a b/" : it).distinct().toList());
+          .isEqualTo(
+              expected.stream().map(it -> it.startsWith("a b/") ? "a b/" : it).distinct().toList());
     }
 
     private void checkRead(String key, Version version, @Nullable String id) {
@@ -264,7 +289,9 @@ class S3VersionsTest extends ExampleStoreFixture {
         assertThat(refusal.statusCode()).isEqualTo(id == null ? 404 : 405);
         assertThat(refusal.firstMatchingHeader("x-amz-delete-marker")).hasValue("true");
         assertThat(refusal.firstMatchingHeader("x-amz-version-id")).hasValue(version.id);
-        assertRefused(id == null ? 404 : 405, () -> api.headObject(r -> r.bucket(bucket).key(key).versionId(id)));
+        assertRefused(
+            id == null ? 404 : 405,
+            () -> api.headObject(r -> r.bucket(bucket).key(key).versionId(id)));
         return;
       }
       String shown = id == null && version.id.equals(NULL) ? null : version.id;
@@ -278,9 +305,11 @@ class S3VersionsTest extends ExampleStoreFixture {
     private List<String> list(@Nullable String delimiter, int maxKeys) {
       List<String> found = new ArrayList<>();
       for (var page :
-          api.listObjectVersionsPaginator(r -> r.bucket(bucket).delimiter(delimiter).maxKeys(maxKeys).encodingType("url"))) {
+          api.listObjectVersionsPaginator(
+              r -> r.bucket(bucket).delimiter(delimiter).maxKeys(maxKeys).encodingType("url"))) {
         page.versions().forEach(v -> found.add(line(v.key(), v.versionId(), v.isLatest(), false)));
-        page.deleteMarkers().forEach(m -> found.add(line(m.key(), m.versionId(), m.isLatest(), true)));
+        page.deleteMarkers()
+            .forEach(m -> found.add(line(m.key(), m.versionId(), m.isLatest(), true)));
         page.commonPrefixes().forEach(prefix -> found.add(prefix.prefix()));
       }
       return found;

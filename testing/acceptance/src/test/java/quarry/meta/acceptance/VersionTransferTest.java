@@ -64,7 +64,8 @@ class VersionTransferTest {
     temp = home;
     ClusterSpec spec = new ClusterSpec(home.resolve("cluster")).voters(1).listeners(0);
     cluster = LocalCluster.start(spec.withoutLedgerview().small());
-    client = QuarryClient.builder(cluster.describe().addresses()).timeout(MixedCluster.PATIENCE).build();
+    client =
+        QuarryClient.builder(cluster.describe().addresses()).timeout(MixedCluster.PATIENCE).build();
     cli = new Cli(home.resolve("cluster"));
   }
 
@@ -98,7 +99,10 @@ class VersionTransferTest {
 
     assertThat(objectLines(ofTenant)).isEqualTo(objectLines(whole));
     assertThat(Files.readAllLines(whole).getFirst()).contains("\"version\":3");
-    assertThat(Cli.PLAIN.run("load", whole, "--dir", temp.resolve("loaded"), "--as-of", Instant.now()).err())
+    assertThat(
+            Cli.PLAIN
+                .run("load", whole, "--dir", temp.resolve("loaded"), "--as-of", Instant.now())
+                .err())
         .contains("only 'import' can store");
 
     JsonNode first = importFile(0, whole);
@@ -110,8 +114,10 @@ class VersionTransferTest {
         .isEqualTo(objectLines(whole).size());
     assertThat(client.describeBucket("acme-z").value().quotaObjects()).hasValue(10_000);
     client.updateBucket("acme-a", BucketUpdate.of().enableVersioning());
-    String id = client.withObjectModel().put("acme-a", PutOp.of("k0", 1, "new")).versionId().orElseThrow();
-    assertThat(client.versions().list(ListQuery.of("acme-a").prefix("k0")).versions().getFirst().id())
+    String id =
+        client.withObjectModel().put("acme-a", PutOp.of("k0", 1, "new")).versionId().orElseThrow();
+    assertThat(
+            client.versions().list(ListQuery.of("acme-a").prefix("k0")).versions().getFirst().id())
         .isEqualTo(id);
   }
 
@@ -130,7 +136,9 @@ class VersionTransferTest {
       int known = random.nextInt(count + 1);
       for (int age = count; age >= 1; age--) {
         boolean isMarker = random.nextInt(4) == 0;
-        String row = "k%d,%s,%d,opaque.%d,%%s,%s".formatted(key, isMarker ? "," : age + ",e" + age, 1000 * age + 1, age, isMarker);
+        String row =
+            "k%d,%s,%d,opaque.%d,%%s,%s"
+                .formatted(key, isMarker ? "," : age + ",e" + age, 1000 * age + 1, age, isMarker);
         all.add(row.formatted(age == count));
         if (seed % 2 == 0 && age <= known) {
           early.add(row.formatted(age == known));
@@ -147,7 +155,13 @@ class VersionTransferTest {
     assertThat(report.get("unchanged").asInt()).isEqualTo(early.size());
     assertThat(
             versionsOf(client, bucket).stream()
-                .map(it -> "%s %d %s".formatted(it.getKey().toStringUtf8(), it.getModifiedMs(), it.getDeleteMarker())))
+                .map(
+                    it ->
+                        "%s %d %s"
+                            .formatted(
+                                it.getKey().toStringUtf8(),
+                                it.getModifiedMs(),
+                                it.getDeleteMarker())))
         .isEqualTo(expected);
     assertThat(importFile(0, csv(all), "--bucket", bucket).get("unchanged").asInt())
         .isEqualTo(all.size());
@@ -161,7 +175,9 @@ class VersionTransferTest {
     cli.ok("update-bucket", "later", "--versioning", "enabled");
     assertThat(importFile(0, file, "--bucket", "later").get("written").asInt()).isOne();
 
-    assertThat(versionsOf(client, "later")).extracting(ObjectRecord::getEtag).containsExactly("new", "old");
+    assertThat(versionsOf(client, "later"))
+        .extracting(ObjectRecord::getEtag)
+        .containsExactly("new", "old");
   }
 
   @Test
@@ -182,10 +198,20 @@ class VersionTransferTest {
     rows.add("raced,2,new,2001,b,true,false");
     rows.add("headless,1,old,1001,a,false,false");
 
-    assertThat(importFile(4, csv(rows), "--bucket", bucket, "--as-of", begun).get("unsettled").asInt())
+    assertThat(
+            importFile(4, csv(rows), "--bucket", bucket, "--as-of", begun).get("unsettled").asInt())
         .isEqualTo(4);
-    assertThat(versionsOf(client, bucket).stream().map(it -> it.getKey().toStringUtf8() + " " + it.getEtag()))
-        .containsExactly("free new", "free old", "raced client", "removed new", "written client", "written new", "written old");
+    assertThat(
+            versionsOf(client, bucket).stream()
+                .map(it -> it.getKey().toStringUtf8() + " " + it.getEtag()))
+        .containsExactly(
+            "free new",
+            "free old",
+            "raced client",
+            "removed new",
+            "written client",
+            "written new",
+            "written old");
   }
 
   @Test
@@ -197,7 +223,10 @@ class VersionTransferTest {
     assertThat(removed.get("isDeleteMarker").asBoolean()).isTrue();
 
     assertThat(cli.ok("ls", "notes").out()).isEmpty();
-    assertThat(cli.ok("ls", "notes", "--versions").out().lines()).hasSize(3).first().asString()
+    assertThat(cli.ok("ls", "notes", "--versions").out().lines())
+        .hasSize(3)
+        .first()
+        .asString()
         .containsPattern("DELETED  " + removed.get("versionId").asText() + " +\\* k");
     assertThat(cli.ok("stat", "notes/k", "--version-id", first).out()).contains("one");
     assertThat(cli.run("stat", "notes/k", "--version-id", "x").code()).isEqualTo(2);
@@ -211,20 +240,25 @@ class VersionTransferTest {
         .contains("old-version", "version " + first);
 
     assertThat(cli.run("rb", "notes").code()).isEqualTo(4);
-    assertThat(cli.ok("rm", "-r", "--all-versions", "notes", "--json").json().get("objects").asInt())
+    assertThat(
+            cli.ok("rm", "-r", "--all-versions", "notes", "--json").json().get("objects").asInt())
         .isEqualTo(3);
     cli.ok("rb", "notes");
   }
 
   private String put(String path, String etag) {
-    return cli.ok("put", path, "--size", 1, "--etag", etag, "--json").json().get("versionId").asText();
+    return cli.ok("put", path, "--size", 1, "--etag", etag, "--json")
+        .json()
+        .get("versionId")
+        .asText();
   }
 
   private static void churn(Session session, String bucket, Random random, boolean isVersioned) {
     for (int step = 1; step <= 150; step++) {
       if (isVersioned && step % 10 == 0) {
         BucketUpdate update = BucketUpdate.of();
-        session.updateBucket(bucket, step % 30 == 0 ? update.suspendVersioning() : update.enableVersioning());
+        session.updateBucket(
+            bucket, step % 30 == 0 ? update.suspendVersioning() : update.enableVersioning());
       }
       String key = "k" + "0\0/é".charAt(random.nextInt(4)) + "x".repeat(random.nextInt(3));
       int kind = random.nextInt(6);
@@ -233,13 +267,19 @@ class VersionTransferTest {
       } else if (kind == 1) {
         Upload upload = session.uploads().begin(bucket, PutOp.of(key, 0, ""));
         Part part =
-            Part.newBuilder().setNumber(2).setSize(5).setEtag("p").setLocation(ByteString.copyFromUtf8(bucket + step)).build();
+            Part.newBuilder()
+                .setNumber(2)
+                .setSize(5)
+                .setEtag("p")
+                .setLocation(ByteString.copyFromUtf8(bucket + step))
+                .build();
         session.uploads().putPart(upload, part);
         session.uploads().complete(upload, CompleteOp.of("parts", List.of(part)));
       } else if (kind == 2 && session.stat(bucket, key).object().isPresent()) {
         session.copy(bucket, CopyOp.of(key, "k0"));
       } else {
-        session.put(bucket, PutOp.of(key, 1, "e" + step).body(new byte[] {1}).metadata("step", "" + step));
+        session.put(
+            bucket, PutOp.of(key, 1, "e" + step).body(new byte[] {1}).metadata("step", "" + step));
       }
     }
   }
@@ -251,7 +291,8 @@ class VersionTransferTest {
       for (ObjectVersion each : page.versions()) {
         ObjectRecord.Builder record = each.object().record().toBuilder();
         if (record.getPartCount() > 0) {
-          record.addAllPartList(session.uploads().partsOfVersion(bucket, each.key(), each.id()).getPartsList());
+          record.addAllPartList(
+              session.uploads().partsOfVersion(bucket, each.key(), each.id()).getPartsList());
         }
         all.add(record.clearVersion().clearUploadId().clearNullRank().build());
       }

@@ -22,7 +22,7 @@ record Admission(
     DeleteTracking tracking,
     long seenVersion,
     boolean countsBlobs,
- boolean isVersioned,
+    boolean isVersioned,
     boolean omitsData,
     @Nullable String refusal,
     boolean takesRows) {
@@ -39,7 +39,8 @@ record Admission(
       DeleteTracking tracking,
       boolean exists,
       long createdMs,
-      boolean countsBlobs, boolean isVersioned,
+      boolean countsBlobs,
+      boolean isVersioned,
       boolean isAlike) {}
 
   static Admission of(String name, InputBucket files, Found found, ImportOptions options) {
@@ -83,7 +84,8 @@ record Admission(
     return new Admission(
         tracking,
         seenVersion,
-        counts, found.isVersioned,
+        counts,
+        found.isVersioned,
         files.omitsData,
         refusal == null ? null : refusal.replace("%s", name),
         found.exists && !isAnother);
@@ -143,7 +145,8 @@ record Admission(
     return new Admission(
         now,
         Long.MAX_VALUE,
-        countsBlobs, isVersioned,
+        countsBlobs,
+        isVersioned,
         omitsData,
         cause + "; run 'quarry-meta migration begin', and import a file that is made after that",
         takesRows);

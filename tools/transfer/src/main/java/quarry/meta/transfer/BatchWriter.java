@@ -115,8 +115,10 @@ final class BatchWriter {
     }
     StoredKeys.Found found = stored.read(job.bucket, keys);
     Admission admission = requireNonNull(admissions.get(job.bucket)).under(found.tracking());
-    PlannedWrites plan = admission.isVersioned() ? new VersionPlan(admission, found.keys(), versions.read(job.bucket, keys)) :
-        new Plan(admission, options, blobsKept, listings.ofOthers(job.bucket), found.keys());
+    PlannedWrites plan =
+        admission.isVersioned()
+            ? new VersionPlan(admission, found.keys(), versions.read(job.bucket, keys))
+            : new Plan(admission, options, blobsKept, listings.ofOthers(job.bucket), found.keys());
     if (admission.refusal() == null && plan.settled.report().unchanged() > 0) {
       Calls.await(listings.raise(job.bucket));
     }

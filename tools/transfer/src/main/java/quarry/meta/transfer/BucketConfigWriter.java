@@ -1,6 +1,5 @@
 package quarry.meta.transfer;
 
-import quarry.meta.protocol.wire.Versioning;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import quarry.meta.client.AsyncSession;
@@ -8,6 +7,7 @@ import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * Gives imported buckets their owners, quotas and settings. Quotas come last, since a bucket may
@@ -42,7 +42,8 @@ final class BucketConfigWriter {
         .thenCompose(
             found -> {
               BucketDetails bucket = found.value();
-              if (BucketConfigs.isVersioned(config) && bucket.versioning() == Versioning.UNVERSIONED) {
+              if (BucketConfigs.isVersioned(config)
+                  && bucket.versioning() == Versioning.UNVERSIONED) {
                 throw new IllegalArgumentException(
                     "the file has the versions of %s, which keeps none in the cluster; if it should, run 'quarry-meta update-bucket %s --versioning enabled'. No object was stored"
                         .formatted(name, name));
@@ -91,7 +92,9 @@ final class BucketConfigWriter {
               }
               boolean isAsCreated =
                   bucket.getConfig().getVersion() == 1
-                      && (!BucketConfigs.isEmpty(stored) || bucket.getConfig().getCountBlobs() || BucketConfigs.isVersioned(ofRow))
+                      && (!BucketConfigs.isEmpty(stored)
+                          || bucket.getConfig().getCountBlobs()
+                          || BucketConfigs.isVersioned(ofRow))
                       && stored.equals(BucketConfigs.withoutQuotas(config));
               boolean isAnother = createdMs != 0 && bucket.getCreatedMs() != createdMs;
               if (isAnother || (bucket.hasConfig() && !isAsCreated)) {

@@ -1,6 +1,5 @@
 package quarry.meta.transfer;
 
-import quarry.meta.protocol.wire.Versioning;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +13,7 @@ import quarry.meta.protocol.BucketConfigFields;
 import quarry.meta.protocol.wire.BucketConfig;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * A bucket's owner, quotas and settings, as the field {@code bucketConfig} of an export's line has
@@ -42,7 +42,10 @@ final class BucketConfigs {
     if (config.getCountBlobs()) {
       update.setCountBlobs(true);
     }
-    return update.setVersioning(config.getVersioning()).setObjectModel(bucket.getObjectModel()).build();
+    return update
+        .setVersioning(config.getVersioning())
+        .setObjectModel(bucket.getObjectModel())
+        .build();
   }
 
   static boolean isEmpty(UpdateBucket config) {

@@ -1,6 +1,5 @@
 package quarry.meta.transfer;
 
-import quarry.meta.protocol.ChangeKinds;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -10,6 +9,7 @@ import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -126,6 +126,7 @@ record ChangesSince(QuarryClient client, long sinceMs) {
   private ChangeStream after(long index) {
     return client
         .withObjectModel()
-        .changesAfter(new Cursor(client.clusterId(), client.historyId(), index, 0)).knowing(ChangeKinds.OF_FOURTH_LEVEL);
+        .changesAfter(new Cursor(client.clusterId(), client.historyId(), index, 0))
+        .knowing(ChangeKinds.OF_FOURTH_LEVEL);
   }
 }

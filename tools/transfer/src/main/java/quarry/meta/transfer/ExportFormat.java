@@ -1,6 +1,5 @@
 package quarry.meta.transfer;
 
-import quarry.meta.protocol.VersionIds;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.follow.StoredCursors;
 import quarry.meta.namespace.state.LastMigration;
 import quarry.meta.protocol.NewData;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -67,8 +67,7 @@ final class ExportFormat {
     return hasVersions ? VERSIONS_VERSION : hasNewData ? NEW_DATA_VERSION : PLAIN_VERSION;
   }
 
-  static void writeStart(JsonGenerator out, BackupSource source, int version)
-      throws IOException {
+  static void writeStart(JsonGenerator out, BackupSource source, int version) throws IOException {
     out.writeStartObject();
     out.writeStringField("format", NAME);
     out.writeNumberField("version", version);

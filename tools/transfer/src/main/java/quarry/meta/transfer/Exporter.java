@@ -1,11 +1,7 @@
 package quarry.meta.transfer;
 
-import com.google.protobuf.ByteString;
-import quarry.meta.protocol.ScanPosition;
-import quarry.meta.protocol.wire.Versioning;
-import java.util.HashSet;
-import java.util.Set;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,7 +9,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
@@ -28,10 +26,12 @@ import quarry.meta.files.WholeFile;
 import quarry.meta.namespace.Tally;
 import quarry.meta.namespace.codec.OtherRows;
 import quarry.meta.protocol.NewData;
+import quarry.meta.protocol.ScanPosition;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * Writes the whole namespace at one index, in order. Pages are encoded and compressed in parallel,
@@ -77,8 +77,13 @@ public final class Exporter {
   private int pageBytes;
   private boolean hasNewData;
 
-  private Exporter(ExportFile file, boolean gzip, PartSpool spool, @Nullable PinnedParts pinned, OldVersionSpool oldVersions) {
- this.oldVersions = oldVersions;
+  private Exporter(
+      ExportFile file,
+      boolean gzip,
+      PartSpool spool,
+      @Nullable PinnedParts pinned,
+      OldVersionSpool oldVersions) {
+    this.oldVersions = oldVersions;
     this.spool = spool;
     this.pinned = pinned;
     this.file = file;
@@ -122,8 +127,12 @@ public final class Exporter {
         mayReplace,
         partial -> {
           try (ExportFile file = new ExportFile(partial, startBytes, new DurableFiles());
-              PartSpool spool = new PartSpool(folder); OldVersionSpool versions = new OldVersionSpool(folder)) {
-            Exporter exporter = pinned == null ? new Exporter(file, gzip, spool, null, versions) : new Exporter(file, gzip, spool, pinned.parts, pinned.versions);
+              PartSpool spool = new PartSpool(folder);
+              OldVersionSpool versions = new OldVersionSpool(folder)) {
+            Exporter exporter =
+                pinned == null
+                    ? new Exporter(file, gzip, spool, null, versions)
+                    : new Exporter(file, gzip, spool, pinned.parts, pinned.versions);
             return exporter.write(source, folder, observer);
           }
         });
@@ -185,8 +194,8 @@ public final class Exporter {
         });
     if (leavesOut.get()) {
       observer.onNotice(
-          "An export holds only buckets, objects and versions. A backup also holds the rest, such as open"
-              + " uploads.");
+          "An export holds only buckets, objects and versions. A backup also holds the rest, such"
+              + " as open uploads.");
     }
   }
 
@@ -220,7 +229,8 @@ public final class Exporter {
   }
 
   private void add(BucketObjects run) throws IOException {
-    if (run.getObjectsList().stream().allMatch(object -> object.getPartCount() == object.getPartListCount())) {
+    if (run.getObjectsList().stream()
+        .allMatch(object -> object.getPartCount() == object.getPartListCount())) {
       addWhole(run);
       return;
     }

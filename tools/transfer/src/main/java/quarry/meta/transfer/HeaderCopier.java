@@ -1,7 +1,5 @@
 package quarry.meta.transfer;
 
-import quarry.meta.protocol.wire.Versioning;
-import quarry.meta.client.BucketDetails;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import quarry.meta.client.BucketDetails;
 import quarry.meta.client.ListPage;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
@@ -25,6 +24,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Tombstone;
 import quarry.meta.protocol.wire.Tombstones;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * Copies each object's headers from the old store into its record. A record changes only if it
@@ -107,7 +107,9 @@ public final class HeaderCopier {
                 .toList();
         if (!keys.isEmpty() && details.versioning() != Versioning.UNVERSIONED) {
           throw new IllegalArgumentException(
-              bucket + " keeps versions, so each record that got its headers would be kept twice. Nothing was changed there");
+              bucket
+                  + " keeps versions, so each record that got its headers would be kept twice."
+                  + " Nothing was changed there");
         }
         present.addAndGet(page.objects().size() - keys.size());
         for (int from = 0; from < keys.size(); from += batchKeys) {

@@ -107,7 +107,8 @@ final class ImportBuckets {
               deletes.getTracking(),
               true,
               bucket.getCreatedMs(),
-              has.getCountBlobs(), BucketConfigs.isVersioned(has),
+              has.getCountBlobs(),
+              BucketConfigs.isVersioned(has),
               has.equals(BucketConfigs.withoutMark(files.config())));
     }
     found.put(name, now);

@@ -1,18 +1,18 @@
 package quarry.meta.transfer;
 
-import quarry.meta.client.QuarryException;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Versioning;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * Loads files into a cluster in bounded memory. It reads and sorts all of them first, since any row
@@ -47,7 +47,13 @@ public final class Importer {
    */
   public ImportReport check(Path scratch) throws IOException {
     try (SortedInput input = new SortedInput(scratch)) {
-      InputReader.read(inputs, options, observer, input, UnaryOperator.identity(), (_, isOfExport) -> isOfExport);
+      InputReader.read(
+          inputs,
+          options,
+          observer,
+          input,
+          UnaryOperator.identity(),
+          (_, isOfExport) -> isOfExport);
       ImportReport report = input.dropped();
       for (SortedKeys keys = input.keys(); keys.hasMore(); ) {
         ImportCounts tally = settleAlone(keys.next());
@@ -91,8 +97,14 @@ public final class Importer {
       throws IOException {
     try (SortedInput input = new SortedInput(scratch)) {
       Map<String, Boolean> versioned = new ConcurrentHashMap<>();
-      InputReader.read(inputs, options, observer, input, export -> export.placedIn(client),
-          (bucket, isOfExport) -> isOfExport || versioned.computeIfAbsent(bucket, _ -> isVersioned(client, bucket)));
+      InputReader.read(
+          inputs,
+          options,
+          observer,
+          input,
+          export -> export.placedIn(client),
+          (bucket, isOfExport) ->
+              isOfExport || versioned.computeIfAbsent(bucket, _ -> isVersioned(client, bucket)));
       return store(client.forImport(), input, blobsKept).plus(input.dropped());
     }
   }

@@ -31,8 +31,9 @@ final class InputReader {
       ImportOptions options,
       Observer observer,
       SortedInput target,
-      UnaryOperator<ExportFormat.Origin> placing, RowDecoder.History history) {
- this.history = history;
+      UnaryOperator<ExportFormat.Origin> placing,
+      RowDecoder.History history) {
+    this.history = history;
     this.placing = placing;
     this.options = options;
     this.observer = observer;
@@ -51,7 +52,8 @@ final class InputReader {
       ImportOptions options,
       Observer observer,
       SortedInput target,
-      UnaryOperator<ExportFormat.Origin> placing, RowDecoder.History history)
+      UnaryOperator<ExportFormat.Origin> placing,
+      RowDecoder.History history)
       throws IOException {
     InputReader reader = new InputReader(options, observer, target, placing, history);
     for (Input input : inputs) {
@@ -68,7 +70,8 @@ final class InputReader {
     try (SortedInput.FileRows sorted = target.open(file);
         TextFile text = TextFile.open(input.file(), input.encoding())) {
       RowGroups groups =
-          new RowGroups(new RowDecoder(options, input.begun(), history), sorted, decoders, this::report);
+          new RowGroups(
+              new RowDecoder(options, input.begun(), history), sorted, decoders, this::report);
       RowReader rows = open(input, text);
       long count = 0;
       long shownBytes = 0;

@@ -86,7 +86,8 @@ final class KeyHistory {
   boolean isSuperseded() {
     return !missing.isEmpty()
         && rows.getLast().standing() == Row.Standing.UNSAID
-        && others.stream().anyMatch(other -> timeOf(other) > timeOf(rows.getLast().state().record()));
+        && others.stream()
+            .anyMatch(other -> timeOf(other) > timeOf(rows.getLast().state().record()));
   }
 
   /** The id or null rank that an export gives, or 0. */
@@ -134,7 +135,8 @@ final class KeyHistory {
     boolean areBothNull = record.getNullRank() != 0 && other.getVersionId() == VersionIds.NULL;
     return order != 0
         && !areBothNull
-        && ((row.isOwn() && ownRank(row) != 0) || order == Long.compare(timeOf(record), timeOf(other)));
+        && ((row.isOwn() && ownRank(row) != 0)
+            || order == Long.compare(timeOf(record), timeOf(other)));
   }
 
   private static long timeOf(ObjectRecord record) {

@@ -58,7 +58,8 @@ final class OldVersionSpool implements Closeable {
             .addObjects(
                 object.toBuilder()
                     .setLatest(true)
-                    .setNullRank(object.getVersionId() == VersionIds.NULL ? VersionIds.rank(object) : 0))
+                    .setNullRank(
+                        object.getVersionId() == VersionIds.NULL ? VersionIds.rank(object) : 0))
             .build());
   }
 

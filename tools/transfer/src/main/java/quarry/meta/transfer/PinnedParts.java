@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import org.apache.commons.io.function.IOBiConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.backup.BackupSource;
-import quarry.meta.backup.LiveCopies;
 import quarry.meta.backup.PinnedSource;
 import quarry.meta.client.Uploads;
 import quarry.meta.protocol.Limits;

@@ -1,7 +1,6 @@
 package quarry.meta.transfer;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +12,9 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Tombstone;
 
 /**
- * The writes that carry out some keys' {@link Settlement}s. Each is
- * conditional on the bucket's {@link Admission}, and on exactly the record and tombstone that it
- * was planned against. None changes a key that a client has written during the migration.
+ * The writes that carry out some keys' {@link Settlement}s. Each is conditional on the bucket's
+ * {@link Admission}, and on exactly the record and tombstone that it was planned against. None
+ * changes a key that a client has written during the migration.
  */
 final class Plan extends PlannedWrites {
   private static final String FREES_BLOB =
@@ -79,7 +78,7 @@ final class Plan extends PlannedWrites {
     } else if (holdsBlobs && !state.hasData()) {
       leave(settlement).unsettledAlike(place, FREES_BLOB);
     } else if (wouldInheritParts(state, stored.record())) {
-addWrites(key.rows(), List.of(delete(stored, key).ifVersion(key.version())));
+      addWrites(key.rows(), List.of(delete(stored, key).ifVersion(key.version())));
       unfinished.add(key.rows());
     } else {
       add(key, settlement, put(winner, key).ifVersion(key.version())).stored(state);
@@ -167,7 +166,7 @@ addWrites(key.rows(), List.of(delete(stored, key).ifVersion(key.version())));
 
   /** Plans a write for a key, and returns where its winner counts. */
   private ImportCounts add(StoredKeys.Key key, Settlement settlement, Op op) {
-addWrites(key.rows(), List.of(op));
+    addWrites(key.rows(), List.of(op));
     ifStored.add(settlement.others);
     return ifStored;
   }

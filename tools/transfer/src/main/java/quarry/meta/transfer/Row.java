@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param export the export that it is part of, if any. Its class is then no typing mistake
  * @param begun the time of its file
  */
-record Row(Place place, KeyState state, ExportFormat.@Nullable Origin export, Begun begun, Standing standing) {
+record Row(
+    Place place,
+    KeyState state,
+    ExportFormat.@Nullable Origin export,
+    Begun begun,
+    Standing standing) {
   /** What a row says of its place among its key's versions. */
   enum Standing {
     UNSAID,

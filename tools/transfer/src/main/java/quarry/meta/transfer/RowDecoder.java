@@ -1,6 +1,5 @@
 package quarry.meta.transfer;
 
-import quarry.meta.protocol.VersionIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -20,6 +19,7 @@ import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Texts;
 import quarry.meta.protocol.Validation;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.CreateBucket;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -46,7 +46,7 @@ final class RowDecoder {
   private final Begun begun;
 
   RowDecoder(ImportOptions options, Begun begun, History history) {
- this.history = history;
+    this.history = history;
     this.begun = begun;
     this.options = options;
   }
@@ -88,7 +88,12 @@ final class RowDecoder {
     KeyState state = dated(row, record, deleted);
     Put put = Put.newBuilder().setRecord(state.record()).setKeepModified(state.dated()).build();
     check(Validation.check(bucket, put));
-    Row.Standing standing = isOld ? Row.Standing.OLD : row.text(ImportColumn.IS_LATEST).isEmpty() ? Row.Standing.UNSAID : Row.Standing.LATEST;
+    Row.Standing standing =
+        isOld
+            ? Row.Standing.OLD
+            : row.text(ImportColumn.IS_LATEST).isEmpty()
+                ? Row.Standing.UNSAID
+                : Row.Standing.LATEST;
     Row good = new Row(place, state, row.export, begun, standing);
     return input -> input.add(bucket, good);
   }

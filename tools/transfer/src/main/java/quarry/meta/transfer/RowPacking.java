@@ -47,9 +47,14 @@ final class RowPacking {
     boolean deleted = in.readBool();
     boolean toTheMinute = in.readBool();
     boolean isLatest = in.readBool();
-    Row.Standing standing = in.readBool() ? Row.Standing.OLD : isLatest ? Row.Standing.LATEST : Row.Standing.UNSAID;
+    Row.Standing standing =
+        in.readBool() ? Row.Standing.OLD : isLatest ? Row.Standing.LATEST : Row.Standing.UNSAID;
     ObjectRecord record = ObjectRecord.newBuilder().mergeFrom(in).setKey(value.key()).build();
     return new Row(
-        place, new KeyState(record, dated, deleted, toTheMinute), source.export, source.begun, standing);
+        place,
+        new KeyState(record, dated, deleted, toTheMinute),
+        source.export,
+        source.begun,
+        standing);
   }
 }

@@ -101,7 +101,8 @@ class VerdictTest {
   }
 
   private static Row row(KeyState state) {
-    return new Row(new Place(Path.of("keys.csv"), 2), state, null, Begun.at(0), Row.Standing.UNSAID);
+    return new Row(
+        new Place(Path.of("keys.csv"), 2), state, null, Begun.at(0), Row.Standing.UNSAID);
   }
 
   private static KeyState state(String text) throws IOException {

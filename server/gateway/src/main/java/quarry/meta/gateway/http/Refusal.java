@@ -1,8 +1,8 @@
 package quarry.meta.gateway.http;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a request with an error, which each front end writes in its own format. */

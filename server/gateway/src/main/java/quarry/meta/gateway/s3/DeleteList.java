@@ -1,8 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import quarry.meta.protocol.wire.WriteResult;
-import quarry.meta.protocol.VersionIds;
-import quarry.meta.gateway.http.Response;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashSet;
 import java.util.Locale;
@@ -10,7 +7,10 @@ import java.util.Set;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.VersionIds;
+import quarry.meta.protocol.wire.WriteResult;
 
 /**
  * The body of DeleteObjects.

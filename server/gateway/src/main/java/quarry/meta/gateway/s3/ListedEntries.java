@@ -41,8 +41,7 @@ final class ListedEntries {
       }
       String name =
           owner.group(2) == null ? "" : "<DisplayName>" + owner.group(2) + "</DisplayName>";
-      return new Template(
-"<Owner><ID>" + owner.group(1) + "</ID>" + name + "</Owner>");
+      return new Template("<Owner><ID>" + owner.group(1) + "</ID>" + name + "</Owner>");
     }
 
     private Template(String owner) {

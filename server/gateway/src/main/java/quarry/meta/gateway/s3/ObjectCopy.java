@@ -1,6 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import quarry.meta.protocol.VersionIds;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -13,13 +12,12 @@ import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.RecordTest;
-import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
@@ -37,7 +35,7 @@ final class ObjectCopy {
     this.call = call;
     this.request = call.request();
     this.asked = parse(request);
- this.sourceId = sourceId(request);
+    this.sourceId = sourceId(request);
     // Sharing a blob would shut out a collector that knows nothing of copies.
     this.test =
         ReadConditions.OF_COPY_SOURCE
@@ -67,7 +65,8 @@ final class ObjectCopy {
       copy.getDescriptionBuilder()
           .setContentType(request.contentType())
           .addAllUserMetadata(UserMetadata.read(request));
-    } else if (storageClass == null && sourceId(request) == null
+    } else if (storageClass == null
+        && sourceId(request) == null
         && source.bucket().equals(request.bucket())
         && source.key().equals(request.key())) {
       throw new Refusal(
@@ -104,7 +103,11 @@ final class ObjectCopy {
    * The leader judges the source. This stat only finds the etag that the copy is likely to have.
    */
   void start() {
-    call.stat(asked.getFromBucket(), asked.getKey(), sourceId, this::copy,
+    call.stat(
+        asked.getFromBucket(),
+        asked.getKey(),
+        sourceId,
+        this::copy,
         refusal -> {
           if (refusal.getError() != ErrorCode.NO_SUCH_KEY
               && refusal.getError() != ErrorCode.NO_SUCH_BUCKET) {
@@ -150,15 +153,26 @@ final class ObjectCopy {
             ? giveUp
             : () ->
                 findEtag(
-asked.getFromBucket(), asked.getKey(), sourceId, source.getVersion(),
+                    asked.getFromBucket(),
+                    asked.getKey(),
+                    sourceId,
+                    source.getVersion(),
                     finish,
                     giveUp);
     findEtag(request.bucket(), request.key(), null, result.getVersion(), finish, trySource);
   }
 
   private void findEtag(
-String bucket, ByteString key, @Nullable Long versionId, long version, Consumer<String> then, Runnable otherwise) {
-    call.stat(bucket, key, versionId,
+      String bucket,
+      ByteString key,
+      @Nullable Long versionId,
+      long version,
+      Consumer<String> then,
+      Runnable otherwise) {
+    call.stat(
+        bucket,
+        key,
+        versionId,
         found -> {
           if (found.getVersion() == version) {
             then.accept(found.getEtag());
@@ -172,19 +186,19 @@ String bucket, ByteString key, @Nullable Long versionId, long version, Consumer<
         });
   }
 
-
   private void respond(WriteResult result, String etag) {
     call.respond(result(request, result, etag));
   }
 
   static Response result(S3Request request, WriteResult result, String etag) {
     boolean isPart = request.operation() == Operation.COPY_PART;
-    Response response = Xml.result(isPart ? "CopyPartResult" : "CopyObjectResult")
-        .markup("<LastModified>")
-        .time(result.getModifiedMs())
-        .markup("</LastModified>")
-        .element("ETag", '"' + etag + '"')
-        .finish(OK);
+    Response response =
+        Xml.result(isPart ? "CopyPartResult" : "CopyObjectResult")
+            .markup("<LastModified>")
+            .time(result.getModifiedMs())
+            .markup("</LastModified>")
+            .element("ETag", '"' + etag + '"')
+            .finish(OK);
     Long sourceId = sourceId(request);
     if (sourceId != null) {
       response.add(VersionHeaders.SOURCE_ID, VersionIds.format(sourceId));

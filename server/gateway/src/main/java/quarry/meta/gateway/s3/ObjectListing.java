@@ -14,9 +14,7 @@ import quarry.meta.protocol.wire.PageForm;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.StatBucket;
 
-/**
- * One page of ListObjectsV2 or ListObjects.
- */
+/** One page of ListObjectsV2 or ListObjects. */
 final class ObjectListing {
   /** What a URL decoder would change, and what XML cannot carry. */
   private static final Pattern NEEDS_CODING =
@@ -107,7 +105,7 @@ final class ObjectListing {
 
   private void fetch(String token) {
     RequestField startAfter =
-operation == Operation.LIST_OBJECTS_V2 ? RequestField.START_AFTER : RequestField.MARKER;
+        operation == Operation.LIST_OBJECTS_V2 ? RequestField.START_AFTER : RequestField.MARKER;
     ListObjects.Builder list =
         ListObjects.newBuilder()
             .setBucket(request.bucket())
@@ -152,7 +150,11 @@ operation == Operation.LIST_OBJECTS_V2 ? RequestField.START_AFTER : RequestField
     }
     Xml xml = Xml.result("ListBucketResult");
     xml.element("Name", request.bucket()).element("Prefix", shownPrefix());
-if (operation == Operation.LIST_OBJECTS_V2) { writeV2Position(xml, page, entries); } else { writeV1Position(xml, page); }
+    if (operation == Operation.LIST_OBJECTS_V2) {
+      writeV2Position(xml, page, entries);
+    } else {
+      writeV1Position(xml, page);
+    }
     xml.markup("<MaxKeys>").number(maxKeys).markup("</MaxKeys>");
     xml.element("Delimiter", shownUnlessEmpty(RequestField.DELIMITER));
     xml.element("EncodingType", request.get(RequestField.ENCODING_TYPE));
@@ -179,7 +181,6 @@ if (operation == Operation.LIST_OBJECTS_V2) { writeV2Position(xml, page, entries
       xml.element("NextMarker", shown(page.name.copy().toStringUtf8()));
     }
   }
-
 
   private static ListedEntries.Template templateOf(S3Request request) {
     return request.operation() == Operation.LIST_OBJECTS

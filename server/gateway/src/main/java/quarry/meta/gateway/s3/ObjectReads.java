@@ -1,12 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import quarry.meta.protocol.VersionIds;
-import quarry.meta.protocol.wire.VersionPage;
-import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Reply;
-import quarry.meta.protocol.wire.ListVersions;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Cause;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,8 +15,15 @@ import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.VersionIds;
+import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ListVersions;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.VersionPage;
 
 /** HeadObject and GetObject. Both are one stat, unless they ask for a part. */
 final class ObjectReads {
@@ -53,7 +53,9 @@ final class ObjectReads {
       throw new Refusal(400, "InvalidRequest", "Range and partNumber exclude each other");
     }
     call.stat(
- request.bucket(), request.key(), request.versionId(),
+        request.bucket(),
+        request.key(),
+        request.versionId(),
         record -> {
           if (request.has(RequestField.PART_NUMBER) && part <= record.getPartCount()) {
             PartReads.find(
@@ -86,7 +88,10 @@ final class ObjectReads {
     }
     Runnable restoreIndex = call.keepIndex();
     ListVersions.Builder latest =
-        ListVersions.newBuilder().setBucket(request.bucket()).setPrefix(request.key()).setMaxKeys(1);
+        ListVersions.newBuilder()
+            .setBucket(request.bucket())
+            .setPrefix(request.key())
+            .setMaxKeys(1);
     call.ask(
         Request.newBuilder().setListVersions(latest),
         body -> {

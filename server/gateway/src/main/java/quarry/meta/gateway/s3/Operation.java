@@ -93,7 +93,7 @@ enum Operation {
     return this == PUT_OBJECT
         || this == DELETE_OBJECTS
         || this == CREATE_BUCKET
- || this == PUT_VERSIONING
+        || this == PUT_VERSIONING
         || this == COMPLETE_UPLOAD;
   }
 

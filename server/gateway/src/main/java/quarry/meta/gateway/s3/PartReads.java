@@ -87,8 +87,7 @@ final class PartReads {
       BiConsumer<ObjectRecord, Part> then,
       Runnable onReplaced) {
     call.ask(
-        Request.newBuilder()
-            .setListParts(partsOf(call).setAfterNumber(number).setMaxParts(place)),
+        Request.newBuilder().setListParts(partsOf(call).setAfterNumber(number).setMaxParts(place)),
         body -> {
           PartPage page = PartPage.parseFrom(body);
           if (page.getRecord().getUploadId() != object.getUploadId()) {
@@ -104,7 +103,8 @@ final class PartReads {
 
   private static ListParts.Builder partsOf(S3Call call) {
     S3Request request = call.request();
-    ListParts.Builder list = ListParts.newBuilder().setBucket(request.bucket()).setKey(request.key());
+    ListParts.Builder list =
+        ListParts.newBuilder().setBucket(request.bucket()).setKey(request.key());
     Long versionId = call.toSend(request.versionId());
     return versionId == null ? list : list.setVersionId(versionId);
   }

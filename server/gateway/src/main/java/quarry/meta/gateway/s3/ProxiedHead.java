@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import quarry.meta.gateway.ProxyCounter.Outcome;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 
@@ -55,6 +56,12 @@ final class ProxiedHead {
   static Map<String, String> shownInStat(ObjectRecord record) {
     if (!isWhole(record)) {
       return Map.of();
+    } else if (record.getVersionId() != VersionIds.NULL) {
+      return Map.of(
+          "contentType",
+          record.getContentType(),
+          "versionId",
+          VersionIds.format(record.getVersionId()));
     }
     for (MetadataEntry entry : record.getUserMetadataList()) {
       if (entry.getName().equals(":x-amz-version-id")) {

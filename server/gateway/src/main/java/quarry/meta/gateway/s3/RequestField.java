@@ -1,6 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import static quarry.meta.gateway.s3.Operation.PUT_VERSIONING;
 import static quarry.meta.gateway.s3.Operation.ABORT_UPLOAD;
 import static quarry.meta.gateway.s3.Operation.COMPLETE_UPLOAD;
 import static quarry.meta.gateway.s3.Operation.COPY_OBJECT;
@@ -21,6 +20,7 @@ import static quarry.meta.gateway.s3.Operation.LIST_PARTS;
 import static quarry.meta.gateway.s3.Operation.LIST_UPLOADS;
 import static quarry.meta.gateway.s3.Operation.LIST_VERSIONS;
 import static quarry.meta.gateway.s3.Operation.PUT_OBJECT;
+import static quarry.meta.gateway.s3.Operation.PUT_VERSIONING;
 import static quarry.meta.gateway.s3.Operation.UPLOAD_PART;
 
 import io.netty.handler.codec.DefaultHeadersImpl;

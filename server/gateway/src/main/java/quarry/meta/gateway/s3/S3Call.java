@@ -1,8 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import quarry.meta.protocol.VersionIds;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.StatVersion;
 import com.google.protobuf.ByteString;
 import io.netty.util.AsciiString;
 import java.util.function.Consumer;
@@ -11,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Exchange;
 import quarry.meta.gateway.http.Responder;
 import quarry.meta.gateway.http.Response;
+import quarry.meta.protocol.VersionIds;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.StatVersion;
 import quarry.meta.protocol.wire.Write;
 
 /**
@@ -66,7 +66,11 @@ final class S3Call {
    *
    * @param key null if the caller has sent no id
    */
-  void write(Write.Builder write, @Nullable Idempotency key, Exchange.Continuation then, Predicate<Reply> onError) {
+  void write(
+      Write.Builder write,
+      @Nullable Idempotency key,
+      Exchange.Continuation then,
+      Predicate<Reply> onError) {
     // S3 shows no location, and its one way to move an object, a copy, keeps the object's blobs.
     Request.Builder asked = Request.newBuilder().setWrite(write.setObjectModel(true));
     ask(key == null ? asked : asked.setIdempotency(key), then, onError);
@@ -97,9 +101,13 @@ final class S3Call {
     Long id = toSend(versionId);
     Exchange.Continuation parse = body -> then.accept(ObjectRecord.parseFrom(body));
     if (id == null) {
-      ask(Request.newBuilder().setStat(Stat.newBuilder().setBucket(bucket).setKey(key)), parse, onError);
+      ask(
+          Request.newBuilder().setStat(Stat.newBuilder().setBucket(bucket).setKey(key)),
+          parse,
+          onError);
     } else {
-      StatVersion.Builder stat = StatVersion.newBuilder().setBucket(bucket).setKey(key).setVersionId(id);
+      StatVersion.Builder stat =
+          StatVersion.newBuilder().setBucket(bucket).setKey(key).setVersionId(id);
       ask(
           Request.newBuilder().setStatVersion(stat),
           parse,

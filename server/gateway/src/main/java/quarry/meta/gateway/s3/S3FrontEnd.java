@@ -117,14 +117,14 @@ public final class S3FrontEnd implements FrontEnd {
     switch (call.request().operation()) {
       case HEAD_OBJECT, GET_OBJECT -> ObjectReads.serve(call, ObjectReads::inline);
       case LIST_OBJECTS, LIST_OBJECTS_V2 -> new ObjectListing(call).start();
- case LIST_VERSIONS -> new VersionListing(call).start();
+      case LIST_VERSIONS -> new VersionListing(call).start();
       case LIST_BUCKETS -> new BucketListing(call).start();
       case LIST_UPLOADS -> new UploadListing(call).start();
       case LIST_PARTS -> PartReads.list(call);
       case HEAD_BUCKET -> BucketReads.head(call);
       case GET_LOCATION -> BucketReads.location(call);
       case GET_VERSIONING -> BucketVersioning.get(call);
- case PUT_VERSIONING -> new S3Writes(call).putVersioning(body);
+      case PUT_VERSIONING -> new S3Writes(call).putVersioning(body);
       case COPY_OBJECT -> new ObjectCopy(call).start();
       case DELETE_OBJECT -> new S3Writes(call).deleteObject();
       case DELETE_OBJECTS -> new S3Writes(call).deleteObjects(body);

@@ -1,23 +1,20 @@
 package quarry.meta.gateway.s3;
 
-import quarry.meta.protocol.wire.UpdateBucket;
-import quarry.meta.protocol.wire.WriteResult;
-import quarry.meta.protocol.wire.Reply;
-import quarry.meta.gateway.http.ReplyErrors;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import java.util.Set;
-import java.util.List;
-import static java.util.stream.Collectors.toSet;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
+import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Batch;
@@ -27,7 +24,10 @@ import quarry.meta.protocol.wire.DeleteBucket;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
 
 /** The S3 operations that change something. One instance serves one request. */
 final class S3Writes {
@@ -103,7 +103,8 @@ final class S3Writes {
   }
 
   void putVersioning(byte[] body) {
-    UpdateBucket.Builder update = UpdateBucket.newBuilder().setVersioning(BucketVersioning.parse(body));
+    UpdateBucket.Builder update =
+        UpdateBucket.newBuilder().setVersioning(BucketVersioning.parse(body));
     submit(Write.newBuilder().setUpdateBucket(update), Response.empty(OK));
   }
 
@@ -134,7 +135,8 @@ final class S3Writes {
             .toList();
     Set<ByteString> withIds =
         deletes.stream().filter(Delete::hasVersionId).map(Delete::getKey).collect(toSet());
-    boolean isSplit = deletes.stream().anyMatch(d -> !d.hasVersionId() && withIds.contains(d.getKey()));
+    boolean isSplit =
+        deletes.stream().anyMatch(d -> !d.hasVersionId() && withIds.contains(d.getKey()));
     Consumer<WriteResult> finish = result -> call.respond(list.toResponse(result));
     submit(
         batchOf(deletes, delete -> !isSplit || delete.hasVersionId()),

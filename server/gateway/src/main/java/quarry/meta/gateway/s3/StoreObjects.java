@@ -1,11 +1,11 @@
 package quarry.meta.gateway.s3;
 
-import quarry.meta.protocol.wire.Cause;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.DataLayer;
@@ -16,6 +16,7 @@ import quarry.meta.gateway.http.UploadIds;
 import quarry.meta.protocol.RecordTests;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.Writes;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListParts;
@@ -87,11 +88,13 @@ final class StoreObjects {
     return Response.head(status, type, wanted.length());
   }
 
-  /** Null if the record has been replaced. A layer that reads only current objects says so twice. */
+  /**
+   * Null if the record has been replaced. A layer that reads only current objects says so twice.
+   */
   private @Nullable InputStream open(String bucket, ObjectRecord object, ByteRange range)
       throws IOException {
     InputStream content = data.read(bucket, object, range.first(), range.length());
-    if (content == null && object.equals(replaced)) {
+    if (content == null && Objects.equals(object, replaced)) {
       throw Refusal.notImplemented("reading this version in this store");
     }
     replaced = object;
@@ -130,7 +133,7 @@ final class StoreObjects {
       try (InputStream bytes = open(from.bucket(), source, range)) {
         if (bytes != null) {
           Stored stored = store(describeCopy(source).setSize(range.length()), bytes);
-call.respond(ObjectCopy.result(request, stored.result(), stored.etag()));
+          call.respond(ObjectCopy.result(request, stored.result(), stored.etag()));
           return;
         }
       }
@@ -272,9 +275,7 @@ call.respond(ObjectCopy.result(request, stored.result(), stored.etag()));
         .setTo(request.key())
         .setIfVersion(found.getVersion());
     Reply renewed = exchange.send(Request.newBuilder().setWrite(renew).build());
-    return renewed.getError() == ErrorCode.OK
-        ? WriteResult.parseFrom(renewed.getBody())
-        : null;
+    return renewed.getError() == ErrorCode.OK ? WriteResult.parseFrom(renewed.getBody()) : null;
   }
 
   /** The same for a part. The result has its upload's time. */

@@ -1,6 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import org.jspecify.annotations.Nullable;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
@@ -101,9 +101,11 @@ final class StoreUploads {
       throw ReplyErrors.toRefusal(asked.build(), reply);
     }
     call.respond(
-VersionHeaders.add(done, result("CompleteMultipartUploadResult")
-            .element("ETag", '"' + complete.getEtag() + '"')
-            .finish(OK)));
+        VersionHeaders.add(
+            done,
+            result("CompleteMultipartUploadResult")
+                .element("ETag", '"' + complete.getEtag() + '"')
+                .finish(OK)));
   }
 
   /** Each part's checksum was verified when the part arrived, and its etag names those bytes. */
@@ -192,7 +194,9 @@ VersionHeaders.add(done, result("CompleteMultipartUploadResult")
       throw ReplyErrors.outcomeUnknown();
     }
     ObjectRecord object = ObjectRecord.parseFrom(reply.getBody());
-    return object.getUploadId() == uploadId() && object.getEtag().equals(etag) ? VersionHeaders.resultOf(object) : null;
+    return object.getUploadId() == uploadId() && object.getEtag().equals(etag)
+        ? VersionHeaders.resultOf(object)
+        : null;
   }
 
   private long uploadId() {

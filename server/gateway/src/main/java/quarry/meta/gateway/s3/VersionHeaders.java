@@ -29,9 +29,10 @@ final class VersionHeaders {
     }
   }
 
-  /** Says which version a write made, and whether it made or removed a marker. */
+  /** Says which version or marker a write made. As in S3, a null version is not named. */
   static Response add(WriteResult result, Response response) {
-    if (result.hasVersionId()) {
+    if (result.getVersionId() != VersionIds.NULL
+        || (result.hasVersionId() && result.getDeleteMarker())) {
       response.add(ID, VersionIds.format(result.getVersionId()));
     }
     return result.getDeleteMarker() ? response.add(MARKER, "true") : response;
@@ -39,10 +40,9 @@ final class VersionHeaders {
 
   /** What the write of a record answered, as far as the record shows. */
   static WriteResult resultOf(ObjectRecord record) {
-    WriteResult.Builder result = WriteResult.newBuilder().setModifiedMs(record.getModifiedMs());
-    return (record.getVersionId() == VersionIds.NULL
-            ? result
-            : result.setVersionId(record.getVersionId()))
+    return WriteResult.newBuilder()
+        .setModifiedMs(record.getModifiedMs())
+        .setVersionId(record.getVersionId())
         .build();
   }
 
@@ -58,7 +58,11 @@ final class VersionHeaders {
       ObjectRecord marker = ObjectRecord.parseFrom(refusal.getBody());
       return hiddenBy(marker, refusal)
           .withHeaders(
-              Map.of("allow", "DELETE", "last-modified", Dates.http(marker.getModifiedMs()).toString()));
+              Map.of(
+                  "allow",
+                  "DELETE",
+                  "last-modified",
+                  Dates.http(marker.getModifiedMs()).toString()));
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

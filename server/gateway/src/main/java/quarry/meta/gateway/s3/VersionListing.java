@@ -3,7 +3,6 @@ package quarry.meta.gateway.s3;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
@@ -76,7 +75,9 @@ final class VersionListing {
               VersionPage.newBuilder()
                   .addAllPrefixes(objects.getPrefixesList())
                   .setContinuationToken(objects.getContinuationToken());
-          objects.getObjectsList().forEach(each -> page.addVersions(each.toBuilder().setLatest(true)));
+          objects
+              .getObjectsList()
+              .forEach(each -> page.addVersions(each.toBuilder().setLatest(true)));
           respond(page.build());
         });
   }

@@ -1,6 +1,5 @@
 package quarry.meta.gateway.s3;
 
-import quarry.meta.protocol.wire.ObjectRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -19,6 +18,7 @@ import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.ObjectRecord;
 
 /** Writes an S3 document. A thread writes one at a time, since its documents share an array. */
 final class Xml {

@@ -1,0 +1,54 @@
+# Versions in S3, the example store, exports and imports
+
+[The core](versions.md) keeps versions. These are the choices of the programs around it.
+
+## An import only adds versions
+
+An import settles a key's rows into one record, and writes it with a put. In a versioned bucket each such put would keep the record before it, so a change of class would bill an object twice.
+So there every row is a version, and `KeyHistory` only finds it a place. `migration headers` refuses such a bucket for the same reason, and `load` refuses one since it writes rows past the leader.
+
+S3's ids are opaque text, and ours are numbers that also order a key's versions. An inventory's rows therefore need new ones.
+
+| Option | Verdict |
+|---|---|
+| Replay the rows as ordinary puts and deletes, oldest first | Readers would find old versions as the object meanwhile. An older version could never be added later, and an export would lose its ids |
+| An id made from the row's time | Two inventories would agree with no read. But the ids are near 10^15, so each outranks a client's earlier write, and all later versions of the cluster take eight bytes |
+| Keep S3's id in the record, with an index | A third kind of row for each version, in every bucket that was ever imported |
+| **Read the key's versions, match rows to them, and number each other row just above what is older** | Chosen. It costs a listing for each batch |
+
+Rows are stored newest first, so no old version is ever current, and are matched newest first too. Matching oldest first fails after an interruption, if two versions have the same second and etag.
+The ids are reserved before the first write, and that write is conditional on the current object. Any later write of a client then outranks all the rows.
+
+What it cannot do: an inventory's latest row that entered an empty versioned bucket alone gets the id 1, and leaves no room for its history. Those keys are unsettled.
+Starting at a high id would leave room, but a tenant may not reserve ids.
+`cutover` still refuses a versioned store, since the ids would change and `compare` looks only at current objects.
+
+## An export merges two orders
+
+Old versions are other rows, which come before the objects. Writing them as they come needs no spool, but `isLatest` of a marker depends on whether the key has an object. So they wait in a sorter, and are merged in.
+A tenant gets no other rows, and lists versions under the copy's pin. Unlike parts, they are read again if the pin is lost, since a version can be patched or removed.
+
+## A HEAD's miss does not name its marker
+
+S3 adds `x-amz-delete-marker` to the 404 of a hidden key. A miss is the main job, and is answered from a filter and a cache of bucket names.
+
+| Option | Verdict |
+|---|---|
+| Look for a marker after each miss | A second read, on a worker, in every bucket |
+| Keep "versioned" in the cache of buckets | Enabling would have to empty every thread's cache, on the fastest path |
+| Only the store's own HEAD looks | Listeners must answer as the store does |
+| **Only a GET looks** | Chosen. The status is the same either way |
+
+## Below format level 4
+
+`versionId=null` and ListObjectVersions worked in 0.5.0, as plain calls. The port now tries the new call, and repeats it as the old one if the level refuses it. A store has no level of its own to ask.
+If the level is raised and versioning is enabled between the two, such a delete adds a marker in place of removing the null version. Nothing is lost by that.
+
+## Stores
+
+A data layer that was written for 0.5.0 reads only current objects, and says "replaced" of an old version for ever. The front end's loop would never have ended, so the same answer for the same record now gives 501.
+The proof for `--complete` left two versions and two markers in the bucket, which could then not be removed. It deletes them by id.
+
+## ceph/s3-tests
+
+CEPH
