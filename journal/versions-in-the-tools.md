@@ -48,7 +48,3 @@ If the level is raised and versioning is enabled between the two, such a delete 
 
 A data layer that was written for 0.5.0 reads only current objects, and says "replaced" of an old version for ever. The front end's loop would never have ended, so the same answer for the same record now gives 501.
 The proof for `--complete` left two versions and two markers in the bucket, which could then not be removed. It deletes them by id.
-
-## ceph/s3-tests
-
-CEPH

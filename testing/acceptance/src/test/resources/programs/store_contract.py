@@ -73,11 +73,24 @@ def same_answers():
 
 
 def delete_old_versions():
-    print(status(PROXIED.put_bucket_versioning, VersioningConfiguration={"Status": "Enabled"}))
-    for body in (b"old", b"current"):
-        PROXIED.put_object(Bucket=BUCKET, Key="versions/pruned", Body=body)
-    print(status(PROXIED.delete_object, Key="versions/pruned", VersionId="old"))
-    report("versions/", "versions/pruned")
+    global BUCKET
+    BUCKET += "-versions"
+    PROXIED.create_bucket(Bucket=BUCKET)
+    PROXIED.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
+    old, current = (PROXIED.put_object(Bucket=BUCKET, Key="pruned", Body=body)["VersionId"] for body in (b"1", b"22"))
+    assert PROXIED.head_object(Bucket=BUCKET, Key="pruned", VersionId=old)["ContentLength"] == 1
+    print(*(status(PROXIED.delete_object, Key="pruned", VersionId=each) for each in ("old", old)))
+    PROXIED.put_object(Bucket=BUCKET, Key="hidden", Body=b"1")
+    PROXIED.delete_object(Bucket=BUCKET, Key="hidden")
+    head = from_listener(lambda: PROXIED.head_object(Bucket=BUCKET, Key="pruned"))
+    assert head["VersionId"] == current
+    assert described(head) == described(DIRECT.head_object(Bucket=BUCKET, Key="pruned"))
+    report("", "pruned", "hidden")
+
+
+def list_versions():
+    page = PROXIED.list_object_versions(Bucket=BUCKET + "-versions")
+    print(*([each["Key"] for each in page[kind]] for kind in ("Versions", "DeleteMarkers")))
 
 
 def expire():

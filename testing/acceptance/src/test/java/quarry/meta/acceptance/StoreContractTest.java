@@ -45,7 +45,10 @@ class StoreContractTest {
   @Test
   void deletingAnOldVersionHidesNoObject() throws IOException {
     assertThat(python("delete_old_versions"))
-        .isEqualTo("501\n400\n['versions/pruned'] [(200, 200)]\n");
+        .isEqualTo("400 204\n['pruned'] [(200, 200), (404, 404)]\n");
+
+    assertThat(site.prove(ProxySite.BUCKET + "-versions")).endsWith("0\n");
+    assertThat(python("list_versions")).isEqualTo("['hidden', 'pruned'] ['hidden']\n");
   }
 
   @Test

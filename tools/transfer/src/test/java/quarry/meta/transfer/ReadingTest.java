@@ -262,7 +262,7 @@ class ReadingTest {
         .hasMessageContaining("cut short");
     assertThatThrownBy(() -> read("e.jsonl", (start + end).getBytes(UTF_8)))
         .hasMessageContaining("but has 0");
-    assertThatThrownBy(() -> read("e.jsonl", start.replace('1', '3').getBytes(UTF_8)))
+    assertThatThrownBy(() -> read("e.jsonl", start.replace('1', '4').getBytes(UTF_8)))
         .hasMessageContaining("version");
   }
 
