@@ -61,3 +61,12 @@ No listener was up from second 25 to 36. The script still has this fault and thi
 
 A first run with Spark 3.5 is not in the table. Its SeaweedFS shared sockets in `/tmp` with a second one, so data could not be read, and we stopped it after 21 faults.
 It had 1,829 right checks, 348 failed and none wrong. The script now has a `/tmp` of its own.
+
+## Hive's tables and DistCp
+
+Both ran once through the connector, the proxy and SeaweedFS, with Hadoop 3.4.1, and every answer was right.
+
+- DistCp copied 40 objects with spaces, accents and `%` in their names. It then ran with `-update -delete -direct` and four listing threads after 16 changes, and with `-useiterator` to a local folder. The bytes were compared at the store.
+- Spark 4.0.1 used Hive 2.3's metastore, loaders and formats, with its own readers switched off: dynamic partitions, an overwrite, an append, a dropped and a renamed partition, `MSCK REPAIR`, and a renamed ORC table. One of two listeners was killed after the first insert.
+
+HiveServer2, Tez and transactional tables were not run.

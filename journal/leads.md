@@ -11,7 +11,7 @@ What independent model-run testing suspected from the code and did not show. The
 ## Clients and connectors
 
 - Seen once each: an S3 copy keeps its source's attributes, `:headers=whole`, version id and object lock. A copy source that begins with `%2F` gets 400. With `--json`, a missing argument prints no JSON.
-- Not run: DistCp, Hive, HAProxy 3, virtual hosts and versioned buckets through the proxy, the C++ SDK 1.11.488, and `CloseWhenIdle` during a request.
+- Not run: HiveServer2, HAProxy 3, virtual hosts and versioned buckets through the proxy, the C++ SDK 1.11.488, and `CloseWhenIdle` during a request.
 - Reads whose replies fill the link should jam as in 1.
 - Read, not run: the examples. Not tried: PostgreSQL over TLS, failed syncs (EIO) under it, and delay or loss (this kernel has no netem).
 

@@ -13,3 +13,19 @@ Readers of a listener's pages take no lock. This is a model-made reading of `Pag
 Reads from the disk complete through the system call `io_getevents`, and not through the shared ring.
 
 `PagePoolTest.racingReadersNeverGetAnotherPagesBytes` races six threads over three frames. When each frame had its own stamp, it failed if the second look at the stamp was taken out. On x86-64 it cannot notice a missing fence.
+
+## A model
+
+[page-pool-model.cpp](page-pool-model.cpp) gives the protocol to Relacy, which runs it under the C++ memory model, with stale loads. One thread changes a page in place and drops it, one fills the frame with another page, and one reads.
+Five million random executions had no torn or foreign page. The full search did not end in a minute. Leaving out any of six things failed:
+
+| Left out | First failure, at execution |
+|---|---|
+| The filler's release fence | 56 |
+| The acquire of the table's entry | 26 |
+| The acquire of the first stamp | 54 |
+| The second look at the table | 43 |
+| The reader's acquire fence | 56 |
+| The release of the table's entry | 276,986 |
+
+It is a transcription, so it says nothing of a later change to `PagePool`, or of a fault in the JVM.

@@ -43,7 +43,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | review | A failure of storage is dropped during a drain or the JIT's warm-up, or by a race on `RocksStore.flushing` | fixed | [Its entry](bugs/failures-of-the-store-are-dropped.md) |
 | review | An iterator that is reused across snapshots misreads range deletes | refuted | In RocksDB 11.8.1, `ArenaWrappedDBIter::Refresh` rereads the write buffer's range deletes, and passes the snapshot's number to those of every level. `RocksCursorTest` compares 10,000 scans with a model |
 | kJ69 | A wrong total of a bucket goes unnoticed, and misjudges a quota | refuted | It held once: 88 checks beside 13,079 writes, kills and a restore. [No audit covers such rows](row-kinds.md) |
-| kJ78 | A listener's reads without locks go wrong on ARM64 | not tried | [Only reasoned](page-pool-memory-order.md) |
+| kJ78 | A listener's reads without locks go wrong on ARM64 | refuted | [A model under weak ordering](page-pool-memory-order.md#a-model) held, and failed without each of its six orderings. No such processor has run it |
 | | **Writes, retries and reads** | | |
 | kL7, kJ17 | An HTTP write with no deadline is held on the way, and overwrites a later one | assumption | [Its entry](bugs/abandoned-put-overwrites-later-write.md). `AbandonedWriteTest.aWriteWithNoDeadlineThatWasHeldOnTheWayIsRefused` is expected to fail |
 | kL8, kJ17 | An abandoned pipelined write overwrites a later one | fixed | [Its entry](bugs/abandoned-put-overwrites-later-write.md), `PipelinedWritesTest.aPipelinedWriteIsAsOldAsItsRequest`. A wait in the caller's own socket falls under the row above |
@@ -108,7 +108,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kJ11 | A bulk load outruns the archiver, and leaves a gap | refuted | It held twice, with 4 million rows and logs of 64 and 16 MiB. The import was slow, so this is weak |
 | kJ12, kT10 | A log that is kept for the change stream lacks its last write | fixed | [Its entry](bugs/kept-log-lacks-its-last-write.md) |
 | kT11, kT12 | The archive gives up a base that a gap spans, or cannot take its first entries from a kept log | narrowed | The second showed, and [is fixed](kept-segments-prove-themselves.md). The first is [a lead](leads.md#kept-logs-pins-and-the-archive) that nobody has tried |
-| kT2 | A power cut during an operator's command loses data | not tried | Cuts under `backup`, `restore` and the archiver lost nothing on 0.4.0. The other commands were not run |
+| kT2 | A power cut during an operator's command loses data | refuted | testing/cases/commands-under-power-cuts cuts ext4 during and after `init`, `bootstrap`, four `credentials` commands, `import`, `export` and `load`. `backup`, `restore` and the archiver held on 0.4.0. Ledgerview's commands were not run |
 | kT4 | A power cut between linking a kept log and resetting it loses data | refuted | `KeptLogPowerCutTest` cuts before every sync, with eight seeds |
 | fleet | An empty page drops a JSON cursor's hash, so a kept log refuses it | fixed | [Its entry](bugs/kept-log-lacks-its-last-write.md) |
 | kJ25 | A `watch` cursor of 0.3.0 repeats a line under `--object-model` | refuted | Such a cursor is refused. `BucketSettingsTest.onlyReadersThatAskAreToldOfUpdates` makes one by removing a cursor's scope |
@@ -144,7 +144,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | engines | A job that starts during an outage lists with S3A | fixed | [Its entry](bugs/outage-switches-a-new-job-to-s3a.md) |
 | engines | The connector gives stale or torn answers in a partition | refuted | None of 8,528 calls over 23 partitions did. No bug was planted to test that checker |
 | kJ13 | A Parquet commit misses a folder while the listeners are paused | refuted | By [a reading of the store's log](engines-under-faults.md), SeaweedFS itself listed the emptied folder |
-| kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | not tried | Hive and DistCp [remain](leads.md#clients-and-connectors). The other two held once, without faults, in testing/cases/executors-on-a-versioned-bucket |
+| kJ73, engines | Hive, DistCp, separate executors or versioned buckets get wrong answers | refuted | Each held once. [Hive's tables and DistCp](engines-under-faults.md#hives-tables-and-distcp), and the other two in testing/cases/executors-on-a-versioned-bucket |
 | | **Monitoring** | | |
 | kW19 | A mirror's lag reads too low, and a hung disk counts as sound for 2 s | narrowed | [The lag](bugs/alerts-miss-failures.md) and [removals](bugs/removal-counts-a-disk-that-just-hung.md) are fixed. [`status` is still late](bugs/voter-with-hung-disk-counts.md#what-remains) |
 | operator | In a partial partition, `spare_voters` or `status` misjudges the quorum. A refused listener is shown nowhere | narrowed | The first showed, and [is fixed](bugs/spare-voters-ignores-a-cut.md) |
