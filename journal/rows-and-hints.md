@@ -57,6 +57,22 @@ Reads of the listener's own ranges still fetched under 0.001 pages each.
 
 We first had a merge put its filters into the pool as it wrote them. That pushed out kept rows while the old run was still pinned, and `KeptRowsTest` failed. Reading them back adds about 1.5% to a base merge's reads.
 
+### They pushed out a listener's own rows
+
+[At full size](full-size-first-figures.md), reads of a listener's own twentieth went from 0.04 pages to 0.11 to 0.16. The pool has 5.3 bytes a key. Own rows take about 2.8 of them, the top levels 0.7, the upper hash indexes up to 1.2, and the pins took 1.3, mostly for other listeners' ranges.
+A store that only `bench create` had aged did not show it, and fetched under 0.005 pages a read with pins.
+
+One listener had 10 million keys, aged by 1.5 million real writes, and took 42,000 reads/s of its own ranges beside 14,000 writes/s. The setting changed in the running process, in this order, with two steps each. The machine was busy, so only counts are given.
+
+| What is pinned | Pages that reads waited for, for each read | With the merges' pages |
+|---|---|---|
+| Every run's index and filter | 0.16, 0.12 | 0.26, 0.19 |
+| Those of runs that have kept rows | Under 0.005, twice | 0.05, 0.05 |
+| **Nothing** | Under 0.005, twice | 0.03, 0.03 |
+| Every run's again | 0.17, 0.17 | 0.22, 0.23 |
+
+So a store now pins nothing while it keeps ranges. Reads that are not routed fetch the indexes and filters that they need, as in 0.5.0. That was 0.01 pages a read for the mix, in the first minute after a start. The deeper upper levels, our other suspect, were not to blame.
+
 ## Ten billion keys
 
 By calculation their filters and indexes take 17 GB, and the default pool stopped at 16 GiB or eight times the heap. It now goes to 32 times the heap, which is 64 GiB by default.

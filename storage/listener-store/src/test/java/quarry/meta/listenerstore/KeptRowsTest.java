@@ -78,6 +78,15 @@ class KeptRowsTest {
   }
 
   @Test
+  void theIndexesAndFiltersOfOtherRowsMakeWayForKeptOnes() {
+    while (store.preload()) {}
+
+    keep(50_000, 58_000);
+
+    assertThat(pagesToRead(50_000, 58_000)).isLessThan(5);
+  }
+
+  @Test
   void aFlushFindsASmallTopLevelInThePool() {
     keep(50_000, 54_000);
     long pages = 0;

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -26,8 +27,9 @@ import quarry.meta.namespace.store.StoreMemory;
 /**
  * Reads pages into the pool before reads need them: a newly opened store's indexes, its rows too if
  * all of them fit, and the rows that it is later asked to keep. Long reads bring a page for a tenth
- * of what a miss costs. It pins the ordered indexes and filters of the current runs, as far as half
- * of the pool holds them. Pages that reads use may push the others out again. Thread-safe.
+ * of what a miss costs. While it keeps no rows, it pins the ordered indexes and filters of the
+ * current runs, as far as half of the pool holds them. Pages that reads use may push the others out
+ * again. Thread-safe.
  */
 public final class Preload implements StoreMemory {
   private static final int STEP_PAGES = 256;
@@ -100,6 +102,7 @@ public final class Preload implements StoreMemory {
   public boolean step() {
     lock.lock();
     try {
+      revisePins();
       return readNext() || queueNext() || pinNext();
     } finally {
       lock.unlock();
@@ -125,14 +128,18 @@ public final class Preload implements StoreMemory {
     isStopped = true;
   }
 
-  /** A replaced run may stay open for hours, for an audit, so it gives up its pins at once. */
-  private boolean pinNext() {
-    RunSet runs = current.get();
-    if (isStopped) {
-      return false;
-    } else if (!runs.equals(pinnedRuns)) {
+  /**
+   * A replaced run may stay open for hours, for a reader's pin, so it gives up its pages at once.
+   * Kept rows need the room more than other listeners' filters do (journal/rows-and-hints.md).
+   */
+  private void revisePins() {
+    RunSet runs = kept.isEmpty() ? current.get() : null;
+    if (!isStopped && !Objects.equals(runs, pinnedRuns)) {
       pinnedRuns = runs;
-      Set<Run> live = runs.runs().collect(Collectors.toCollection(LinkedHashSet::new));
+      Set<Run> live =
+          runs == null
+              ? Set.of()
+              : runs.runs().collect(Collectors.toCollection(LinkedHashSet::new));
       toPin.removeIf(part -> !live.contains(part.run));
       for (Run run : pinned) {
         if (!live.contains(run)) {
@@ -147,8 +154,11 @@ public final class Preload implements StoreMemory {
                   toPin.add(
                       new Part(run, run.summary().indexAt(), run.summary().hashAt(), Rank.HOT)));
     }
+  }
+
+  private boolean pinNext() {
     Part part = toPin.peek();
-    if (part == null || !pool.canPin()) {
+    if (part == null || isStopped || !pool.canPin()) {
       return false;
     }
     pool.setPinned(part.run.table(), part.from, read(toPin), true);
