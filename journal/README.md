@@ -123,6 +123,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [row-kinds](row-kinds.md) | A key's first byte says which copies hold the row | Yes |
 | [bucket-totals](bucket-totals.md) | The deciding thread keeps exact totals and quotas, and counts older buckets while they take writes | Yes |
 | [shared-blobs](shared-blobs.md) | Every holder is counted in buckets that ask for it, and older collectors are refused | Yes |
+| [versions](versions.md) | Old versions and markers lie apart from objects, by key and falling id, and one class changes both | Yes |
 | [multipart-uploads](multipart-uploads.md) | Parts never move, a completion reads none, and the leader removes them in logged steps | Yes |
 | [record-operations](record-operations.md) | Attributes fit in today's largest record, and no batch passes a location between buckets | Yes |
 | [import-tombstones](import-tombstones.md) | An import refuses keys that may have been deleted, and a migration keeps tombstones | Yes |
