@@ -49,6 +49,7 @@ LARGE = {
     "glob-folders": (lambda fs, files: fs.glob(f"{TABLE}/*/*"), lambda files: folders(files, 4)),
     "glob-then-size": (lambda fs, files: [fs.size(name) for name in fs.glob(f"{TABLE}/day=00*/*/*.parquet")],
                        lambda files: [files[name] for name in where(files, "day=00")]),
+    "du-each": (lambda fs, files: fs.du(TABLE, total=False), dict),
     "find-depth-3": (lambda fs, files: fs.find(TABLE, maxdepth=3), list),
 }
 SMALL = {

@@ -1,5 +1,6 @@
 """On seeded namespaces of awkward keys, each call gives what stock s3fs gives, or fails as it does."""
 
+import logging
 import random
 
 import pytest
@@ -66,7 +67,8 @@ def outcome(fs, method, argument, options):
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_every_read_equals_that_of_s3fs(cluster, new_bucket, seed):
+def test_every_read_equals_that_of_s3fs(cluster, new_bucket, caplog, seed):
+    caplog.set_level(logging.DEBUG, "quarry_meta")
     rng = random.Random(seed)
     keys = namespace(rng)
     bucket = new_bucket()
@@ -79,6 +81,19 @@ def test_every_read_equals_that_of_s3fs(cluster, new_bucket, seed):
         # s3fs stumbles over some of these keys, and over a pattern below a file.
         if expected not in (IndexError, KeyError):
             assert outcome(ours, *call) == expected, call
+    assert "uses plain s3fs" not in caplog.text
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_what_find_caches_changes_no_later_listing(cluster, fs, new_bucket, seed):
+    bucket = new_bucket(key for key in namespace(random.Random(seed)) if not key.startswith("/"))
+    stock = S3FileSystem(**cluster.options(use_listings_cache=False))
+    for options in ({"maxdepth": 3}, {"withdirs": True}):
+        fs.invalidate_cache()
+        assert fs.find(bucket, **options) == stock.find(bucket, **options)
+        for name in fs.dircache:
+            assert fs.ls(name, detail=True) == stock.ls(name, detail=True), name
+        assert fs.find(bucket, withdirs=True) == stock.find(bucket, withdirs=True)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -103,9 +118,9 @@ def test_large_listings_equal_those_of_s3fs_and_use_no_s3(cluster, fs, table, s3
     bucket, keys = table
     stock = S3FileSystem(**cluster.options(use_listings_cache=False))
     assert fs.find(bucket, detail=True, withdirs=True) == stock.find(bucket, detail=True, withdirs=True)
-    fs.invalidate_cache()
-    for pattern in ("table/day=*/hour=3/*.csv", "table/*/hour=[12]", "table/**/*07.csv", "*/*/*/", "t*/**"):
-        assert fs.glob(f"{bucket}/{pattern}", detail=True) == stock.glob(f"{bucket}/{pattern}", detail=True)
+    for pattern in ("day=0[1-3]/*/*.csv", "*/hour=[12]", "day=1*/**/*07.csv", "*/*/", "day=29*/**"):
+        pattern = f"{bucket}/table/{pattern}"
+        assert fs.glob(pattern, detail=True) == stock.glob(pattern, detail=True)
     fs.invalidate_cache()
     assert fs.du(f"{bucket}/table") == sum(range(len(keys)))
     assert fs.sizes([f"s3://{bucket}/{key}" for key in keys]) == list(range(len(keys)))

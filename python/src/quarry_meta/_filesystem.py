@@ -2,19 +2,22 @@
 
 import asyncio
 import os
+import re
 import weakref
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import suppress
 from glob import has_magic
 from operator import itemgetter
 from typing import Any, TypeVar
 
 import fsspec
-from fsspec.asyn import get_loop
+from fsspec.asyn import get_loop, sync_wrapper
 from s3fs import S3FileSystem
 
 from . import _fork, _infos
-from ._calls import Caller
+from ._calls import Caller, in_parallel
 from ._client import stat, stat_many
 from ._endpoints import BUCKET_NAME
 from ._globs import Glob
@@ -26,6 +29,8 @@ T = TypeVar("T")
 
 # The listings cache holds what globs found in a directory under the key (_MATCHES, directory).
 _MATCHES = "matches"
+# split_path would take longer than the stat.
+_PATH_OF_A_FILE = re.compile(r"(?:(?:s3a?|quarry)://)?([^/:]+)/(.*[^/])", re.DOTALL)
 _name = itemgetter("name")
 _process_of_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, int] = weakref.WeakKeyDictionary()
 
@@ -60,6 +65,34 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
             for info in _infos.of_listing(bucket, listing):
                 yield info
 
+    async def _find(self, path: str, maxdepth: int | None = None, withdirs: bool | None = None,
+                    detail: bool = False, prefix: str = "", **kwargs: Any) -> Any:
+        path = self._strip_protocol(path)
+        bucket, key, _ = self.split_path(path)
+        listing = None
+        if not maxdepth and kwargs.keys() <= {"refresh"} and not key.startswith("/"):
+            start = (key and key + "/") + (prefix or "")
+            listing = await self._read_whole(bucket, start, lambda view: view.list({"prefix": start}))
+        elif maxdepth and maxdepth > 1 and not (prefix or kwargs):
+            await self._list_ahead(path, maxdepth)
+        if listing is None:
+            return await super()._find(path, maxdepth, withdirs, detail, prefix, **kwargs)
+        # s3fs's own code takes quadratic time in the number of a directory's subdirectories.
+        infos = _infos.of_listed(bucket, listing.objects)
+        if key and not (infos or prefix):
+            with suppress(FileNotFoundError):
+                info = await self._info(path)
+                infos = [{**info, "Key": info["name"]}]
+        children = _infos.by_parent(infos)
+        directories = _infos.directories_above(children, path)
+        if not prefix:
+            self._cache_tree(children, directories)
+        if withdirs:
+            infos = sorted(infos + directories, key=_name)
+        return dict(zip(map(_name, infos), infos)) if detail else list(map(_name, infos))
+
+    find = sync_wrapper(_find)
+
     async def _info(self, path: str, bucket: str | None = None, key: str | None = None, refresh: bool = False,
                     version_id: str | None = None) -> Info:
         path = self._strip_protocol(path)
@@ -80,13 +113,13 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
 
     async def _sizes(self, paths: Iterable[str], batch_size: int | None = None) -> list[int]:
         paths = list(paths)
-        keys: dict[str, list[str]] = {}
-        places: dict[str, list[int]] = {}
-        for place, path in enumerate(paths):
-            bucket, _, key = self._strip_protocol(path).partition("/")
-            if key and "?versionId=" not in key:
-                keys.setdefault(bucket, []).append(key)
-                places.setdefault(bucket, []).append(place)
+        keys: dict[str, list[str]] = defaultdict(list)
+        places: dict[str, list[int]] = defaultdict(list)
+        for place, path in enumerate(map(str, paths)):
+            if "?versionId=" not in path and (parts := _PATH_OF_A_FILE.fullmatch(path)):
+                bucket, key = parts.groups()
+                keys[bucket].append(key)
+                places[bucket].append(place)
         sizes = [-1] * len(paths)
         for bucket in keys:
             objects = await self._read(bucket, lambda caller: stat_many(caller, bucket, keys[bucket]))
@@ -147,14 +180,27 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
 
     # The listings cache
 
+    def _cache_tree(self, children: dict[str, list[Info]], directories: list[Info]) -> None:
+        """Each directory gets the listing that ls would give."""
+        subdirectories = _infos.by_parent(directories)
+        for name in map(_name, directories):
+            self.dircache[name] = sorted(children.get(name, []) + subdirectories.get(name, []), key=_name)
+
+    async def _list_ahead(self, path: str, depth: int) -> None:
+        """Fills the cache in parallel for s3fs's walk, which lists one directory at a time."""
+        cache = self.dircache
+        if cache.use_listings_cache and not cache.max_paths and cache.listings_expiry_time is None:
+            level = [path]
+            with suppress(OSError):  # The walk decides what it means.
+                for _ in range(depth):
+                    level = [info["name"] for infos in await in_parallel(self._lsdir, level) for info in infos
+                             if info["type"] == "directory" and not info["name"].endswith("/")]
+
     def _cache_matches(self, matches: dict[str, Info]) -> None:
         """s3fs's glob caches whole directories, on which a job's next call for each file relies."""
-        by_parent: dict[str, dict[str, Info]] = {}
-        for name, info in matches.items():
-            by_parent.setdefault(name.rpartition("/")[0], {})[name] = info
-        for parent, infos in by_parent.items():
+        for parent, infos in _infos.by_parent(matches.values()).items():
             self.dircache.pop(parent, None)  # It may be too old to have them.
-            self.dircache[_MATCHES, parent] = infos
+            self.dircache[_MATCHES, parent] = dict(zip(map(_name, infos), infos))
 
     def _is_cached(self, path: str) -> bool:
         parent = self._parent(path)

@@ -45,7 +45,7 @@ class Glob:
     async def _at_any_depth(self, view: View) -> list[Info]:
         files = _infos.of_listed(self._bucket, (await view.list(self._query())).objects)
         root = f"{self._bucket}/{self.prefix}".rpartition("/")[0]
-        return files + _infos.directories_above((file["name"] for file in files), root)
+        return files + _infos.directories_above(_infos.by_parent(files), root)
 
     async def _at_one_depth(self, view: View) -> list[Info]:
         """Most patterns match only files. One that matches a directory would bring all that it holds."""

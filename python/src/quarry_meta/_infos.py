@@ -1,24 +1,19 @@
 """The dictionaries in which s3fs describes files and directories."""
 
+from collections import defaultdict
 from collections.abc import Iterable
-from datetime import datetime, timedelta
-from functools import lru_cache
+from datetime import UTC, datetime
 from typing import Any
 
-from ._records import EPOCH, Listing, Object
+from ._records import Listing, Object
 
 Info = dict[str, Any]
-
-
-@lru_cache(maxsize=256)
-def _time(seconds: int) -> datetime:
-    """S3 shows whole seconds, which neighbouring files often share."""
-    return EPOCH + timedelta(0, seconds)
+_time = datetime.fromtimestamp  # S3 shows whole seconds.
 
 
 def of_listed(bucket: str, objects: Iterable[Object]) -> list[Info]:
     start = bucket + "/"
-    infos = [{"Key": (name := start + found.key), "LastModified": _time(found.modified_ms // 1000),
+    infos = [{"Key": (name := start + found.key), "LastModified": _time(found.modified_ms // 1000, UTC),
               "ETag": f'"{found.etag}"', "Size": found.size, "StorageClass": found.storage_class,
               "type": "file", "size": found.size, "name": name} for found in objects]
     for info in infos:
@@ -40,16 +35,23 @@ def of_head(bucket: str, found: Object) -> Info | None:
     """None unless the record shows what the store's HEAD would."""
     if found.content_type is None or not (found.etag.isascii() and found.etag.isprintable()):
         return None
-    return {"ETag": f'"{found.etag}"', "LastModified": _time(found.modified_ms // 1000),
+    return {"ETag": f'"{found.etag}"', "LastModified": _time(found.modified_ms // 1000, UTC),
             "size": found.size, "name": f"{bucket}/{found.key}", "type": "file",
             "StorageClass": found.storage_class, "VersionId": found.version_id,
             "ContentType": found.content_type}
 
 
-def directories_above(names: Iterable[str], root: str) -> list[Info]:
-    """Each directory that holds one of the names, up to `root`, but for the bucket."""
+def by_parent(infos: Iterable[Info]) -> dict[str, list[Info]]:
+    children = defaultdict(list)
+    for info in infos:
+        children[info["name"].rpartition("/")[0]].append(info)
+    return children
+
+
+def directories_above(parents: Iterable[str], root: str) -> list[Info]:
+    """These directories and those that hold them, up to `root`, but for the bucket."""
     found: set[str] = set()
-    for parent in {name.rpartition("/")[0] for name in names}:
+    for parent in parents:
         while parent not in found and len(parent) >= len(root) and "/" in parent:
             found.add(parent)
             parent = parent.rpartition("/")[0]
