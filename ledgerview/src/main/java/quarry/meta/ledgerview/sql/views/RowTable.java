@@ -7,7 +7,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.ledgerview.mirror.ViewRow;
 import quarry.meta.ledgerview.sql.jdbc.Cells;
@@ -125,17 +127,55 @@ public final class RowTable {
     }
     if (!isTotals()) {
       subtractReplaced(sql, generation, changes, checksum);
+      upsertAndDelete(sql, generation, changes, row -> addUnlessRemoved(row, checksum));
+    } else if (dialect.rowsPerStatement() > 1) {
+      upsertAndDelete(sql, generation, changes, checksum::add);
+    } else {
+      List<ViewRow> rest = addWhereObjectsRemain(sql, generation, changes, checksum);
+      upsertAndDelete(sql, generation, rest, _ -> {});
+    }
+  }
+
+  private static void addUnlessRemoved(ViewRow change, Checksum checksum) {
+    if (!change.values().isEmpty()) {
+      checksum.addObject(change, 1);
+    }
+  }
+
+  /**
+   * Applies the changes of totals that leave objects in their rows, and returns the others. Nearly
+   * half of all changes could empty a row, and few do, so this spares a second search for each. It
+   * needs a statement for each row. All of the changes go into the checksum.
+   */
+  private List<ViewRow> addWhereObjectsRemain(
+      Sql sql, long generation, List<ViewRow> changes, Checksum checksum) throws SQLException {
+    String update = upsert + " WHERE stored.objects + excluded.objects != 0";
+    try (PreparedStatement statement = sql.connection().prepareStatement(update)) {
+      RowBatch batch = dialect.batch(statement, generation, table.columns());
+      for (ViewRow change : changes) {
+        checksum.add(change);
+        batch.add(change.cells());
+      }
+      int[] counts = statement.executeBatch();
+      return IntStream.range(0, counts.length)
+          .filter(i -> counts[i] == 0)
+          .mapToObj(changes::get)
+          .toList();
+    }
+  }
+
+  private void upsertAndDelete(
+      Sql sql, long generation, List<ViewRow> changes, Consumer<ViewRow> onChange)
+      throws SQLException {
+    if (changes.isEmpty()) {
+      return;
     }
     try (PreparedStatement upserts = sql.connection().prepareStatement(upsert);
         PreparedStatement deletes = sql.connection().prepareStatement(deleteIfGone)) {
       RowBatch upserted = dialect.batch(upserts, generation, table.columns());
       RowBatch deleted = dialect.batch(deletes, generation, table.key());
       for (ViewRow change : changes) {
-        if (isTotals()) {
-          checksum.add(change);
-        } else if (!change.values().isEmpty()) {
-          checksum.addObject(change, 1);
-        }
+        onChange.accept(change);
         if (!change.values().isEmpty()) {
           upserted.add(change.cells());
         }
