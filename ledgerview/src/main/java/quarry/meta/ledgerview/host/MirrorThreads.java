@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
+import quarry.meta.follow.ParsedPages;
 import quarry.meta.follow.Source;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.follow.WallClock;
@@ -58,13 +59,14 @@ public final class MirrorThreads {
     try (ExecutorService threads =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
       Source shared = new SharedScans(new SharedChanges(source), MirrorThreads::nowMs);
+      ParsedPages parsed = new ParsedPages();
       List<CompletableFuture<?>> running = new ArrayList<>();
       for (View view : views) {
         Semaphore replies = new Semaphore(0);
         ViewMirror mirror =
             new ViewMirror(
                 view,
-                new SourceReader(shared, replies::release),
+                new SourceReader(shared, replies::release, parsed),
                 database.store(view.table()),
                 database.pacing(view.table()),
                 scratch,
@@ -76,7 +78,7 @@ public final class MirrorThreads {
         Semaphore replies = new Semaphore(0);
         MeterMirror mirror =
             new MeterMirror(
-                new SourceReader(shared, replies::release),
+                new SourceReader(shared, replies::release, parsed),
                 database.periods(),
                 billing,
                 InstantSource.system(),

@@ -1,5 +1,6 @@
 package quarry.meta.follow;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -45,10 +46,16 @@ public final class SourceReader {
   private final long historyId;
   private final boolean includesDetached;
   private final DetachedPages detached;
+  private final ParsedPages pages;
 
   /** Calls {@code onReply}, on any thread, after each reply. */
   public SourceReader(Source source, Runnable onReply) {
-    this(source, onReply, 0, false, new DetachedPages());
+    this(source, onReply, new ParsedPages());
+  }
+
+  /** The same, for one of several readers to which the source gives the same pages. */
+  public SourceReader(Source source, Runnable onReply, ParsedPages pages) {
+    this(source, onReply, 0, false, new DetachedPages(), pages);
   }
 
   private SourceReader(
@@ -56,12 +63,14 @@ public final class SourceReader {
       Runnable onReply,
       long historyId,
       boolean includesDetached,
-      DetachedPages detached) {
+      DetachedPages detached,
+      ParsedPages pages) {
     this.source = source;
     this.onReply = onReply;
     this.historyId = historyId;
     this.includesDetached = includesDetached;
     this.detached = detached;
+    this.pages = pages;
   }
 
   /** For a caller that blocks in {@link Call#get}. */
@@ -75,14 +84,14 @@ public final class SourceReader {
 
   /** A reader whose calls fail with WRONG_CLUSTER if the history has another id. */
   public SourceReader in(History history) {
-    return new SourceReader(source, onReply, history.id(), includesDetached, detached);
+    return new SourceReader(source, onReply, history.id(), includesDetached, detached, pages);
   }
 
   /**
    * A reader whose {@link #resume} may give entries of another log, which its caller must detect.
    */
   public SourceReader includingDetached() {
-    return new SourceReader(source, onReply, historyId, true, detached);
+    return new SourceReader(source, onReply, historyId, true, detached, pages);
   }
 
   /** Tells a hash of the cluster's log, which proves detached entries that lead up to it. */
@@ -127,7 +136,7 @@ public final class SourceReader {
             : detached
             .new Check(
                 afterIndex, reply, at -> includingDetached().sendChanges(at.index(), at.hash(), 0));
-    return new Call<>(reply, check, ChangePage.parser());
+    return new Call<>(reply, check, pages::parse);
   }
 
   private CompletableFuture<Reply> sendChanges(long afterIndex, long afterHash, int waitMs) {
@@ -202,7 +211,13 @@ public final class SourceReader {
   }
 
   private <T> Call<T> call(Request.Builder request, Parser<T> parser) {
-    return new Call<>(send(request), null, parser);
+    return new Call<>(send(request), null, body -> parse(body, parser));
+  }
+
+  static <T> T parse(ByteString body, Parser<T> parser) throws InvalidProtocolBufferException {
+    CodedInputStream in = body.newCodedInput();
+    in.enableAliasing(true);
+    return parser.parseFrom(in);
   }
 
   private CompletableFuture<Reply> send(Request.Builder request) {
@@ -214,6 +229,10 @@ public final class SourceReader {
     return reply;
   }
 
+  private interface BodyParser<T> {
+    T parse(ByteString body) throws InvalidProtocolBufferException;
+  }
+
   /** A reply's body, and the index of the replica that sent it. */
   public record Answer<T>(long index, T body) {}
 
@@ -221,11 +240,11 @@ public final class SourceReader {
   public static final class Call<T> {
     private final CompletableFuture<Reply> future;
     private final DetachedPages.@Nullable Check check;
-    private final Parser<T> parser;
+    private final BodyParser<T> parser;
     private volatile boolean isLate;
 
     private Call(
-        CompletableFuture<Reply> future, DetachedPages.@Nullable Check check, Parser<T> parser) {
+        CompletableFuture<Reply> future, DetachedPages.@Nullable Check check, BodyParser<T> parser) {
       this.future = future;
       this.check = check;
       this.parser = parser;
@@ -252,9 +271,7 @@ public final class SourceReader {
         if (reply.getError() != ErrorCode.OK) {
           throw QuarryException.of(reply);
         }
-        CodedInputStream body = reply.getBody().newCodedInput();
-        body.enableAliasing(true);
-        return new Answer<>(reply.getIndex(), parser.parseFrom(body));
+        return new Answer<>(reply.getIndex(), parser.parse(reply.getBody()));
 
       } catch (InvalidProtocolBufferException e) {
         throw new IllegalStateException("the cluster sent a malformed reply", e);
