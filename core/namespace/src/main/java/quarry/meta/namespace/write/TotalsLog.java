@@ -1,12 +1,10 @@
 package quarry.meta.namespace.write;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,7 +14,6 @@ import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.state.AppliedState;
-import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.state.UsageJournal;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -58,21 +55,39 @@ final class TotalsLog {
   private final List<BucketAccount> urgent = new ArrayList<>();
 
   /** What rows lacked when this leader began, until each is next logged. */
-  private final Map<ByteString, Amount> inherited = new LinkedHashMap<>();
+  private Map<ByteString, Amount> inherited = new HashMap<>();
+
+  /** Until it has been read, {@link #inherited} is empty, and nothing is logged. */
+  private final InheritedTotals inheritance;
+
+  private long inheritedNotes;
 
   private long clock;
   private long clockAtLastEntry;
   private long clockAtHorizon;
   private boolean isSettling;
 
-  TotalsLog(AppliedState state, PendingRows pending, int maxAge, int maxLagging) {
+  /**
+   * @param onInherited called once {@link #inherited} has its values
+   */
+  TotalsLog(
+      AppliedState state, PendingRows pending, int maxAge, int maxLagging, Runnable onInherited) {
     this.pending = pending;
     this.maxAge = maxAge;
     this.maxLagging = maxLagging;
-    try (NamespaceView view = requireNonNull(state.views().acquire(), "the namespace is closed")) {
-      clock = UsageJournal.replay(view.rows(), UsageJournal.horizon(view.rows()), inherited);
-    }
-    clockAtLastEntry = clock;
+    this.inheritance =
+        new InheritedTotals(
+            state,
+            found -> {
+              inherited = found.byBucket();
+              inheritedNotes = found.notes();
+              clockAtHorizon = -inheritedNotes;
+              onInherited.run();
+            });
+  }
+
+  InheritedTotals inheritance() {
+    return inheritance;
   }
 
   @Nullable Amount inherited(ByteString bucket) {
@@ -108,6 +123,10 @@ final class TotalsLog {
     }
     clock += NOTES_PER_ENTRY;
     clockAtLastEntry = clock;
+    if (!inheritance.isKnown() && urgent.isEmpty() && clock < maxAge) {
+      return;
+    }
+    inheritance.require();
     urgent.stream()
         .filter(account -> account.lag != null && !account.usage.isCounted())
         .forEach(account -> log(account, draft));
@@ -125,7 +144,7 @@ final class TotalsLog {
 
   /** Logs some of the inherited totals if they are due. Their rows must first be read. */
   void settleInherited(Consumer<PendingWrite> pipeline) {
-    if (isSettling || clock < age() || inherited.isEmpty()) {
+    if (isSettling || inheritedNotes + clock < age() || inherited.isEmpty()) {
       return;
     }
     isSettling = true;
