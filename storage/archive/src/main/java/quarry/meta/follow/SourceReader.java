@@ -244,7 +244,9 @@ public final class SourceReader {
     private volatile boolean isLate;
 
     private Call(
-        CompletableFuture<Reply> future, DetachedPages.@Nullable Check check, BodyParser<T> parser) {
+        CompletableFuture<Reply> future,
+        DetachedPages.@Nullable Check check,
+        BodyParser<T> parser) {
       this.future = future;
       this.check = check;
       this.parser = parser;

@@ -28,7 +28,8 @@ class ParsedPagesTest {
     for (int index = 1; index <= 100; index++) {
       ByteString body = body(index);
       ChangePage first = pages.parse(body);
-      shared += System.identityHashCode(first) == System.identityHashCode(pages.parse(body)) ? 1 : 0;
+      shared +=
+          System.identityHashCode(first) == System.identityHashCode(pages.parse(body)) ? 1 : 0;
     }
     assertThat(shared).isGreaterThan(50);
   }
