@@ -21,7 +21,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +43,10 @@ import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.CompleteOp;
 import quarry.meta.client.Cursor;
+import quarry.meta.client.DeleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Receipt;
 import quarry.meta.client.Upload;
 import quarry.meta.client.Uploads;
 import quarry.meta.launcher.ClusterFile;
@@ -51,6 +55,7 @@ import quarry.meta.launcher.Commands;
 import quarry.meta.launcher.LocalCluster;
 import quarry.meta.launcher.LoopbackPorts;
 import quarry.meta.ledgerview.audit.MonthCoverage;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.wire.NodeStatus;
 import quarry.meta.protocol.wire.Part;
 
@@ -60,6 +65,8 @@ import quarry.meta.protocol.wire.Part;
 class BillingTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final List<String> BUCKETS = List.of("007", "photos");
+
+  private static final String VERSIONED = "versioned";
 
   /** One version of an object, by the indexes in the client's receipts. */
   private record Version(String bucket, String tier, long size, long from, long until) {}
@@ -75,6 +82,7 @@ class BillingTest {
   /** Of the bucket "photos", by the index from which each had it. */
   private final NavigableMap<Long, String> owners = new TreeMap<>();
 
+  private final Deque<String> versionIds = new ArrayDeque<>();
   private final List<Process> started = new ArrayList<>();
 
   @AfterEach
@@ -98,6 +106,7 @@ class BillingTest {
           .until(() -> !Archive.open(archive()).bases().isEmpty());
       awaitClosed(client);
       BUCKETS.forEach(client::createBucket);
+      client.createBucket(VERSIONED, BucketUpdate.of().enableVersioning());
       write(client, 100);
 
       String leader = client.admin().directory().getLeader().getId();
@@ -142,6 +151,9 @@ class BillingTest {
       if (i % 20 == 5) {
         upload(client, bucket, key, i % 40 == 5);
       }
+      if (i % 4 == 1) {
+        changeVersions(client, i);
+      }
       Version old = live.get(bucket + "/" + key);
       if (i % 30 == 10) {
         String owner = "owner-" + owners.size() % 3;
@@ -173,9 +185,27 @@ class BillingTest {
         replace(bucket, key, last, tier, size);
       }
     }
-    for (ChangeStream stream = client.changesAfter(start).withObjectModel();
+    for (ChangeStream stream =
+            client.changesAfter(start).withObjectModel().knowing(ChangeKinds.OF_FOURTH_LEVEL);
         stream.cursor().index() < last; ) {
       stream.next(Duration.ofSeconds(1)).forEach(e -> timesMs.put(e.getIndex(), e.getTimeMs()));
+    }
+  }
+
+  /** A version is billed until it is deleted by its id, whatever hides it. A marker is free. */
+  private void changeVersions(QuarryClient client, int step) {
+    if (step % 5 == 0) {
+      versionIds.add(client.delete(VERSIONED, "k").versionId().orElseThrow());
+    } else if (step % 3 == 0 && !versionIds.isEmpty()) {
+      String id = step % 8 == 1 ? versionIds.removeFirst() : versionIds.removeLast();
+      replace(
+          VERSIONED, id, client.delete(VERSIONED, DeleteOp.of("k").versionId(id)).index(), null, 0);
+    } else {
+      String tier = step % 8 == 1 ? "STANDARD" : "GLACIER";
+      long size = step % 7 == 1 ? Long.MAX_VALUE - step : step;
+      Receipt put = client.put(VERSIONED, PutOp.of("k", size, "e").storageClass(tier));
+      versionIds.add(put.versionId().orElseThrow());
+      replace(VERSIONED, versionIds.getLast(), put.index(), tier, size);
     }
   }
 

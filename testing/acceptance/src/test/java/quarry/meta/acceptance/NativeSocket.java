@@ -24,11 +24,14 @@ final class NativeSocket implements AutoCloseable {
   }
 
   NativeSocket(SocketFactory sockets, String address, int newestLevel) throws IOException {
+    this(sockets, address, Hello.newBuilder().setNewestLevel(newestLevel));
+  }
+
+  NativeSocket(SocketFactory sockets, String address, Hello.Builder hello) throws IOException {
     URI uri = URI.create("tcp://" + address);
     socket = sockets.createSocket(uri.getHost(), uri.getPort());
     socket.setSoTimeout(30_000);
-    Hello.Builder hello = Hello.newBuilder().setProtocolVersion(Frames.PROTOCOL_VERSION);
-    send(hello.setNewestLevel(newestLevel).build());
+    send(hello.setProtocolVersion(Frames.PROTOCOL_VERSION).build());
     readFrame();
   }
 

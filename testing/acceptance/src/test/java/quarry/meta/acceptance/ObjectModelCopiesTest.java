@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.archive.Archive;
+import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.CompleteOp;
@@ -29,6 +31,7 @@ import quarry.meta.client.CopyOp;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -120,6 +123,62 @@ class ObjectModelCopiesTest {
         "--base-port",
         LoopbackPorts.findFree(9));
     run("loaded", (client, _) -> checkCounts(client, /* wasImported= */ true));
+  }
+
+  @Test
+  void restoresKeepEveryVersionAndAnUndoLeavesThemToTheirMarkers() throws Exception {
+    Path archive = dir.resolve("archive");
+    List<ObjectVersion> source = new ArrayList<>();
+    run(
+        "source",
+        (client, cli) -> {
+          client.createBucket("kept", BucketUpdate.of().countBlobs(true));
+          client.put("kept", withBlob(client, "a", "blob"));
+          client.updateBucket("kept", BucketUpdate.of().enableVersioning());
+          client.put("kept", PutOp.of("a", 4, "inline").body(BLOB));
+          whileArchiving(
+              archive,
+              client,
+              () -> {
+                client.copy("kept", CopyOp.of("a", "b").versionId("null"));
+                client.delete("kept", "a");
+                client.put("kept", withBlob(client, "b", "another"));
+              });
+          source.addAll(versions(client));
+          cli.ok("backup", dir.resolve("all.qmb"));
+        });
+    assertThat(source).hasSize(5);
+    assertThat(exportDeleted(archive, "kept")).contains("Delete their markers");
+
+    for (Object from : List.of(dir.resolve("all.qmb"), "--archive=" + archive)) {
+      String name = from instanceof Path ? "from-backup" : "from-archive";
+      Cli.PLAIN.ok(
+          "restore",
+          from,
+          "--dir",
+          dir.resolve(name),
+          "--voters",
+          1,
+          "--base-port",
+          LoopbackPorts.findFree(12));
+      run(
+          name,
+          (client, _) -> {
+            assertThat(versions(client)).isEqualTo(source);
+            assertThat(client.describeBucket("kept").value().totals())
+                .contains(new BucketDetails.Totals(4, BigInteger.valueOf(7)));
+            String later = client.put("kept", PutOp.of("b", 1, "later")).versionId().orElseThrow();
+            assertThat(versions(client).get(3).id()).isEqualTo(later);
+            source
+                .subList(0, 2)
+                .forEach(each -> client.delete("kept", DeleteOp.of("a").versionId(each.id())));
+            assertThat(client.stat("kept", "a").object().orElseThrow().location()).isEqualTo(BLOB);
+          });
+    }
+  }
+
+  private static List<ObjectVersion> versions(QuarryClient client) {
+    return client.versions().list(ListQuery.of("kept").fullRecords()).versions();
   }
 
   @Test

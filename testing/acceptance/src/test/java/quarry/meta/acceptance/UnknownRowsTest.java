@@ -41,7 +41,7 @@ import quarry.meta.protocol.wire.StoredRow;
 class UnknownRowsTest {
   /** Before the buckets, between them and the objects, and after those. Several pages of each. */
   private static final List<StoredRow> ROWS =
-      Stream.of("a", "m", "q")
+      Stream.of("a", "p", "q")
           .flatMap(prefix -> IntStream.range(1000, 3000).mapToObj(number -> prefix + number))
           .map(key -> OtherRows.toWire(key.getBytes(UTF_8), key.repeat(200).getBytes(UTF_8)))
           .toList();

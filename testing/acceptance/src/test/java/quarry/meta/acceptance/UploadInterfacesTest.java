@@ -10,13 +10,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -334,19 +330,9 @@ class UploadInterfacesTest {
   }
 
   private void awaitUsage(String expected) {
-    String url =
-        "jdbc:sqlite:" + Objects.requireNonNull(cluster.describe().ledgerview()).database();
-    String query =
-        "SELECT objects || ' ' || bytes FROM bucket_usage WHERE bucket = '" + bucket + "'";
     await()
         .atMost(MixedCluster.PATIENCE)
-        .untilAsserted(
-            () -> {
-              try (Connection database = DriverManager.getConnection(url);
-                  ResultSet row = database.createStatement().executeQuery(query)) {
-                assertThat(row.next() ? row.getString(1) : "no row").isEqualTo(expected);
-              }
-            });
+        .untilAsserted(() -> assertThat(UsageRows.of(cluster, bucket)).isEqualTo(expected));
   }
 
   private Upload open(String key, int parts) {

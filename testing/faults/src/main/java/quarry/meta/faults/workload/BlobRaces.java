@@ -20,7 +20,7 @@ import quarry.meta.client.CompleteOp;
 import quarry.meta.client.CopyOp;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.ListQuery;
-import quarry.meta.client.ObjectInfo;
+import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -28,8 +28,10 @@ import quarry.meta.client.Session;
 import quarry.meta.client.Snapshot;
 import quarry.meta.client.Upload;
 import quarry.meta.client.Uploads;
+import quarry.meta.client.VersionListPage;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Recorder;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -41,7 +43,7 @@ import quarry.meta.protocol.wire.UploadPage;
  * Lets clients put, upload, copy, move and delete a few keys of two buckets that count blobs, while
  * a collector follows them. At a snapshot, each blob that the collector has met must be held, be
  * announced free once, or be a part that soon is. That holds whichever writes took effect, so their
- * outcomes are not recorded.
+ * outcomes are not recorded. The second bucket keeps versions.
  */
 final class BlobRaces implements Actor {
   static final Duration PERIOD = Duration.ofMillis(200);
@@ -113,7 +115,7 @@ final class BlobRaces implements Actor {
       unfreed.addAll(held(snapshot));
       unjudged.clear();
       storedParts.clear();
-      stream = session.changesAfter(snapshot.cursor());
+      stream = session.changesAfter(snapshot.cursor()).knowing(ChangeKinds.OF_FOURTH_LEVEL);
     }
   }
 
@@ -122,7 +124,14 @@ final class BlobRaces implements Actor {
     String there = buckets.get(random.nextInt(2));
     String key = "k" + random.nextInt(KEYS);
     String other = "k" + random.nextInt(KEYS);
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(13)) {
+      case 10, 11 -> prune(key, random);
+      case 12 ->
+          session.updateBucket(
+              buckets.getLast(),
+              random.nextBoolean()
+                  ? BucketUpdate.of().enableVersioning()
+                  : BucketUpdate.of().suspendVersioning());
       case 7, 8 -> upload(here, key, random);
       case 0, 1 -> {
         PutOp put = PutOp.of(key, 10, "e").newLocation(newLocation(random), client.birthToken());
@@ -141,6 +150,18 @@ final class BlobRaces implements Actor {
               here, List.of(CopyOp.of(other, key).from(there), DeleteOp.of(other).in(there)));
       case 5 -> session.rename(here, key, other);
       default -> session.delete(here, key);
+    }
+  }
+
+  /** Deletes about half of a key's versions. */
+  private void prune(String key, RandomGenerator random) {
+    List<DeleteOp> deletes =
+        session.versions().list(ListQuery.of(buckets.getLast()).prefix(key)).versions().stream()
+            .filter(_ -> random.nextBoolean())
+            .map(version -> DeleteOp.of(key).versionId(version.id()))
+            .toList();
+    if (!deletes.isEmpty()) {
+      session.batch(buckets.getLast(), deletes);
     }
   }
 
@@ -246,11 +267,13 @@ final class BlobRaces implements Actor {
     Set<ByteString> held = new HashSet<>();
     List<PartPage> pages = new ArrayList<>();
     for (String bucket : buckets) {
-      for (ObjectInfo object : snapshot.list(ListQuery.of(bucket).fullRecords()).objects()) {
-        if (object.partCount() == 0) {
-          held.add(object.location());
-        } else {
-          pages.add(snapshot.uploads().parts(bucket, object.key()));
+      for (VersionListPage page : snapshot.versions().listAll(ListQuery.of(bucket).fullRecords())) {
+        for (ObjectVersion version : page.versions()) {
+          if (version.object().partCount() > 0) {
+            pages.add(snapshot.uploads().partsOfVersion(bucket, version.key(), version.id()));
+          } else if (!version.isDeleteMarker()) {
+            held.add(version.object().location());
+          }
         }
       }
       for (UploadPage page : snapshot.uploads().list(bucket, "")) {

@@ -12,6 +12,7 @@ import quarry.meta.client.Session;
 import quarry.meta.faults.history.Change;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Item;
+import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 
@@ -24,7 +25,12 @@ record ChangeReader(String clusterId, List<String> buckets) {
 
   Caller.Result<Page> read(Caller caller, Session session, long after) {
     return caller.record(
-        () -> fetch(session.withObjectModel().changesAfter(new Cursor(clusterId, after))),
+        () ->
+            fetch(
+                session
+                    .withObjectModel()
+                    .changesAfter(new Cursor(clusterId, after))
+                    .knowing(ChangeKinds.OF_FOURTH_LEVEL)),
         new Page(after, List.of()),
         (call, page) -> new Event.Changes(call, after, page.last, page.changes));
   }

@@ -15,6 +15,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.faults.history.Event;
 import quarry.meta.faults.history.Recorder;
+import quarry.meta.protocol.ChangeKinds;
 
 /** Checks each gap of the archive against one node's log, at once, since logs last seconds. */
 final class GapWatcher implements Actor {
@@ -74,6 +75,7 @@ final class GapWatcher implements Actor {
               .at(advertised)
               .withObjectModel()
               .fullEntriesAfter(cursor)
+              .knowing(ChangeKinds.OF_FOURTH_LEVEL)
               .nextPage(Duration.ZERO)
               .getLastIndex()
           > from.index();

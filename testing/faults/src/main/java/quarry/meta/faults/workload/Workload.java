@@ -219,7 +219,7 @@ public final class Workload implements AutoCloseable {
     chores.forEach(chore -> traffic.start(chore, Chore.PERIOD));
   }
 
-  /** Adds clients that make, mark, limit and delete buckets. Needs format level 3. */
+  /** Adds clients that make, mark, limit and delete buckets. Needs format level 4. */
   public void startBucketRaces() {
     traffic.start(
         new BucketRaces(target, buckets.getFirst(), client, s3, witness, recorder, random.split()),
@@ -228,6 +228,9 @@ public final class Workload implements AutoCloseable {
         new QuotaRaces(buckets.getFirst(), client, recorder, random.split()), QuotaRaces.PERIOD);
     traffic.start(
         new BlobRaces(buckets.getFirst(), client, recorder, random.split()), BlobRaces.PERIOD);
+    traffic.start(
+        new VersionRaces(buckets.getFirst(), client, recorder, random.split()),
+        VersionRaces.PERIOD);
   }
 
   /** Adds hundreds of workers that never rest, until the crew is stopped. */
