@@ -17,7 +17,6 @@ import quarry.meta.bench.load.Sessions;
 import quarry.meta.bench.load.Workload;
 import quarry.meta.bench.report.Result;
 import quarry.meta.bench.report.Totals;
-import quarry.meta.client.QuarryClient;
 import quarry.meta.client.routing.RoutingOptions;
 import quarry.meta.launcher.ClusterFile;
 import quarry.meta.launcher.LocalCluster;
@@ -39,7 +38,7 @@ record LocalMix(int keys, int warmUpSeconds, int seconds) {
     try (LedgerviewTables ledgerview = new LedgerviewTables(database);
         Clients clients =
             new Clients(
-                QuarryClient.builder(file.addresses()),
+                cluster.client(),
                 CONNECTIONS,
                 RoutingOptions.DEFAULT_MAX_LISTENERS,
                 Clients.threadsFor(plan.workload(), plan.reads()))) {

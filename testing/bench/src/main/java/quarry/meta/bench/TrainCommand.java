@@ -33,7 +33,11 @@ import quarry.meta.server.NodeConfig.Role;
 public final class TrainCommand implements Callable<Integer> {
   private static final LocalMix MIX = new LocalMix(1_000_000, 10, 50);
   private static final String VOTER_ID = "voter-1";
-  private static final Map<String, Role> RECORDED = Map.of(VOTER_ID, VOTER, "listener-1", LISTENER);
+  private static final String LISTENER_ID = "listener-1";
+  private static final Map<String, Role> RECORDED = Map.of(VOTER_ID, VOTER, LISTENER_ID, LISTENER);
+
+  /** The voters then take the reads, as they must at once if every listener fails. */
+  private static final int LISTENER_STOPS_AT = 35;
 
   /** The recorded voter leads and follows by turns, so that neither surprises the compiler. */
   private static final int TURN_SECONDS = 5;
@@ -56,8 +60,8 @@ public final class TrainCommand implements Callable<Integer> {
     Path dir = Files.createTempDirectory("quarry-meta-train-");
     out.println("Starting 3 voters, a listener and Ledgerview in " + dir);
     try (LocalCluster cluster = LocalCluster.start(spec(dir))) {
-      try (QuarryClient client = QuarryClient.builder(cluster.describe().addresses()).build()) {
-        if (MIX.run(cluster, second -> takeTurns(client, second), out).allWrong() > 0) {
+      try (QuarryClient client = cluster.client().build()) {
+        if (MIX.run(cluster, second -> vary(cluster, client, second), out).allWrong() > 0) {
           throw new IOException("the cluster gave wrong answers. Its logs and data are in " + dir);
         }
       }
@@ -78,6 +82,7 @@ public final class TrainCommand implements Callable<Integer> {
     return new ClusterSpec(dir)
         .voters(3)
         .listeners(1)
+        .withCredentials()
         .configure(TrainCommand::withLittleMemory)
         .jvmFlags(
             id -> RECORDED.containsKey(id) ? AotCaches.recordFlags(recording(dir, id)) : List.of());
@@ -93,7 +98,10 @@ public final class TrainCommand implements Callable<Integer> {
     return dir.resolve(id + ".recording");
   }
 
-  private void takeTurns(QuarryClient client, int second) {
+  private void vary(LocalCluster cluster, QuarryClient client, int second) {
+    if (second == LISTENER_STOPS_AT) {
+      cluster.process(LISTENER_ID).handle().destroy();
+    }
     if (second % TURN_SECONDS == 0) {
       try {
         client.admin().transferLeader(second / TURN_SECONDS % 2 == 0 ? VOTER_ID : "voter-2");

@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,8 @@ import quarry.meta.files.Presence;
 import quarry.meta.files.WholeFile;
 import quarry.meta.namespace.BulkSource;
 import quarry.meta.protocol.Zones;
+import quarry.meta.security.Authority;
+import quarry.meta.security.Role;
 import quarry.meta.server.LocalS3Key;
 import quarry.meta.server.Node;
 import quarry.meta.server.NodeConfig;
@@ -29,6 +32,9 @@ import quarry.meta.storage.bulk.StoreBuilder;
 final class ClusterFolder implements AutoCloseable {
   /** Keeps 'up' from making an empty cluster where a load was cut short. */
   private static final String LOADING = "load.unfinished";
+
+  private static final String CREDENTIALS = "credentials";
+  private static final String ADMIN = "admin";
 
   /** Makes the data folders of a new cluster. */
   interface Founder {
@@ -121,6 +127,11 @@ final class ClusterFolder implements AutoCloseable {
     return s3Secret;
   }
 
+  /** An administrator's credentials, if the cluster has any. */
+  Path admin() {
+    return dir.resolve(CREDENTIALS).resolve(ADMIN);
+  }
+
   Path config(String id) {
     return dir.resolve(id).resolve("node.json");
   }
@@ -160,8 +171,21 @@ final class ClusterFolder implements AutoCloseable {
     return Presence.exists(config(id)) ? NodeConfig.read(config(id)).votersAdded() : 0;
   }
 
+  private void issueCredentials() throws IOException {
+    Duration lifetime = Duration.ofDays(1);
+    Authority authority = Authority.create(dir.resolve(CREDENTIALS), shape.clusterId());
+    authority.add(ADMIN, Role.ADMIN, List.of(), lifetime);
+    for (int node = 0; node < shape.nodes(); node++) {
+      Role role = node < shape.voters() ? Role.VOTER : Role.LISTENER;
+      authority.add(shape.id(node), role, List.of(), lifetime);
+    }
+  }
+
   private void writeConfigs(ClusterSpec spec) throws IOException {
     s3Secret = LocalS3Key.readOrCreate(dir.resolve(LocalS3Key.FILE));
+    if (spec.hasCredentials) {
+      issueCredentials();
+    }
     List<Peer> peers = new ArrayList<>();
     for (int node = 0; node < shape.nodes(); node++) {
       String id = shape.id(node);
@@ -180,7 +204,7 @@ final class ClusterFolder implements AutoCloseable {
               data(id).getFileName().toString(),
               peers.subList(0, shape.voters()),
               votersAdded(id),
-              null,
+              spec.hasCredentials ? dir.resolve(CREDENTIALS).resolve(id).toString() : null,
               spec.hosts,
               Zones.NONE,
               NodeConfig.Tuning.DEFAULTS.withLogRetention(shape.logRetentionBytes()),

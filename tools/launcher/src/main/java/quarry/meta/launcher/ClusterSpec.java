@@ -26,6 +26,7 @@ public final class ClusterSpec {
   boolean namesHistory = true;
   @Nullable PeriodLength billingPeriod;
   boolean small;
+  boolean hasCredentials;
   List<String> hosts = List.of();
   Function<String, List<String>> jvmFlags = _ -> List.of();
   Cores cores = Cores.ANY;
@@ -94,6 +95,12 @@ public final class ClusterSpec {
 
   public ClusterSpec withoutLedgerview() {
     ledgerview = false;
+    return this;
+  }
+
+  /** Makes the nodes of a new cluster use TLS. It cannot be started a second time. */
+  public ClusterSpec withCredentials() {
+    hasCredentials = true;
     return this;
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.QuarryClient;
 import quarry.meta.files.Presence;
 import quarry.meta.namespace.BulkSource;
 import quarry.meta.protocol.Seeds;
@@ -43,14 +44,22 @@ public final class LocalCluster implements AutoCloseable {
 
   private final ClusterFolder folder;
   private final ClusterShape shape;
+  private final boolean hasCredentials;
   private final Readiness readiness;
   private final List<ChildProcess> children = new CopyOnWriteArrayList<>();
   private boolean closed;
 
-  private LocalCluster(ClusterFolder folder, ClusterSpec spec) {
+  private LocalCluster(ClusterFolder folder, ClusterSpec spec) throws IOException {
     this.folder = folder;
     shape = folder.shape;
-    readiness = new Readiness(shape.clusterId(), addresses(shape.nodes()), spec.progress);
+    hasCredentials = spec.hasCredentials;
+    readiness = new Readiness(client().clusterId(shape.clusterId()), spec.progress);
+  }
+
+  /** Describes a client of all the nodes, with any credentials that they ask for. */
+  public QuarryClient.Builder client() throws IOException {
+    QuarryClient.Builder client = QuarryClient.builder(addresses(shape.nodes()));
+    return hasCredentials ? client.credentials(folder.admin()) : client;
   }
 
   /** Creates a cluster in a folder that has none, without starting it. */
@@ -232,6 +241,9 @@ public final class LocalCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of("ledgerview", "run"));
     arguments.addAll(List.of("--seeds", seeds.toString()));
     arguments.addAll(List.of("--database", folder.ledgerviewDatabase().toString()));
+    if (hasCredentials) {
+      arguments.addAll(List.of("--credentials", folder.admin().toString()));
+    }
     if (spec.billingPeriod != null) {
       arguments.addAll(List.of("--billing-period", spec.billingPeriod.millis() / 1000 + "s"));
     }

@@ -35,9 +35,9 @@ final class Readiness implements AutoCloseable {
   private final QuarryClient client;
   private final Consumer<String> show;
 
-  Readiness(String clusterId, List<String> addresses, Consumer<String> show) {
+  Readiness(QuarryClient.Builder cluster, Consumer<String> show) {
     this.show = show;
-    client = QuarryClient.builder(addresses).clusterId(clusterId).timeout(STATUS_TIMEOUT).build();
+    client = cluster.timeout(STATUS_TIMEOUT).build();
   }
 
   @Nullable NodeStatus status(String address) {
