@@ -2,7 +2,8 @@
 """Kills every listener under the mix, starts them again, and prints what failed and how soon they served.
 
 It runs machines.py on one machine, with TLS. The default cores assume that this has 32.
-Each TRIAL is one outage of the same cluster, as LAUNCHER or LAUNCHER,JVM_FLAG,... for the restarted listeners.
+Each TRIAL is one outage of the same cluster. It names the restarted listeners' command, and after commas
+any flags for their JVMs.
 """
 import argparse
 import csv
@@ -39,17 +40,17 @@ class Cluster:
 
     def step(self, addresses, *words, **env):
         def at(address):
-            places = {"MACHINES_" + name.upper(): self.args.dir / name for name in ("plan", "data", "results")}
-            return subprocess.run(["taskset", "-c", self.cores[address], HERE / "machines.py", *map(str, words)],
-                                  env={**os.environ, **places, "MACHINES_AT": address, **env},
-                                  check=True, stdout=subprocess.PIPE, text=True).stdout
+            command = ["taskset", "-c", self.cores[address], HERE / "machines.py", *map(str, words)]
+            subprocess.run(command, env={**os.environ, **env, "MACHINES_AT": address}, check=True,
+                           stdout=subprocess.DEVNULL)
 
+        env.update({"MACHINES_" + name.upper(): self.args.dir / name for name in ("plan", "data", "results")})
         with ThreadPoolExecutor(len(addresses)) as pool:
-            return "".join(pool.map(at, addresses))
+            list(pool.map(at, addresses))
 
 
 def await_ready(args, number, started):
-    """Returns the seconds until a listener logged that it listens and until it served, and its threads' time."""
+    """Returns the seconds until a listener listened and until it served, and its threads' time."""
     folder = args.dir / "data" / f"listener-{number}"
     port = int(split(json.loads((args.dir / "plan/plan.json").read_text())["listeners"][number - 1], HTTP)[1])
     log, listening = args.dir / "results" / folder.name / "node.log", None
@@ -60,7 +61,8 @@ def await_ready(args, number, started):
         if listening is None and log.read_text().count("is listening on") > lives:
             listening = time.time() - started
         if listening and is_ready(port):
-            return listening, time.time() - started, thread_seconds((folder / "node.pid").read_text().split()[0])
+            pid = (folder / "node.pid").read_text().split()[0]
+            return listening, time.time() - started, thread_seconds(pid)
     return listening or float("inf"), float("inf"), {}
 
 
@@ -89,7 +91,6 @@ def trial(cluster, name, launcher, *flags):
     with open(results / "generator-1" / f"{name}.csv") as file:
         rows = list(csv.DictReader(file))
     busiest = sorted(ready[len(ready) // 2][2].items(), key=lambda each: -each[1])[:7]
-    samples = read_samples(results, timed)
 
     def each_second(label, figure):
         print(label, *(f"{figure(second):.0f}" for second in range(0, len(rows), args.every)))
@@ -100,8 +101,9 @@ def trial(cluster, name, launcher, *flags):
     if args.every:
         each_second("k failed", lambda second: float(rows[second]["read_failed"]) / 1000)
         each_second("p99", lambda second: min(9999, float(rows[second]["read_p99_ms"])))
-        each_second("k at voters", lambda second: sum(
-            rate(own, "reads_total", second, second + 1) for at, own in samples.items() if "voter" in at) / 1000)
+        voters = [own for at, own in read_samples(results, timed).items() if at.startswith("voter")]
+        each_second("k at voters",
+                    lambda second: sum(rate(own, "reads_total", second, second + 1) for own in voters) / 1000)
     for line in (results / "generator-1/bench.log").read_text().split(" per second ")[-1].splitlines():
         if re.match("all reads|writes|Ledgerview|Answers", line):
             print(" ".join(line.split()), end="; ")
@@ -113,11 +115,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("dir", type=Path, help="is emptied first")
     parser.add_argument("trials", nargs="*", metavar="TRIAL", default=[QUARRY])
-    for name, default in dict(keys=5_000_000, reads=100_000, writes=20_000, away=10, seconds=20, warm_up=20).items():
+    sizes = dict(keys=3_000_000, reads=60_000, writes=20_000, away=10, seconds=18, warm_up=16)
+    for name, default in sizes.items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default)
     parser.add_argument("--every", type=int, default=0, metavar="SECONDS", help="print a timeline too")
     parser.add_argument("--voters", nargs="+", default=["0-3", "4-7", "8-11"], metavar="CORES")
-    parser.add_argument("--listeners", nargs="+", default=[f"{n}-{n + 1}" for n in range(12, 24, 2)], metavar="CORES")
+    pairs = [f"{core}-{core + 1}" for core in range(12, 24, 2)]
+    parser.add_argument("--listeners", nargs="+", default=pairs, metavar="CORES")
     parser.add_argument("--generators", nargs=1, default=["24-31"], metavar="CORES")
     parser.add_argument("--generator-flags", default="-Xms6g -Xmx6g")
     parser.add_argument("--no-ledgerview", action="store_true")

@@ -41,7 +41,7 @@ public final class ReadChecks {
   /** Bounds each of the two queues. A check that is dropped is covered by the next. */
   private static final int MAX_QUEUED = 256;
 
-  private record Answered(CheckStart start, Position commit) {}
+  private record Answered(CheckStart start, Position commit, long nanos) {}
 
   private final Peer self;
   private final Host host;
@@ -59,6 +59,7 @@ public final class ReadChecks {
   private final MergedChecks children = new MergedChecks();
   private final Deque<CheckStart> unanswered = new ArrayDeque<>();
   private final Deque<Answered> unconfirmed = new ArrayDeque<>();
+  private final @Nullable Rejoining rejoining;
   private @Nullable Peer parent;
   private CheckRoute route = CheckRoute.PARENT;
   private Position newestAnswer = Position.getDefaultInstance();
@@ -66,8 +67,9 @@ public final class ReadChecks {
   private boolean parentHoldsEntries;
   private boolean diverged;
 
-  public ReadChecks(ReplicaSettings settings, Host host, KnownVoters voters, ProbeTarget target) {
+  public ReadChecks(ReplicaSettings settings, Host host, KnownVoters voters, ProbeTarget target, boolean isVoter) {
     long maxLagNanos = settings.maxLag().toNanos();
+    this.rejoining = isVoter ? null : new Rejoining(maxLagNanos);
     this.self = settings.self();
     this.host = host;
     this.run = host.random().nextLong();
@@ -174,17 +176,23 @@ public final class ReadChecks {
     long appliedIndex = applied.getPosition().getIndex();
     gate.applied(appliedIndex);
     timer.progressed(commitIndex, appliedIndex);
-    CheckStart newest = null;
+    Answered newest = null;
     while (!unconfirmed.isEmpty() && unconfirmed.getFirst().commit().getIndex() <= appliedIndex) {
       Answered check = unconfirmed.removeFirst();
       if (agreesWithLog(check.commit())) {
-        newest = check.start();
+        newest = check;
       }
     }
-    if (newest != null && !diverged) {
-      gate.confirm(newest);
+    if (newest != null && !diverged && mayConfirm(newest)) {
+      gate.confirm(newest.start());
       host.events().readsAdvanced();
     }
+  }
+
+  private boolean mayConfirm(Answered check) {
+    return rejoining == null
+        || gate.isServing()
+        || rejoining.admits(check.start().nanos(), check.nanos(), host.clock().nanos());
   }
 
   /** Whether this replica has found that it holds another history than the voters. */
@@ -293,7 +301,7 @@ public final class ReadChecks {
     if (unconfirmed.size() == MAX_QUEUED) {
       unconfirmed.removeLast();
     }
-    unconfirmed.addLast(new Answered(newest, commit));
+    unconfirmed.addLast(new Answered(newest, commit, lastAnsweredNanos));
     children.onAnswered(newest.id(), commit);
     if (commit.getIndex() > newestAnswer.getIndex()) {
       newestAnswer = commit;

@@ -66,7 +66,7 @@ final class ReplicaParts {
     this.applier = applier;
     this.voters = voters;
     this.progress = progress;
-    this.checks = new ReadChecks(settings, host, voters, target);
+    this.checks = new ReadChecks(settings, host, voters, target, progress.isVoter());
     applier.showErasTo(checks::onEras);
     this.backgroundRate = new BackgroundSendRate(host.clock().nanos());
     this.source = new CheckpointSource(settings, host, progress, voters, backgroundRate);

@@ -111,6 +111,8 @@ public final class ThreadPlacement {
 
   /**
    * The compiler keeps its priority this long, since all else is slow until it has been compiled.
+   * Not on a listener's only core, a third of which it would take from the replay of the log. See
+   * journal/restarting-listeners.md.
    */
   private static final Duration COMPILING = Duration.ofMinutes(1);
 
@@ -124,12 +126,13 @@ public final class ThreadPlacement {
   private final boolean isVoter;
   private final int loopsToPin;
   private int lastCore = -1;
-  private boolean isStarting = true;
+  private boolean isStarting;
 
   private ThreadPlacement(LinuxScheduler scheduler, boolean isVoter, int loopsToPin) {
     this.isVoter = isVoter;
     this.scheduler = scheduler;
     this.loopsToPin = loopsToPin;
+    this.isStarting = isVoter || Runtime.getRuntime().availableProcessors() > 1;
   }
 
   /**
