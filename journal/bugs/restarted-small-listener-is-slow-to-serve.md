@@ -1,7 +1,7 @@
 # A restarted one-core listener takes up to a minute to serve
 
 - **Kind:** other
-- **State:** open
+- **State:** narrowed
 - **Found by:** a model-run kill of 46 listeners, on 500 machines
 - **Cases:** none
 
@@ -16,7 +16,7 @@ That fits a long merge that kept flushes from starting, but the logs do not name
 
 ## Fix
 
-None has been tried. Letting a flush interrupt a merge should cut the tail, and holding back the optimising compiler the median.
+A flush now interrupts a merge, and the optimizing compiler gives way to the replay. [A listener still takes about as long to return as it was away](../restarting-listeners.md).
 
 ## Tests
 

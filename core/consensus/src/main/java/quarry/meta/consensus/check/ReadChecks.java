@@ -67,7 +67,12 @@ public final class ReadChecks {
   private boolean parentHoldsEntries;
   private boolean diverged;
 
-  public ReadChecks(ReplicaSettings settings, Host host, KnownVoters voters, ProbeTarget target, boolean isVoter) {
+  public ReadChecks(
+      ReplicaSettings settings,
+      Host host,
+      KnownVoters voters,
+      ProbeTarget target,
+      boolean isVoter) {
     long maxLagNanos = settings.maxLag().toNanos();
     this.rejoining = isVoter ? null : new Rejoining(maxLagNanos);
     this.self = settings.self();
