@@ -491,7 +491,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A copy in the old format can be far larger than its estimate](old-format-copy-exceeds-estimate.md) |
 | fixed | [`import` refused an object with very many parts and long locations](import-refuses-the-largest-multipart-objects.md) |
 | open | [A very small disk that fills at full speed refuses keys early](small-disk-at-full-speed.md) |
-| open | [A restarted one-core listener takes up to a minute to serve](restarted-small-listener-is-slow-to-serve.md) |
+| narrowed | [A restarted one-core listener takes up to a minute to serve](restarted-small-listener-is-slow-to-serve.md) |
 | fixed | [Every large fault run fails for want of a log line](large-fault-run-misses-a-log-line.md) |
 | fixed | [A log time that was stuck ahead ended a secret's overlap](stuck-time-ends-an-overlap.md) |
 | fixed | [Starting a disk read could block a listener's event loop](aio-submit-blocks-the-loop.md) |
