@@ -48,3 +48,30 @@ If the level is raised and versioning is enabled between the two, such a delete 
 
 A data layer that was written for 0.5.0 reads only current objects, and says "replaced" of an old version for ever. The front end's loop would never have ended, so the same answer for the same record now gives 501.
 The proof for `--complete` left two versions and two markers in the bucket, which could then not be removed. It deletes them by id.
+
+## Figures
+
+These are single runs on three shared cores, so trust only the ratios.
+
+| Run | Result |
+|---|---|
+| An inventory of 100,000 keys with 483,871 versions, one key with 1,500, into three voters | 56 s, against 9 s for its current objects alone. A batch takes as many rounds as its longest history |
+| The same, with the leader and then the import killed twice | The third run ended it. The listing equalled the file, row for row |
+| A listener's CPU for a page of 1,000 on the S3 port | 0.6 to 0.7 ms for ListObjectsV2. ListObjectVersions took 2.0 to 2.1 ms through `Xml`, and 1.55 to 1.7 ms written as a plain listing is |
+
+So a listing of versions misses its target of twice a plain one on this port. It runs on a worker, its page is parsed into records, and its XML is half as long again.
+
+## ceph/s3-tests
+
+We ran the 40 tests of `test_s3.py` whose names have `version` or `delete_marker`, apart from those of lifecycle, locks and logging. One skips itself.
+
+| Outcome | Listener | Example store |
+|---|---|---|
+| Pass | 21 | 25 |
+| They need multipart writes, or a body of over 4 KiB | 4 | 0 |
+| 501 for ACLs, GetObjectAttributes, conditions on time or size, or conditions in DeleteObjects | 8 | 8 |
+| They create their bucket again, which gives 409. Without that, one passes and one needs ACLs | 2 | 2 |
+| They want `x-amz-delete-marker` on a HEAD's 404 | 3 | 3 |
+| `If-Match` on a missing version gives 404. The suite marks this test as failing on AWS | 1 | 1 |
+
+The first run found that a put into a suspended bucket must not name its null version.

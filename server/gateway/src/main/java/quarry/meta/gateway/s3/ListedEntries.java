@@ -1,7 +1,9 @@
 package quarry.meta.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.ByteBuilder;
 import quarry.meta.gateway.http.ListedPage;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.VersionPage;
 
 /** A page's objects and common prefixes as XML. It lasts until its thread writes the next page. */
 final class ListedEntries {
@@ -136,12 +140,59 @@ final class ListedEntries {
     times.fill(out.array(), keyEnd + template.timeAt, page.modifiedMs());
   }
 
+  void write(VersionPage page) {
+    page.getVersionsList().forEach(version -> writeVersion(version, objects));
+    for (ByteString prefix : page.getPrefixesList()) {
+      writeName(prefix, prefixes.add(BEFORE_PREFIX));
+      prefixes.add(AFTER_PREFIX);
+    }
+  }
+
+  private void writeVersion(ObjectRecord version, ByteBuilder out) {
+    boolean isMarker = version.getDeleteMarker();
+    writeName(version.getKey(), out.add(isMarker ? "<DeleteMarker><Key>" : "<Version><Key>"));
+    out.add("</Key><VersionId>").add(VersionIds.format(version.getVersionId()));
+    out.add(version.getLatest() ? "</VersionId><IsLatest>true" : "</VersionId><IsLatest>false");
+    int timeAt = out.add("</IsLatest><LastModified>").length();
+    out.add(Dates.IsoWriter.FORM + "</LastModified>");
+    times.fill(out.array(), timeAt, version.getModifiedMs());
+    if (isMarker) {
+      out.add(Xml.OWNER + "</DeleteMarker>");
+      return;
+    } else if (version.getEtag().isEmpty()) {
+      out.add("<Size>");
+    } else {
+      writeText(version.getEtag(), out.add("<ETag>&quot;"));
+      out.add(AFTER_ETAG);
+    }
+    String storageClass = StorageClasses.of(version);
+    writeText(storageClass, out.addDecimal(version.getSize()).add(AFTER_SIZE));
+    out.add(AFTER_CLASS);
+    if (showsRestores && RestoreStatus.mayHaveOne(storageClass)) {
+      RestoreStatus.write(version, areRestoresRecorded, out);
+    }
+    out.add(Xml.OWNER + "</Version>");
+  }
+
+  private void writeName(ByteString name, ByteBuilder out) {
+    writeName(name.toByteArray(), 0, name.size(), out);
+  }
+
+  private static void writeText(String text, ByteBuilder out) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    XmlText.append(utf8, 0, utf8.length, out);
+  }
+
   private void writeName(ListedPage.Span name, ByteBuilder out) {
+    writeName(name.bytes(), name.offset(), name.length(), out);
+  }
+
+  private void writeName(byte[] bytes, int offset, int length, ByteBuilder out) {
     if (urlEncoded) {
       // This leaves nothing to escape.
-      PercentCoding.encodePath(name.bytes(), name.offset(), name.length(), out);
+      PercentCoding.encodePath(bytes, offset, length, out);
     } else {
-      writeText(name, out);
+      XmlText.append(bytes, offset, length, out);
     }
   }
 

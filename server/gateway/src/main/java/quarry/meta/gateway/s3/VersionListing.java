@@ -1,11 +1,9 @@
 package quarry.meta.gateway.s3;
 
 import com.google.protobuf.ByteString;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ListVersions;
@@ -95,13 +93,14 @@ final class VersionListing {
     xml.element("Delimiter", asked.getDelimiter().isEmpty() ? null : shown(asked.getDelimiter()));
     xml.element("EncodingType", request.get(RequestField.ENCODING_TYPE));
     xml.element("IsTruncated", String.valueOf(isTruncated));
-    page.getVersionsList().forEach(version -> append(xml, version));
-    for (ByteString prefix : page.getPrefixesList()) {
-      xml.markup("<CommonPrefixes>").element("Prefix", shown(prefix)).markup("</CommonPrefixes>");
-      xml.endEntry(call.maxResponseBytes());
-    }
-    call.respond(
-        xml.finish(HttpResponseStatus.OK).add(BucketReads.REGION_HEADER, BucketReads.REGION));
+    ListedEntries entries =
+        new ListedEntries(
+            ListedEntries.Template.OBJECTS_WITH_OWNER,
+            request.has(RequestField.ENCODING_TYPE),
+            /* showsRestores= */ asked.getFullRecords(),
+            /* areRestoresRecorded= */ false);
+    entries.write(page);
+    call.respond(xml.finish(entries).add(BucketReads.REGION_HEADER, BucketReads.REGION));
   }
 
   /** A common prefix has no version, but some clients send back whatever they got. */
@@ -117,24 +116,6 @@ final class VersionListing {
     xml.element(
         "NextVersionIdMarker",
         VersionIds.format(endsWithPrefix ? VersionIds.NULL : versions.getLast().getVersionId()));
-  }
-
-  private void append(Xml xml, ObjectRecord version) {
-    boolean isMarker = version.getDeleteMarker();
-    xml.markup(isMarker ? "<DeleteMarker>" : "<Version>").element("Key", shown(version.getKey()));
-    xml.element("VersionId", VersionIds.format(version.getVersionId()));
-    xml.element("IsLatest", String.valueOf(version.getLatest()));
-    xml.markup("<LastModified>").time(version.getModifiedMs()).markup("</LastModified>");
-    if (!isMarker) {
-      xml.element("ETag", version.getEtag().isEmpty() ? null : '"' + version.getEtag() + '"');
-      xml.markup("<Size>").number(version.getSize()).markup("</Size>");
-      xml.element("StorageClass", StorageClasses.of(version));
-      if (asked.getFullRecords() && RestoreStatus.mayHaveOne(StorageClasses.of(version))) {
-        xml.restoreStatus(version);
-      }
-    }
-    xml.markup(Xml.OWNER).markup(isMarker ? "</DeleteMarker>" : "</Version>");
-    xml.endEntry(call.maxResponseBytes());
   }
 
   private ByteString utf8(RequestField parameter) {

@@ -18,7 +18,6 @@ import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.Replies;
-import quarry.meta.protocol.wire.ObjectRecord;
 
 /** Writes an S3 document. A thread writes one at a time, since its documents share an array. */
 final class Xml {
@@ -81,11 +80,6 @@ final class Xml {
     XmlText.append(utf8, 0, utf8.length, out);
     out.add('<').add('/').add(name).add('>');
     return this;
-  }
-
-  /** Appends what a whole record says of its object's restore. */
-  void restoreStatus(ObjectRecord record) {
-    RestoreStatus.write(record, /* isAlwaysRecorded= */ false, out);
   }
 
   /** Replaces the characters that a strict parser refuses. For prose, never for a key. */
