@@ -346,6 +346,28 @@ class BucketUsageTest {
     assertThat(totals()).isEqualTo(summed());
   }
 
+  /** Each step opens cursors, and a voter's store must sort its newest rows for those. */
+  @Test
+  void aNewLeaderFindsTheOneUncountedBucketAmongThousandsInAFewSteps() {
+    for (int bucket = 0; bucket < 3000; bucket++) {
+      node.submit(request(createBucket().setBucket((bucket % 2 == 0 ? "aaa" : "zzz") + bucket)));
+    }
+    node.settle();
+    node.write(sized("a", 7));
+    dropTheRowThatOldReleasesLack();
+
+    for (int step = 0; step < 3; step++) {
+      node.settle();
+      if (!node.scans.isEmpty()) {
+        node.scans.removeFirst().run();
+      }
+    }
+    node.settle();
+
+    assertThat(totals()).isEqualTo("1 objects, 7 bytes");
+    assertThat(node.scans).isEmpty();
+  }
+
   private void dropTheRowThatOldReleasesLack() {
     RowKey usage = BucketUsage.key(utf8(BUCKET));
     node.run(
