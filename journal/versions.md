@@ -56,4 +56,7 @@ Undoing deletes from an archive is refused where the bucket kept versions. It wo
 `VersionModel` is a list of versions for each key. `VersionsModelTest` holds the pipeline to it through reordered reads, crashes and retries, and compares replies, pages, totals, scans and freed blobs. It passed 3,000 seeds.
 Its one failure was the test's: it gave a refused write the id 0, which the model took for the null version. The simulator and the fault rig each have a versioned bucket.
 
+Of 4,000 simulated runs, 20 failed that the first 300 had not shown. A filtered reader without the object model got ordinals that counted other buckets' old versions, which it can never be given.
+The node now leaves them out.
+
 The fault rig makes each native read from the schema, and sent the new stat without a key. Its test had not been run before the first merge, and was broken for nine minutes.

@@ -104,8 +104,16 @@ public final class ChangeFilter {
             .toList();
   }
 
+  /**
+   * Whether the row's changes count in ordinals. A reader without the object model is never given
+   * an old version.
+   */
+  boolean numbers(RowKey row) {
+    return allows(row) && (objectModel || row.kind() != RowKind.OLD_VERSION);
+  }
+
   /** Whether the stream has the row's changes, and the credential may see them. */
-  boolean allows(RowKey row) {
+  private boolean allows(RowKey row) {
     return row.kind().codec() instanceof RowCodec.Streamed codec
         && (objectModel || !codec.needsObjectModel())
         && isPermitted(row);

@@ -177,7 +177,7 @@ public final class Changes {
           share < shares.size() && shares.get(share).effect() == i
               ? shares.get(share++).frees()
               : List.of();
-      int ordinal = filter.namesBucket() && filter.allows(effect.key()) ? allowed++ : 0;
+      int ordinal = filter.namesBucket() && filter.numbers(effect.key()) ? allowed++ : 0;
       if (filter.passesAbsentDelete(effect.key())) {
         writeAbsentDelete(effect.key(), by, written);
       }

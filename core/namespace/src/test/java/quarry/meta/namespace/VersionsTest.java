@@ -27,6 +27,7 @@ import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListParts;
@@ -37,6 +38,7 @@ import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Put;
+import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
@@ -239,6 +241,26 @@ class VersionsTest {
         .isEqualTo(Cause.NEEDS_OBJECT_MODEL);
     assertThat(listed()).containsExactly("k 0 etag latest");
     assertThat(node.write(old.setWrite(put("k", "e")).build()).getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void ordinalsCountOldVersionsOnlyForAReaderWithTheObjectModel() throws Exception {
+    ok(Requests.createBucket().setBucket("plain"));
+    Write.Builder both = Requests.write();
+    both.getBatchBuilder().addOpsBuilder().setPut(Requests.putOf("k", "e"));
+    both.getBatchBuilder().addOpsBuilder().setBucket("plain").setPut(Requests.putOf("k", "e"));
+    ok(both);
+
+    for (boolean objectModel : List.of(false, true)) {
+      ReadChanges.Builder read =
+          ReadChanges.newBuilder().setBucket("plain").setObjectModel(objectModel);
+      Changes page =
+          new Changes(0, ChangeFilter.of(Request.newBuilder().setReadChanges(read).build()), false);
+      page.add(1, 0, node.log.getLast().bytes());
+
+      assertThat(ChangePage.parseFrom(page.finish()).getEntries(0).getChanges(0).getOrdinal())
+          .isEqualTo(objectModel ? 2 : 1);
+    }
   }
 
   @Test
