@@ -263,11 +263,13 @@ public final class ClientConnection implements RequestReader.Sink {
 
     @Override
     protected void send(Reply reply) {
-      if (reply.getError() == ErrorCode.OK) {
+      // These replies need not wait while the loop answers other connections.
+      boolean isDue = !isFollowed && !isInInput;
+      if (reply.getError() != ErrorCode.OK) {
+        refuse(reply);
+      } else if (!isDue || !replies.sendAll(batch, reply)) {
         // Alone, a long list waits for room, and any other read is refused if there is still none.
         replies.writeAll(batch, reply, this::restartAlone);
-      } else {
-        refuse(reply);
       }
       int answered = batch.attached();
       long cost = Costs.ofBatch(batch);
@@ -276,8 +278,7 @@ public final class ClientConnection implements RequestReader.Sink {
       if (equals(newestBatch)) {
         newestBatch = null;
       }
-      // These replies need not wait while the loop answers other connections.
-      if (!isFollowed && !isInInput) {
+      if (isDue) {
         replies.flushIfPending();
       }
     }

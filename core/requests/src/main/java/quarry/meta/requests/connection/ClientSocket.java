@@ -19,6 +19,12 @@ public interface ClientSocket {
 
   void flush();
 
+  /** Writes a copy of some bytes, and flushes. */
+  default void send(byte[] replies, int length) {
+    write(allocate(length).writeBytes(replies, 0, length));
+    flush();
+  }
+
   /** Runs the task once all that was written has been sent, or dropped by a close. */
   void whenSent(Runnable task);
 }

@@ -1,6 +1,7 @@
 package quarry.meta.requests.connection;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -57,9 +58,7 @@ final class ReplyWriter {
    * @param unsent told the number of each attached read that has no reply, or no room for it
    */
   void writeAll(PlainReads batch, Reply shared, IntConsumer unsent) {
-    ByteString told = shared.toBuilder().clearIndex().build().toByteString();
-    ByteWriter fields =
-        new ByteWriter(told.size() + 1 + Words.SLACK).raw(told).varintTag(Reply.ID_FIELD_NUMBER);
+    ByteWriter fields = fieldsOf(shared);
     // Thousands of lone callers would otherwise each hold a whole buffer for a hundred bytes.
     int leastBytes = batch.count() == 1 && !flushPending ? 0 : BUFFER_BYTES;
     for (int next = 0; next < batch.count() && socket.isOpen(); ) {
@@ -78,6 +77,45 @@ final class ReplyWriter {
     }
   }
 
+  /**
+   * As {@link #writeAll} and {@link #flush}, but with no buffer. Returns false, having done
+   * nothing, unless every attached read has a reply, they are short, and no other reply is waiting.
+   */
+  boolean sendAll(PlainReads batch, Reply shared) {
+    if (flushPending || batch.attached() == 0 || !socket.isOpen()) {
+      return false;
+    }
+    ByteWriter fields = fieldsOf(shared);
+    byte[] frames = Frames.scratch(BUFFER_BYTES + Words.SLACK);
+    int end = 0;
+    for (int next = 0; next < batch.count(); next++) {
+      PlainRead read = batch.get(next);
+      if (read.isDetached) {
+        continue;
+      } else if (read.replyLength == 0 || end + mostBytes(read, fields) > BUFFER_BYTES) {
+        return false;
+      }
+      end = putFrame(frames, end, batch, read, fields);
+    }
+    if (!budget.replies.take(end)) {
+      return false;
+    }
+    socket.send(frames, end);
+    onFlushed(end, end);
+    return true;
+  }
+
+  /** Returns what follows each reply of a batch, up to its id. */
+  private static ByteWriter fieldsOf(Reply shared) {
+    int indexBytes =
+        CodedOutputStream.computeUInt64Size(Reply.INDEX_FIELD_NUMBER, shared.getIndex());
+    ByteString told =
+        shared.getIndex() != 0 && shared.getSerializedSize() == indexBytes
+            ? ByteString.EMPTY
+            : shared.toBuilder().clearIndex().build().toByteString();
+    return new ByteWriter(told.size() + 1 + Words.SLACK).raw(told).varintTag(Reply.ID_FIELD_NUMBER);
+  }
+
   /** Appends replies while they fit, with one copy, and returns the number of the next read. */
   private static int fill(ByteBuf out, PlainReads batch, int first, ByteWriter fields) {
     int room = out.writableBytes();
@@ -89,15 +127,21 @@ final class ReplyWriter {
       if (read.isDetached || read.replyLength == 0 || end + mostBytes(read, fields) > room) {
         break;
       }
-      int start = end + Integer.BYTES;
-      System.arraycopy(batch.replies(), read.replyAt, frames, start, read.replyLength);
-      end = start + read.replyLength;
-      Words.copy(fields.array(), 0, frames, end, fields.size());
-      end = ByteWriter.putVarint(frames, end + fields.size(), read.id);
-      LENGTH.set(frames, start - Integer.BYTES, end - start);
+      end = putFrame(frames, end, batch, read, fields);
     }
     out.writeBytes(frames, 0, end);
     return next;
+  }
+
+  /** Returns where the frame ends. */
+  private static int putFrame(
+      byte[] frames, int at, PlainReads batch, PlainRead read, ByteWriter fields) {
+    int start = at + Integer.BYTES;
+    System.arraycopy(batch.replies(), read.replyAt, frames, start, read.replyLength);
+    Words.copy(fields.array(), 0, frames, start + read.replyLength, fields.size());
+    int end = ByteWriter.putVarint(frames, start + read.replyLength + fields.size(), read.id);
+    LENGTH.set(frames, at, end - start);
+    return end;
   }
 
   private static int mostBytes(PlainRead read, ByteWriter fields) {
@@ -111,7 +155,6 @@ final class ReplyWriter {
     }
   }
 
-  /** The socket nearly always takes everything at once, and then no listener is needed. */
   void flush() {
     flushPending = false;
     handOver();
@@ -120,6 +163,11 @@ final class ReplyWriter {
     handedBytes = 0;
     paidBytes = 0;
     socket.flush();
+    onFlushed(handed, paid);
+  }
+
+  /** The socket nearly always takes everything at once, and then no listener is needed. */
+  private void onFlushed(long handed, long paid) {
     if (budget.hasUnsent()) {
       budget.beginSending(handed);
       socket.whenSent(() -> budget.finishSending(budget.replies, paid));

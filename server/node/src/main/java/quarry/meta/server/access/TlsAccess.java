@@ -110,7 +110,8 @@ public final class TlsAccess implements Access {
           case HTTP_IN -> security.httpTls();
           case PEER_OUT -> security.outgoingTls();
         };
-    SslHandler tls = context.newHandler(pipeline.channel().alloc());
+    SslHandler usual = context.newHandler(pipeline.channel().alloc());
+    SslHandler tls = link == Link.NATIVE_IN ? new ShortcutTls(usual.engine()) : usual;
     // Peers learn of a failure from the close, which must not wait behind unsent data.
     tls.setCloseNotifyFlushTimeoutMillis(100);
     pipeline.addLast(tls);

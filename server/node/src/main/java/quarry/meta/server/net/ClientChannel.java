@@ -11,6 +11,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.gateway.http.Drain;
@@ -18,6 +19,7 @@ import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.requests.connection.ClientConnection;
 import quarry.meta.requests.connection.ClientSocket;
+import quarry.meta.server.access.ShortcutTls;
 import quarry.meta.server.loop.NettyLoop;
 
 /** Runs a {@link ClientConnection} on a Netty channel. */
@@ -34,6 +36,7 @@ final class ClientChannel extends SimpleChannelInboundHandler<ByteBuf> implement
 
   private final Channel channel;
   private final ClientConnection connection;
+  private final @Nullable ShortcutTls tls;
   private long showLifeAt;
 
   ClientChannel(Channel channel, ConnectionBudget budget, RequestHandler requests) {
@@ -41,6 +44,10 @@ final class ClientChannel extends SimpleChannelInboundHandler<ByteBuf> implement
     this.connection =
         new ClientConnection(new NettyLoop(channel.eventLoop()), this, budget, requests);
     channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
+    this.tls = channel.pipeline().get(ShortcutTls.class);
+    if (tls != null) {
+      tls.openShortcut();
+    }
   }
 
   @Override
@@ -117,6 +124,13 @@ final class ClientChannel extends SimpleChannelInboundHandler<ByteBuf> implement
   @Override
   public void flush() {
     channel.flush();
+  }
+
+  @Override
+  public void send(byte[] replies, int length) {
+    if (tls == null || !tls.trySend(replies, length)) {
+      ClientSocket.super.send(replies, length);
+    }
   }
 
   @Override
