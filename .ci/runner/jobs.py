@@ -50,8 +50,8 @@ def fixed() -> list[Job]:
             needs=("build", "spark-jars")),
         Job("product/release", "product", f"PORT={free_ports(7400)} .ci/release\n.ci/chart",
             needs=("build", "s3-tools"), tree=BUILT),
-        Job("product/python", "product", f"JAVA_HOME={junit.jdk()} QUARRY_META_NO_BUILD=1 .ci/python",
-            needs=("build", "python-tools")),
+        python("python", "not (same_as_s3fs or under_faults)"),
+        python("python-answers", "same_as_s3fs or under_faults"),
         # The tests' own fault runs are too small to reach paced batches, mass deletes or ingested tables.
         fault_run("large", "--large --voters 3 --listeners 4 --seconds 180"),
         fault_run("ranges", "--large --ranges --voters 3 --listeners 4 --seconds 120 --only "
@@ -70,6 +70,11 @@ def case(script: Path) -> Job:
     environment = f"JAVA_HOME={junit.jdk()} QUARRY_META_NO_BUILD=1 CASE_KEEP=1 PYTHONDONTWRITEBYTECODE=1"
     command = f"{environment} .ci/offline {script} {CASE_OPTIONS.get(script.name, '')}"
     return Job(f"cases/{script.name}", "cases", command, (*TOOLS, "spark-jars"))
+
+
+def python(name: str, tests: str) -> Job:
+    command = f"JAVA_HOME={junit.jdk()} QUARRY_META_NO_BUILD=1 .ci/python -k '{tests}'"
+    return Job(f"product/{name}", "product", command, ("build", "python-tools"))
 
 
 def fault_run(name: str, options: str, *needs: str) -> Job:
