@@ -85,6 +85,19 @@ def test_threads_share_a_client(client, table):
         assert keys_of(pool.map(lambda key: client.stat(bucket, key), keys[:500])) == keys[:500]
 
 
+def test_many_workers_share_one_key(proxy, table):
+    bucket, keys = table
+
+    async def listed():  # Together they ask for more than the proxy lets one key have in flight.
+        async with AsyncClient(proxy, timeout=120) as client:
+            return keys_of((await client.list(bucket, "table/day=0")).objects)
+
+    async def main():
+        return await asyncio.gather(*(listed() for _ in range(24)))
+
+    assert asyncio.run(main()) == [keys[:10000]] * 24
+
+
 def test_the_asynchronous_client_serves_one_loop_after_another(endpoint, table):
     bucket, keys = table
     client = AsyncClient(endpoint)

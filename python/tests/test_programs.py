@@ -85,15 +85,17 @@ def test_children_use_what_they_inherit_and_leave_the_parents_connections_alone(
         read()
         before = connections
         for use in (True, False):
-            if not (child := os.fork()):
-                if use:
-                    read()
-                    assert connections >= before + 3
-                    clients[0].close()
-                del clients, fs
-                gc.collect()
-                sys.exit()
-            assert os.waitpid(child, 0)[1] == 0
+            with clients[0].snapshot(bucket) as snapshot:
+                if not (child := os.fork()):
+                    if use:
+                        read()
+                        assert connections >= before + 3
+                        clients[0].close()
+                    del clients, fs
+                    gc.collect()
+                    sys.exit()
+                assert os.waitpid(child, 0)[1] == 0
+                assert snapshot.stat("missing") is None
             read()
         assert connections == before
     """, table[0])

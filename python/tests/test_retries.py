@@ -94,6 +94,12 @@ def test_a_listing_keeps_nothing_from_before_its_last_snapshot():
     assert ([found.key for found in listing.objects], listing.index) == (["a", "b"], 3)
 
 
+def test_a_listing_keeps_its_snapshot_while_the_proxy_is_busy():
+    script = Script(page(1, "a", continuationToken="t"), (200, {"index": 2, "pin": "p"}), *[BUSY] * 6,
+                    page(2, "a"))
+    assert asyncio.run(AsyncClient(script, timeout=120).list("b")).index == 2
+
+
 @pytest.mark.parametrize("body", [b"{}", b"", b"<html>", b'{"index": 1, "objects": 3}'])
 def test_a_reply_that_is_no_nodes_is_not_an_empty_listing(body):
     with pytest.raises(QuarryError, match="UnreadableReply"):

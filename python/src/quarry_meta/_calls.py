@@ -95,7 +95,8 @@ class _Connections:
 class Caller:
     """Invariant: `session` is the token of the highest index that any of its calls has seen.
 
-    With a `session` of None it keeps none.
+    With a `session` of None it keeps none. `attempts` does not limit the calls of a snapshot, which
+    come after a node has answered.
     """
 
     def __init__(self, endpoint: Endpoint, timeout: float, session: str | None,
@@ -110,13 +111,17 @@ class Caller:
         self._connections: _Connections | None = None
 
     async def call(self, operation: str, bucket: str, fields: Fields, kind: type[AnyReply],
-                   node: str | None = None, attempts: int | None = None) -> tuple[AnyReply, str | None]:
+                   node: str | None = None) -> tuple[AnyReply, str | None]:
         """Returns the reply, and the node that gave it."""
         body = dict(fields)
-        if operation != "close-pin":
-            body["bucket"] = bucket
-        if "pin" not in body:
-            body["session"] = self.session
+        attempts: int | None = None
+        if operation == "close-pin":
+            attempts = 1
+        elif "pin" in body:
+            body.update(bucket=bucket)
+        else:
+            body.update(bucket=bucket, session=self.session)
+            attempts = None if operation == "open-pin" else self._attempts
         try:
             encoded = msgspec.json.encode({name: value for name, value in body.items() if value is not None})
         except UnicodeEncodeError as error:
@@ -130,7 +135,7 @@ class Caller:
             return _decoded(response, kind), response.node
 
         async with connections.places:
-            reply, node = await _retried(attempt, self.timeout, attempts or self._attempts)
+            reply, node = await _retried(attempt, self.timeout, attempts)
         if reply.session is not None and reply.index >= self.index:
             self.index, self.session = reply.index, reply.session
         return reply, node

@@ -1,5 +1,6 @@
 """Where calls go, and how one attempt is sent there."""
 
+import errno
 import os
 import random
 import re
@@ -17,7 +18,7 @@ from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.exceptions import BotoCoreError, SSLError
 
-from ._errors import NotServed, QuarryError, Unavailable
+from ._errors import NotServed, QuarryError, SnapshotLost, Unavailable
 
 # The proxy gives a key 64 calls and pages in flight, and the key's other users need some.
 CALLS_IN_FLIGHT = 32
@@ -158,6 +159,8 @@ class _NodeTransport:
                                        **self._tls) as response:
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
+            if call.node and isinstance(error, OSError) and error.errno == errno.ECONNREFUSED:
+                raise SnapshotLost("PinLost", f"{url} has stopped") from error
             raise Unavailable("Unavailable", f"{url}: {error}") from error
         if response.status not in _PASSING_FAILURES and not call.node:
             self._preferred = self._urls.index(url)

@@ -165,11 +165,11 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
 
     async def _read(self, bucket: str, read: Callable[[Caller], Awaitable[T]]) -> T | None:
         """Returns None if s3fs must answer."""
-        if self.version_aware or self.anon or not BUCKET_NAME.fullmatch(bucket):
+        if self.version_aware or self.anon or self.req_kw or not BUCKET_NAME.fullmatch(bucket):
             return None
         s3 = await self.set_session()
-        # Options such as RequestPayer and SSECustomerKey change the store's answer.
-        if (self.req_kw or self.s3_additional_kwargs) and self._get_s3_method_kwargs(s3.head_object):
+        # Options such as SSECustomerKey change the store's answer.
+        if self.s3_additional_kwargs and self._get_s3_method_kwargs(s3.head_object):
             return None
         if self._routing is None or self._routing.s3 is not s3:
             self._routing = Routing(s3)

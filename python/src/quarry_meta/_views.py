@@ -1,9 +1,10 @@
 """Reads of many pages that reflect one log index."""
 
 import contextlib
+import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from itertools import chain, pairwise
-from typing import TypeVar
+from typing import Self, TypeVar
 
 from ._calls import PARALLEL_CALLS, AnyReply, Caller, Fields, Page, Pin, Reply, Summary, in_parallel
 from ._errors import QuarryError, SnapshotLost, Unavailable
@@ -11,8 +12,6 @@ from ._records import Listing, Totals
 
 T = TypeVar("T")
 
-# A read that can start again in another snapshot does not wait long for this one's node.
-_ATTEMPTS_BEFORE_A_NEW_SNAPSHOT = 5
 _SNAPSHOTS_FOR_A_READ = 5
 
 
@@ -76,25 +75,24 @@ class View:
 class PinnedView(View):
     """A bucket at one log index, on one node."""
 
-    def __init__(self, caller: Caller, bucket: str, prefix: str, pin: Pin, node: str | None,
-                 attempts: int | None) -> None:
+    def __init__(self, caller: Caller, bucket: str, prefix: str, pin: Pin, node: str | None) -> None:
         super().__init__(caller, bucket)
         self.index = pin.index
         self.prefix = prefix
         self._pin = pin
         self._node = node
-        self._attempts = attempts
+        self._pid = os.getpid()
 
     @classmethod
-    async def open(cls, caller: Caller, bucket: str, prefix: str, lease_ms: int | None = None,
-                   attempts: int | None = None) -> "PinnedView":
+    async def open(cls, caller: Caller, bucket: str, prefix: str, lease_ms: int | None = None) -> Self:
         fields = {"prefix": prefix, "ranges": PARALLEL_CALLS, "leaseMs": lease_ms}
         pin, node = await caller.call("open-pin", bucket, fields, Pin)
-        return cls(caller, bucket, prefix, pin, node, attempts)
+        return cls(caller, bucket, prefix, pin, node)
 
     async def close(self) -> None:
-        with contextlib.suppress(QuarryError):  # Its lease ends it.
-            await self._caller.call("close-pin", self._bucket, {"pin": self._pin.pin}, Reply, self._node, 1)
+        if self._pid == os.getpid():
+            with contextlib.suppress(QuarryError):  # Its lease ends it.
+                await self._call("close-pin", {}, Reply)
 
     def _ranges(self, fields: Fields) -> Sequence[Fields]:
         if fields.get("delimiter") or fields["prefix"] != self.prefix:
@@ -103,7 +101,7 @@ class PinnedView(View):
 
     async def _call(self, operation: str, fields: Fields, kind: type[AnyReply]) -> AnyReply:
         reply, _ = await self._caller.call(operation, self._bucket, {**fields, "pin": self._pin.pin}, kind,
-                                           self._node, self._attempts)
+                                           self._node)
         return reply
 
 
@@ -129,7 +127,7 @@ async def at_one_index(caller: Caller, bucket: str, prefix: str, read: Callable[
     with contextlib.suppress(_NeedsSnapshot):
         return await read(_OneCall(caller, bucket))
     for _ in range(_SNAPSHOTS_FOR_A_READ):
-        view = await PinnedView.open(caller, bucket, prefix, attempts=_ATTEMPTS_BEFORE_A_NEW_SNAPSHOT)
+        view = await PinnedView.open(caller, bucket, prefix)
         try:
             return await read(view)
         except (SnapshotLost, Unavailable) as error:
