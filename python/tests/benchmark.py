@@ -28,6 +28,8 @@ TABLE = f"{BUCKET}/table"
 FOLDER = f"{TABLE}/day=000/hour=03"
 # Stock s3fs would take half an hour for a million, so its time is scaled up from this many.
 STOCK_STATS = 20_000
+# For the listeners' compilers.
+WARM_UP = ("find", "du", "glob", "stat-all", "glob-folders", "info", "ls-100")
 
 
 def where(files, text):
@@ -80,7 +82,7 @@ def seconds(kind, options, case, days, seed):
     fs = kind(**options)
     fs.ls(TABLE)
     times = []
-    for _ in range(1 if case in LARGE else 101):
+    for _ in range(1 if case in LARGE else 51):
         fs.invalidate_cache()
         began = time.perf_counter()
         given = call(fs, files)
@@ -109,7 +111,7 @@ def main():
                               "modifiedMs": random.randrange(10**12, 17 * 10**11), **WHOLE_HEADERS}
                              for name, size in table(*shape).items()))
         options, cases = cluster.options(), arguments.cases
-        measure(QuarryFileSystem, 4, options, cases, *shape)  # For the listeners' compilers.
+        measure(QuarryFileSystem, 4, options, WARM_UP, *shape)
         ours = measure(QuarryFileSystem, 1, options, cases, *shape)
         stock = {}
         if not arguments.without_stock:

@@ -84,6 +84,14 @@ def test_every_read_equals_that_of_s3fs(cluster, new_bucket, caplog, seed):
     assert "uses plain s3fs" not in caplog.text
 
 
+def test_each_wildcard_matches_what_it_does_in_s3fs(cluster, fs, new_bucket):
+    bucket = new_bucket([*(f"d/{name}" for name in set(NAMES)), "d/a/b", "d/[", "d/[]", "d/]", "d/^", "d/c"])
+    stock = S3FileSystem(**cluster.options(use_listings_cache=False))
+    for wildcard in sorted(set(WILDCARDS)):
+        for pattern in (f"{bucket}/*/{wildcard}", f"{bucket}/**/{wildcard}"):
+            assert fs.glob(pattern) == stock.glob(pattern), pattern
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_what_find_caches_changes_no_later_listing(cluster, fs, new_bucket, seed):
     bucket = new_bucket(key for key in namespace(random.Random(seed)) if not key.startswith("/"))

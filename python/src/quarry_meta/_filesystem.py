@@ -139,7 +139,13 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
             # s3fs counts no marker. It counts the path's own file if the path has a marker, or nothing below.
             if totals and totals.objects and not (totals.markers and key and await self._isfile(path)):
                 return totals.bytes - totals.marker_bytes
-        return await super()._du(path, total, maxdepth, **kwargs)
+        sizes = {}
+        for name, info in (await self._find(path, maxdepth, **{**kwargs, "detail": True})).items():
+            # s3fs asks again about every name, but only these can get another answer.
+            if info.get("type") != "file" or name.endswith("/") or "?versionId=" in name:
+                info = await self._info(name)
+            sizes[info["name"]] = info["size"]
+        return sum(sizes.values()) if total else sizes
 
     async def _glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
         bucket, _, pattern = self._strip_protocol(path).partition("/")
