@@ -5,7 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 
 /**
@@ -25,6 +27,9 @@ final class RequestDecoder extends HttpRequestDecoder {
   private final Runnable onReadingResumed;
   private boolean paused;
   private boolean discarding;
+
+  /** Whether Netty's decoder has seen nothing of the next request. */
+  private boolean isBetweenRequests = true;
 
   /** Consumed since the last head or piece of a body was passed on. */
   private int headerBytes;
@@ -86,8 +91,18 @@ final class RequestDecoder extends HttpRequestDecoder {
       channel.config().setAutoRead(false);
       return;
     }
+    HttpRequest plain = isBetweenRequests ? PlainHeads.read(in) : null;
+    if (plain != null) {
+      out.add(plain);
+      out.add(LastHttpContent.EMPTY_LAST_CONTENT);
+      return;
+    }
     int before = in.readableBytes();
     super.decode(context, in, out);
+    isBetweenRequests =
+        !out.isEmpty()
+            && out.getLast() instanceof LastHttpContent last
+            && last.decoderResult().isSuccess();
     headerBytes = out.isEmpty() ? headerBytes + before - in.readableBytes() : 0;
   }
 
