@@ -1,15 +1,18 @@
 #!/usr/bin/env bash
 # Measures a two-core listener over S3 with TLS: its CPU time for a request, directly and behind deploy/haproxy, and then
 # the highest rate behind the proxy within a p99 of 10 ms. Every answer is checked. journal/s3-path.md has the method.
+# 'ranges' runs alone. It counts the disk pages of a read, with and without routing, among FLEET listeners that each have
+# as much memory for a key as 16 GiB gives two billion keys.
 # Results go to standard output, and each round's figures to standard error. The settings below come from the environment.
 # With EARLIER, other builds, each behind its own proxy files, take turns with this one on the same cores, as nginx does.
 # Needs an idle machine with 16 cores, gcc, OpenSSL 3 with its headers, curl, haproxy and nginx.
-# Usage: [EARLIER='FOLDER...'] testing/bench/s3.sh [direct] [head] [list] [page] [number]
+# Usage: [EARLIER='FOLDER...'] testing/bench/s3.sh [direct] [head] [list] [page] [number] [ranges]
 set -euo pipefail
 
 bench=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
 : "${BUILD:=$bench/../..}" "${KEYS:=3000000}" "${PORT:=27100}" "${WARM:=20}" "${ROUND:=6}" "${ROUNDS:=5}" "${STEP:=30}"
 : "${RATES:=10000 15000 20000 25000 30000 40000 50000 60000 80000}"
+: "${FLEET:=20}" "${FLEET_CORES:=16-31}" "${FLEET_RATE:=20000}"
 : "${VOTER_CORES:=0-1}" "${LISTENER_CORES:=2-3}" "${PROXY_CORES:=4-11}" "${LOAD_CORES:=12-15}"
 # A build's ports, from its first.
 json=1 s3=2 listener_native=10 listener_json=11 listener_s3=12 proxied=30
@@ -17,6 +20,7 @@ nginx_port=$((PORT - 1)) quarry_port=$((PORT - 2))
 # The mean, when eleven connections send batches of 22 and one sends the canary.
 WRITES_A_REQUEST=20
 declare -A first_port listener proxy
+listener_flags='-Xmx1g -Xms1g' listener_memory=512MiB listener_ports=()
 
 start() {
   local name=$1 cores=$2
@@ -65,6 +69,15 @@ END
   nginx=$!
 }
 
+# Arguments: the build's name, its command, and the listener's number. The first has the ports that are named above.
+start_listener() {
+  local port=$((${first_port[$1]} + ($3 == 1 ? listener_native : proxied + 3 * $3)))
+  QUARRY_META_JAVA_OPTS="$listener_flags ${QUARRY_META_JAVA_OPTS:-}" start "$1-listener-$3" "$LISTENER_CORES" "$2" listener \
+    --id "listener-$3" --credentials "$work/$1/listener" --seeds "127.0.0.1:${first_port[$1]}" --listen "127.0.0.1:$port" \
+    --data-dir "$work/$1/listener-$3" --memory "$listener_memory" --log-retention 64MiB
+  listener_ports+=("$port")
+}
+
 # Arguments: a name, the build's folder, and its first port.
 start_build() {
   local name=$1 quarry=$2/quarry-meta port=$3 dir=$work/$1
@@ -74,9 +87,7 @@ start_build() {
   # With this file, the proxy takes one pass. Releases before 0.6.0 ignore it.
   (umask 077 && echo "{\"store\": \"https://127.0.0.1:$quarry_port\", \"proxySecrets\": [\"$PROXY_SECRET\"]}" >"$dir/listener/forwarding.json")
   QUARRY_META_JAVA_OPTS='-Xmx1g -Xms1g' start "$name-voter" "$VOTER_CORES" "$quarry" node --config "$dir/voter-1/node.json" --create
-  QUARRY_META_JAVA_OPTS="-Xmx1g -Xms1g ${QUARRY_META_JAVA_OPTS:-}" start "$name-listener" "$LISTENER_CORES" "$quarry" listener \
-    --credentials "$dir/listener" --seeds "127.0.0.1:$port" --listen "127.0.0.1:$((port + listener_native))" \
-    --data-dir "$dir/listener-data" --memory 512MiB --log-retention 64MiB
+  start_listener "$name" "$quarry" 1
   listener[$name]=$!
   await "$name" $((port + json))
   (send "$name" admin $s3 mode=mb keys=40000 conns=2 >/dev/null)
@@ -181,10 +192,49 @@ number() {
   echo "Reads a second behind the proxy within a p99 of 10 ms: $best"
 }
 
+# Sums a counter over the listeners.
+fleet_total() {
+  local port
+  for port in "${listener_ports[@]}"; do
+    curl -sf --noproxy '*' --cacert "$work/this/admin/ca.pem" --resolve "s3.test:$((port + 1)):127.0.0.1" "https://s3.test:$((port + 1))/metrics" \
+      -H "Authorization: Bearer $(sed -n 's/^QUARRY_META_TOKEN=//p' "$work/this/admin/keys.env")"
+  done | awk -v name="^quarry_meta_$1" '$1 ~ name { sum += $2 } END { printf "%d\n", sum }'
+}
+
+# Keys are read uniformly, which is harder on a cache than any real traffic. No writes run, since merges read pages too.
+ranges() {
+  local number port lua pages reads result options=(mode=mix conns=1024 threads=4 ramp=400 rate="$FLEET_RATE" label=fleet)
+  for number in $(seq 2 "$FLEET"); do
+    start_listener this "$BUILD/quarry-meta" "$number"
+    port=${listener_ports[-1]}
+    sed -i "/server listener-1 /a\\    server listener-$number 127.0.0.1:$((port + 2)) port $((port + 1))" "$work/this/site.cfg"
+  done
+  for port in "${listener_ports[@]}"; do await this $((port + 1)); done
+  echo "$KEYS keys: a listener has $listener_memory for a store of $(du -sh --exclude=log "$work/this/listener-$FLEET" | cut -f1)"
+  for lua in '' "$BUILD/deploy/haproxy/ranges.lua" '' "$BUILD/deploy/haproxy/ranges.lua"; do
+    kill "${proxy[this]}"
+    wait "${proxy[this]}" || true
+    start this-proxy "$PROXY_CORES" env S3_DOMAIN=s3.test PROXY_NAME="$work/this/proxy" ${lua:+"PROXY_RANGES=$lua"} \
+      haproxy -db -f "$BUILD/deploy/haproxy/haproxy.cfg" -f "$work/this/site.cfg"
+    proxy[this]=$!
+    (measure this $proxied "${options[@]}" secs="$WARM" >/dev/null)
+    pages=$(fleet_total pages_read_total) reads=$(fleet_total reads_total)
+    result=$(measure this $proxied "${options[@]}" warm=0 secs="$STEP")
+    echo "$result" >&2
+    [[ $result =~ \ proxy=([0-9.]+) ]]
+    printf 'Routing %s: %.3f pages for a read, and %s us in the proxy\n' "$([[ $lua ]] && echo on || echo off)" \
+      "$(awk "BEGIN { print ($(fleet_total pages_read_total) - $pages) / ($(fleet_total reads_total) - $reads) }")" "${BASH_REMATCH[1]}"
+  done
+}
+
 read -ra parts <<<"${*:-direct head list page number}"
 for part in "${parts[@]}"; do
-  [[ $part =~ ^(direct|head|list|page|number)$ ]] || { echo "give direct, head, list, page or number, not '$part'" >&2; exit 2; }
+  [[ $part =~ ^(direct|head|list|page|number)$ || $* == ranges ]] || { echo "give direct, head, list, page or number, or only ranges" >&2; exit 2; }
 done
+if [[ $* == ranges ]]; then
+  # A listener's pool of pages takes 10,600 MiB of 16 GiB.
+  listener_flags='-Xmx512m -Xms512m -Dquarry.storeDivisor=32' listener_memory=$((KEYS * 10600 / 2000000000))MiB LISTENER_CORES=$FLEET_CORES
+fi
 prepare
 builds=()
 for folder in ${EARLIER:-}; do
@@ -194,5 +244,5 @@ done
 builds+=(this)
 start_build this "$BUILD" "$PORT"
 for part in "${parts[@]}"; do
-  if [[ $part == number ]]; then number; else cpu "$part"; fi
+  if [[ $part =~ number|ranges ]]; then "$part"; else cpu "$part"; fi
 done
