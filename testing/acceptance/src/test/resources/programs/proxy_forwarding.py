@@ -171,6 +171,22 @@ def over_http2():
     assert Path("received").read_bytes() == body
 
 
+def beside_a_failed_read():
+    """It repeats until all has happened within the 3 s for which the proxy remembers a failure."""
+    http.client._MAXHEADERS = 2000
+    too_long = {"Key": "entries", "ResponseContentDisposition": "a" * 6000}
+    while True:
+        failed = status(ask(OTHER_TENANT.head_object, **too_long))
+        # A listener refuses this before it knows the caller, and names no route.
+        odd = signed_headers("HEAD", PROXY) | {"Expect": "nothing"}
+        proxy = http.client.HTTPSConnection(DOMAIN, int(PORT))
+        proxy.request("HEAD", f"/{BUCKET}/top", headers=odd)
+        proxy.getresponse()
+        beside, retry = imported(), ask(OTHER_TENANT.head_object, **too_long)
+        if failed != 200 and "x-quarry-forwarded" in headers(beside) and status(retry) == 200:
+            return print(failed, "and then", outcome(retry))
+
+
 def keep_reading():
     while True:
         whole()

@@ -239,7 +239,7 @@ def list_while_killing(pid):
 
 def head_many_entries():
     # Python itself takes only 100 headers by default.
-    http.client._MAXHEADERS = 1000
+    http.client._MAXHEADERS = 2000
     print(len(client().head_object(Bucket=BUCKET, Key="entries")["Metadata"]), "entries")
 
 

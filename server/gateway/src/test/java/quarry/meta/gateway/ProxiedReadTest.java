@@ -281,9 +281,42 @@ class ProxiedReadTest {
 
     storeScript = _ -> "HTTP/1.1 508 Loop\r\nContent-Length: 0\r\n\r\n";
     assertThat(send(signed("HEAD", "/logs/a?partNumber=1"), ONE_PASS))
-        .contains("HTTP/1.1 503", "x-quarry-route: two-passes");
+        .contains("HTTP/1.1 503", "x-quarry-route: two-passes\r");
 
     assertThat(send(head, TWO_PASSES)).contains("HTTP/1.1 200", "x-quarry-route: same");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Host, Host, 502, two-passes-for-key",
+    "=writer/, =nobody/, 502, two-passes-for-key",
+    "/logs/a, /logs/b, 502, same",
+    "/logs/a, /logs/%zz, 400, same"
+  })
+  void aCallerCanSlowOnlyAKeyThatIsItsOwn(String from, String to, int status, String route)
+      throws IOException {
+    node.answer(ObjectRecord.class, "etag: 'e'");
+    storeScript = _ -> "nonsense\r\n\r\n";
+
+    assertThat(send(signed("HEAD", "/logs/a").replace(from, to), ONE_PASS))
+        .startsWith("HTTP/1.1 " + status)
+        .contains("x-quarry-route: " + route + "\r");
+  }
+
+  @Test
+  void oneTenantsLongRepliesGiveWayToAnothersShorterOne() {
+    String head = "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n";
+    // Of 4 MiB, this never finishes, and leaves one byte.
+    String endless = head.formatted(5 << 20) + "x".repeat((4 << 20) - 1);
+    storeScript = request -> request.contains("/long") ? endless : head.formatted(2) + "ab";
+    var hog = get("a", "/long");
+
+    while (!hog.isDone()) {
+      assertThat(get("b", "/short").join().status().code()).isEqualTo(200);
+    }
+
+    assertThat(hog.exceptionNow())
+        .isInstanceOfSatisfying(Refusal.class, e -> assertThat(e.code()).isEqualTo("BadGateway"));
   }
 
   @Test
@@ -310,8 +343,12 @@ class ProxiedReadTest {
   private CompletableFuture<Response> listingOf(int bytes) {
     storeScript =
         _ -> "HTTP/1.1 200 OK\r\nContent-Length: " + bytes + "\r\n\r\n" + "x".repeat(bytes);
-    var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/logs");
-    return client.send("a", request, Duration.ofHours(1));
+    return get("a", "/logs");
+  }
+
+  private CompletableFuture<Response> get(String tenant, String url) {
+    var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, url);
+    return client.send(tenant, request, Duration.ofHours(1));
   }
 
   private CompletableFuture<Response> ask(String tenant, String url) {

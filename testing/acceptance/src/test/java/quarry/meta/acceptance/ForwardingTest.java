@@ -106,6 +106,15 @@ class ForwardingTest {
   }
 
   @Test
+  @Order(1)
+  void aFailedReadGivesOnlyItsOwnKeyTwoPasses() throws IOException {
+    Stream<String> put = Stream.of("put", ProxySite.BUCKET + "/entries", "--size=1", "--etag=e");
+    site.admin(Stream.concat(put, ProxyTest.mostEntries()).toArray());
+
+    assertThat(python("beside_a_failed_read")).isEqualTo("502 and then 200 store\n");
+  }
+
+  @Test
   @Order(2)
   void statusSaysWhoAnsweredAndWhy() throws IOException {
     Process reads =

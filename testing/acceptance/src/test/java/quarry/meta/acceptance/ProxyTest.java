@@ -142,12 +142,16 @@ class ProxyTest {
     site.admin(Stream.concat(put, Stream.of(options)).toArray());
   }
 
+  /** Names of one and two characters, which fill the 2 KiB beside the recorded headers. */
+  static Stream<String> mostEntries() {
+    return IntStream.range(0, 1020).mapToObj(i -> "--meta=" + Integer.toString(i, 36) + "=");
+  }
+
   @Test
   @Order(1)
   void aHeadGivesEveryEntryOfUserMetadata() throws IOException {
-    Stream<String> entries = IntStream.range(0, 400).mapToObj("--meta=m%d=v"::formatted);
-    record(ProxySite.BUCKET + "/entries", entries.toArray(String[]::new));
-    assertThat(site.python("head_many_entries")).isEqualTo("400 entries\n");
+    record(ProxySite.BUCKET + "/entries", mostEntries().toArray(String[]::new));
+    assertThat(site.python("head_many_entries")).isEqualTo("1020 entries\n");
   }
 
   @Test

@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +51,8 @@ public final class StoreClient {
   /** A body takes up to three times its length, until it is whole and is charged to its caller. */
   private static final int HEAP_BYTES_PER_BUFFERED_BYTE = 16;
 
-  /** Half of the proxy's buffer. */
-  private static final int MAX_HEAD_BYTES = 32 << 10;
+  /** Fits the most entries of user metadata, and the proxy's buffer with 8 bytes for each. */
+  private static final int MAX_HEAD_BYTES = 18 << 10;
 
   /** Less than servers wait, so that a request seldom meets a connection that is just closing. */
   private static final int IDLE_SECONDS = 2;
@@ -83,8 +82,8 @@ public final class StoreClient {
     this.secrets = config.proxySecrets().stream().map(each -> each.getBytes(ISO_8859_1)).toList();
     this.loop = dialer.config().group().next();
     SslContext tls = config.usesTls() ? tls(config.storeCa(), folder) : null;
-    Semaphore bufferBytes =
-        new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_BUFFERED_BYTE, 0, MAX_BUFFERED_BYTES));
+    ReplyRoom room =
+        new ReplyRoom(Math.clamp(heapBytes / HEAP_BYTES_PER_BUFFERED_BYTE, 0, MAX_BUFFERED_BYTES));
     this.pool =
         new SimpleChannelPool(
             dialer.remoteAddress(config.host(), config.port()),
@@ -102,7 +101,7 @@ public final class StoreClient {
                     .addLast(
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                         new HttpClientCodec(limits, false, false),
-                        new StoreConnection(bufferBytes));
+                        new StoreConnection(room));
               }
             });
   }
@@ -146,7 +145,7 @@ public final class StoreClient {
           new Refusal(503, "SlowDown", "too many reads are waiting for the store; retry"));
     }
     CompletableFuture<Response> outcome = new CompletableFuture<>();
-    Attempt attempt = new Attempt(request);
+    Attempt attempt = new Attempt(tenant, request);
     // The limit is kept by another thread, since the look-up of a name blocks this client's loop.
     var _ =
         attempt
@@ -180,13 +179,15 @@ public final class StoreClient {
   }
 
   private final class Attempt {
+    private final String tenant;
     private final FullHttpRequest request;
     private final CompletableFuture<Response> reply = new CompletableFuture<>();
 
     // Guarded by this.
     private boolean isSent;
 
-    Attempt(FullHttpRequest request) {
+    Attempt(String tenant, FullHttpRequest request) {
+      this.tenant = tenant;
       this.request = request;
     }
 
@@ -220,7 +221,7 @@ public final class StoreClient {
       StoreConnection connection = channel.pipeline().get(StoreConnection.class);
       if (!reply.isDone() && connection != null) {
         isSent = true;
-        connection.send(channel, request, reply);
+        connection.send(channel, tenant, request, reply);
       }
     }
 

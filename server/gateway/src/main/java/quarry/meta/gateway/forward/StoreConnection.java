@@ -17,7 +17,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.http.Response;
 
@@ -39,24 +38,28 @@ final class StoreConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_BODY_BYTES = 8 << 20;
 
   /** Within the proxy's own limit, past which it would close a connection that jobs share. */
-  private static final int MAX_HEADERS = 2100;
+  private static final int MAX_HEADERS = 1200;
 
   private static final HttpResponseStatus LOOP_DETECTED = HttpResponseStatus.valueOf(508);
 
   private record Pending(
-      HttpMethod method, ByteArrayOutputStream body, CompletableFuture<Response> reply) {}
+      HttpMethod method,
+      ByteArrayOutputStream body,
+      ReplyRoom.Claim claim,
+      CompletableFuture<Response> reply) {}
 
-  private final Semaphore bufferBytes;
+  private final ReplyRoom room;
   private @Nullable Pending pending;
   private @Nullable HttpResponse head;
 
-  /** The semaphore bounds the bodies that all connections are receiving. */
-  StoreConnection(Semaphore bufferBytes) {
-    this.bufferBytes = bufferBytes;
+  StoreConnection(ReplyRoom room) {
+    this.room = room;
   }
 
-  void send(Channel channel, FullHttpRequest request, CompletableFuture<Response> reply) {
-    pending = new Pending(request.method(), new ByteArrayOutputStream(0), reply);
+  void send(
+      Channel channel, String tenant, FullHttpRequest request, CompletableFuture<Response> reply) {
+    var claim = new ReplyRoom.Claim(tenant, () -> channel.pipeline().fireExceptionCaught(noRoom()));
+    pending = new Pending(request.method(), new ByteArrayOutputStream(0), claim, reply);
     channel.writeAndFlush(request, channel.voidPromise());
   }
 
@@ -77,7 +80,7 @@ final class StoreConnection extends SimpleChannelInboundHandler<HttpObject> {
       head = response.status().codeClass() == HttpStatusClass.INFORMATIONAL ? null : response;
     }
     if (message instanceof HttpContent piece) {
-      append(piece.content(), current.body);
+      append(piece.content(), current);
     }
     if (message instanceof LastHttpContent && head != null) {
       Response whole = HopHeaders.responseFor(current.method, head, current.body.toByteArray());
@@ -88,16 +91,20 @@ final class StoreConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void append(ByteBuf piece, ByteArrayOutputStream body) throws IOException {
+  private void append(ByteBuf piece, Pending current) throws IOException {
     int length = piece.readableBytes();
-    if (body.size() + length > MAX_BODY_BYTES || !bufferBytes.tryAcquire(length)) {
-      throw new IOException("there is no room for the store's reply");
+    if (current.body.size() + length > MAX_BODY_BYTES || !room.grow(current.claim, length)) {
+      throw noRoom();
     }
-    piece.readBytes(body, length);
+    piece.readBytes(current.body, length);
+  }
+
+  private static IOException noRoom() {
+    return new IOException("there is no room for the store's reply");
   }
 
   private CompletableFuture<Response> finish(Pending current) {
-    bufferBytes.release(current.body.size());
+    room.release(current.claim);
     pending = null;
     head = null;
     return current.reply;

@@ -29,12 +29,16 @@ final class ProxiedRead {
   /** The proxy's secret, a comma, and the caller's address if the node is to forward. */
   static final AsciiString PROXY = AsciiString.cached("x-quarry-proxy");
 
-  /** How the proxy should send the bucket's next reads. No answer depends on its doing so. */
+  /**
+   * How the proxy should send the next reads of the bucket or the key. No answer depends on its
+   * doing so.
+   */
   static final AsciiString ROUTE = AsciiString.cached("x-quarry-route");
 
   static final AsciiString SAME = AsciiString.cached("same");
   private static final AsciiString ONE_PASS = AsciiString.cached("one-pass");
   private static final AsciiString TWO_PASSES = AsciiString.cached("two-passes");
+  private static final AsciiString TWO_PASSES_FOR_KEY = AsciiString.cached("two-passes-for-key");
   private static final AsciiString TO_STORE = AsciiString.cached("quarry");
 
   /** The proxy takes a listener that is silent for 5 s to have failed, and asks another. */
@@ -58,6 +62,9 @@ final class ProxiedRead {
   private @Nullable Target target;
   private @Nullable String tenant;
   private boolean isKnownToHaveNoBody;
+
+  /** False if the caller may be naming a tenant's key without having its secret. */
+  private boolean speaksForItsKey = true;
 
   ProxiedRead(ProxyFrontEnd port, Exchange exchange, String proxyHeader) {
     this.port = port;
@@ -101,6 +108,7 @@ final class ProxiedRead {
       }
       return direct.admit(exchange, request, signed).serve();
     } catch (Refusal refusal) {
+      speaksForItsKey = tenant != null || refusal.code().equals(SignatureChecker.UNKNOWN_KEY);
       if (tenant == null && provedStore() != null) {
         exchange.grant(PROXYS_RIGHTS);
       }
@@ -118,7 +126,8 @@ final class ProxiedRead {
     boolean isLaterPage = outcome != Outcome.ANSWERED && ProxyPolicy.isLaterPage(head, target);
     if (outcome == Outcome.ANSWERED
         || outcome == Outcome.UNAVAILABLE
-        || (isLaterPage && own.status().code() != 421)) {
+        || (isLaterPage && own.status().code() != 421)
+        || hasNoWayToStore()) {
       own.add(ROUTE, route);
       return false;
     }
@@ -132,6 +141,11 @@ final class ProxiedRead {
       forward(route);
     }
     return true;
+  }
+
+  /** Its retries would come here again, so it gets the node's own refusal. */
+  private boolean hasNoWayToStore() {
+    return !speaksForItsKey && !callerAddress.isEmpty() && !ProxyPolicy.mayForward(head, target);
   }
 
   private static Outcome outcomeOf(Response own) {
@@ -159,22 +173,32 @@ final class ProxiedRead {
     return port.support().storeFor(secret);
   }
 
+  /** The route by which a retry reaches the store. What a caller can cause slows only its key. */
+  private AsciiString withoutNode(AsciiString route) {
+    StoreClient store = provedStore();
+    if (route.equals(TO_STORE)) {
+      return route;
+    } else if (store == null || !store.isReachable()) {
+      return TWO_PASSES;
+    }
+    return speaksForItsKey ? TWO_PASSES_FOR_KEY : SAME;
+  }
+
   private void forward(AsciiString route) {
     StoreClient store = provedStore();
     Duration left = LIMIT.minusNanos(System.nanoTime() - beganAt);
-    AsciiString withoutNode = route.equals(TO_STORE) ? route : TWO_PASSES;
     if (store == null
         || !store.isReachable()
         || left.compareTo(LEAST_FOR_STORE) < 0
         || !isKnownToHaveNoBody
         || !ProxyPolicy.mayForward(head, target)) {
       port.support().counter().countForwarded(false);
-      refuse(503, "this node cannot forward the request to the store; retry", withoutNode);
+      refuse(503, "this node cannot forward the request to the store; retry", withoutNode(route));
       return;
     }
     String share = Objects.requireNonNullElse(tenant, STRANGERS);
     FullHttpRequest request = HopHeaders.requestFor(head, port.nodeId(), callerAddress);
-    AsciiString afterReply = store.isCrowded(share) ? withoutNode : route;
+    AsciiString afterReply = store.isCrowded(share) ? withoutNode(route) : route;
     var _ =
         store
             .send(share, request, left)
@@ -182,7 +206,7 @@ final class ProxiedRead {
                 (reply, failure) -> {
                   port.support().counter().countForwarded(failure == null);
                   if (failure instanceof Refusal refusal) {
-                    refuse(refusal, withoutNode);
+                    refuse(refusal, withoutNode(route));
                   } else {
                     reply.add(HopHeaders.FORWARDED, port.nodeId());
                     exchange.respond(reply.add(ROUTE, afterReply));

@@ -16,6 +16,8 @@ final class SignatureChecker {
   /** Who has signed a request's head. The chunks of its body must be signed with the same key. */
   record Signer(Credentials.Rights rights, SigningKey key) {}
 
+  static final String UNKNOWN_KEY = "InvalidAccessKeyId";
+
   /** Every read claims this hash. */
   static final String EMPTY_SHA256 =
       HexFormat.of().formatHex(BodyChecksum.digest("SHA-256").digest());
@@ -37,7 +39,7 @@ final class SignatureChecker {
     Credentials.S3Key issued =
         credentials.s3Key(kept == null ? signature.accessKey() : kept.accessKey);
     if (issued == null) {
-      throw new Refusal(403, "InvalidAccessKeyId", "the access key is unknown or revoked");
+      throw new Refusal(403, UNKNOWN_KEY, "the access key is unknown or revoked");
     }
     checkTime(signature, target);
     SigningKey key =
