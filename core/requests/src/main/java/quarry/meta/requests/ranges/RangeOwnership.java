@@ -41,7 +41,7 @@ public final class RangeOwnership {
    */
   private static final int LOADING_ONE_IN = 3;
 
-  private record Offer(RangeOwners common, OwnerGroups groups) {}
+  private record Offer(RangeOwners common, OwnerGroups groups, RangeMap map) {}
 
   /** The ranges that one of some groups owns. */
   private record Portion(OwnerGroup own, List<OwnerGroup> groups) {
@@ -68,9 +68,10 @@ public final class RangeOwnership {
   private volatile @Nullable Offer offer;
   private volatile @Nullable RangeHeat heat;
   private volatile int keptRanges;
+
+  // Guarded by this.
   private @Nullable OwnerTable table;
-  private volatile byte[] tableText = {};
-  private volatile boolean isTableWanted;
+  private byte[] tableText = {};
 
   public RangeOwnership(String selfId, String zone) {
     this.zone = zone;
@@ -98,9 +99,6 @@ public final class RangeOwnership {
     boolean isNewMap = readMap(namespace.settings());
     boolean isOn = map.size() > 1 && isWanted(listeners);
     offer = isOn ? offerOf(listeners) : null;
-    if (isTableWanted) {
-      updateTable(offer);
-    }
     StoreMemory memory = namespace.storeMemory();
     if (memory == null) {
       return RangeInfo.getDefaultInstance();
@@ -128,19 +126,15 @@ public final class RangeOwnership {
 
   /**
    * Returns the {@link OwnerTable} as of the last update, which must not be changed. It is empty
-   * while reads are not routed, and until the update after the first call.
+   * only while reads are not routed: the proxy asks any listener, and believes the last.
    */
-  public byte[] tableForProxy() {
-    isTableWanted = true;
-    return tableText;
-  }
-
-  private void updateTable(@Nullable Offer current) {
+  public synchronized byte[] tableForProxy() {
+    Offer current = offer;
     OwnerTable next =
         current == null
             ? null
             : new OwnerTable(
-                map,
+                current.map,
                 current.groups.all(),
                 current.groups.memberIds(),
                 current.common.getSpreadsMap());
@@ -148,6 +142,7 @@ public final class RangeOwnership {
       table = next;
       tableText = next == null ? new byte[0] : next.toText();
     }
+    return tableText;
   }
 
   /** Takes each read, or batch of reads, that arrives. */
@@ -193,7 +188,8 @@ public final class RangeOwnership {
             .setMemoryShare(meanMemoryShare(listeners))
             .putAllSpreads(RangeHeat.spreads(listeners, groups.all().size(), map.size()))
             .build(),
-        groups);
+        groups,
+        map);
   }
 
   private static float meanMemoryShare(List<NodeInfo> listeners) {

@@ -54,6 +54,9 @@ final class SimRanges {
     List<NodeInfo> listeners = node.servingListeners();
     boolean isServing = replica.status().self().getServing();
     replica.onRanges(ownership.update(node.namespace(), listeners, isServing, now));
+    if (ownership.routedRanges() > 0 && ownership.tableForProxy().length == 0) {
+      throw new IllegalStateException("reads are routed, but the proxy is told of no owners");
+    }
     node.state().preload();
     hitIf(ownership.keptRanges() > 0, Probe.RANGES_KEPT);
     boolean isRevising = node.isLeading() && planner.step(node.namespace(), listeners, now);
