@@ -110,6 +110,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 |---|---|---|
 | [client](client.md) | Routing, hedging and retries as one state machine | Yes |
 | [hadoop-connector](hadoop-connector.md) | A subclass of S3A that reads each listing from one snapshot, and checks it if it must start again | Yes |
+| [python-package](python-package.md) | One asynchronous client, and a subclass of s3fs that keeps its cache and answers | Yes |
 | [overload](overload.md) | The client keeps an overload off the voters, and ends every call by its deadline | Yes |
 | [client-cost](client-cost.md) | Larger packets, streamed checks in the generator, and a quicker first call | Yes |
 | [pages-in-the-client](pages-in-the-client.md) | Long replies are spread over the I/O threads, and a blocking caller decodes its own page | Yes |

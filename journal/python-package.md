@@ -1,0 +1,74 @@
+# The Python package
+
+## The problem
+
+A study of real jobs found that Python gained nothing from listeners. s3fs spends about 100 µs of CPU on each listed entry, and over a millisecond on each call,
+so a faster server cannot show. The same listeners, asked by hand over JSON, listed a million files in 1.4 s against 27 with sixteen boto3 processes. The gap was a client, and not a protocol.
+
+Unless a table says otherwise, figures are the client's CPU time on three busy, shared cores, three runs each. They only rank options.
+
+## Decisions
+
+**One asynchronous client.** The blocking client runs it on fsspec's I/O thread. A listing needs parallel pages and rival attempts anyway, and the file system is asynchronous, so a second, threaded implementation would only repeat them.
+
+**Calls go over aiobotocore's own connections,** signed by botocore. The job's authority, proxies and credentials then apply with no setting of ours, which the Hadoop connector learned late.
+It costs two private names of botocore. A lone stat takes 1.25 ms of CPU this way, and 0.83 ms over plain aiohttp to a JSON port, so signing and botocore's wrapper are a third. s3fs's `info` takes 2.57 ms, and ours 1.35.
+A signer of our own could save a quarter of a lone call. It was not written, since jobs that stat many files have `sizes` and `stat_many`.
+
+**A read runs first on a view that allows one call.** If it asks for a second, it runs again in a snapshot, with eight ranges. So a small read costs one round trip, every read shows one moment, and each is written once.
+The price is one wasted page and two calls for the pin. The result is built in memory, so a lost snapshot just starts it again, where the Hadoop connector must compare fingerprints.
+
+| Ranges, for 200,000 keys | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|
+| `list`, wall seconds | 0.59 | 0.45 | 0.45 | 0.44 |
+| `stat_many` | 0.96 | 0.71 | 0.67 | 0.65 |
+
+One Python core is the limit from four on. Eight leave room for longer round trips.
+
+| Seconds for a million entries | |
+|---|---|
+| Decoding with `json`; orjson; msgspec into typed structs | 2.06; 0.97; **0.66** |
+| A time by `EPOCH + timedelta`; by `fromtimestamp`; with an LRU cache if all differ, or a hundred share a second | 0.61; **0.41**; 1.07 or 0.12 |
+| Splitting a path with fsspec's `_strip_protocol`; with one regular expression; by a known start | 1.86; **0.81**; 0.42 |
+
+The cache of times was a guess that lost on scattered times, and went. The known start needs a second path for mixed buckets, for a tenth of `sizes`.
+
+**The file system keeps s3fs's cache.** My first plan was no cache, so that every answer is fresh. But jobs list and then ask for each file's size, which s3fs answers from memory. Each would have become a round trip.
+A glob that skips most keys cannot fill whole listings, so it caches just its matches, under their directories, where s3fs's invalidation reaches them. A cached file is found by bisection, where s3fs reads its whole directory.
+
+**Globs.** fsspec's patterns match directories, and a node's match keys. The node gets a wider pattern, `P{,/**}`, and fsspec's own regular expression decides.
+
+| Way | Good for | Bad for |
+|---|---|---|
+| The node's pattern | Files: it sends only matches | A pattern that matches directories, which brings all that they hold |
+| Level by level, in parallel | Directories | One request for each directory, and all of a flat folder |
+
+It starts with the first, and changes to the second at the first key that is too deep. That made `day=000/hour=*`, with 20 folders, **five times slower than s3fs** (38 ms against 7), since it fetched a page and opened a pin for one small listing.
+A pattern in one folder now tries a plain listing first, and takes 5 ms.
+
+**The fall-back is remembered for each bucket, and checked again in the background,** so an outage of listeners costs a job one pause of about a second.
+
+## What measuring each call found
+
+| Call | Before | After | Change |
+|---|---|---|---|
+| `find` of 30,000 partitions in one directory | 20.3 s | 0.39 s | s3fs compares each new directory with all its siblings. I had kept its `find` over our listing, to be equal by construction. |
+| `find` of 200,000 files | 1.21 s | 0.97, then 0.79 s | Our own `find`, and then no cache of times |
+| `sizes` of 200,000 | 0.95 s | 0.73 s | The regular expression |
+| `find(maxdepth=3)` of 2,100 directories, wall time | 6.35 s | 3.66 s | Each level is listed ahead, in parallel, into the cache. It is still one request for each directory, and the slowest call for its size. |
+| `du(total=False)` of 200,000 | 6.45 s | Little more than `find` | s3fs asks again about each name. |
+
+Building s3fs's dictionaries is over half of `find`. Building them only when asked for would save that, and was left out, since s3fs hands out the cache's own lists.
+
+## Faults that tests found
+
+- **Thirty-two workers on one key failed most of their listings.** The proxy gave 503 beyond 64 calls of a key. A listing gave up its snapshot after five attempts, on my guess that a refusal meant a dead node, and so wasted its pages and added to the load.
+  A dead node shows as `PinLost` or a refused connection, so pinned calls now wait their whole timeout. Of 48 listings of the client, 46 and 39 failed before, and none after. The run took 70 and 54 s before, and 17 and 18 after.
+- **A forked child can close its parent's connections.** It shares their sockets and the epoll set, and aiohttp closes what the garbage collector frees. The child now holds such objects for good, even past the interpreter's exit.
+- **S3 listings show whole seconds,** and I had passed on milliseconds.
+- **fsspec's own tests failed twice.** Our 412 lacked Amazon's `<Condition>`, by which s3fs knows to raise `FileExistsError`. And s3fs does not refuse mode `x` at `open`, so the subclass does.
+- **s3fs's answers depend on its cache.** After a listing, `find(withdirs=True)` leaves out directories, and a file with a directory's name has size 0. So the tests compare with s3fs without its cache.
+  Even then, `du` of `d` counts the file `d` only if there is a marker `d/`, or nothing below. We follow it.
+
+Thirty seeds of awkward namespaces, with 200 calls each, gave equal answers. Four faults were put in on purpose: no protection at a fork, no snapshot, no invalidation of a glob's matches, and brackets that cannot match a slash.
+The seeded namespaces missed the last, so each wildcard now also runs on a fixed one. The oldest versions that the package allows (Python 3.11, s3fs 2025.12) were tried once, and showed that `requester_pays` reached listeners there.
