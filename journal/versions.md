@@ -60,3 +60,19 @@ Of 4,000 simulated runs, 20 failed that the first 300 had not shown. A filtered 
 The node now leaves them out.
 
 The fault rig makes each native read from the schema, and sent the new stat without a key. Its test had not been run before the first merge, and was broken for nine minutes.
+
+## Speed
+
+Nothing was timed on an idle machine, and the cost to unversioned writes was not timed at all. They gained two lookups of an account that they already used, and a pass over the record's flagged fields.
+
+`testing/bench/VersionListings.java` ran once, on four cores of a busy machine, with one voter and one listener. These are a lone caller's medians in µs, for pages of 1,000 entries:
+
+| Bucket | Stat | Java: plain | versions | JSON: plain | versions |
+|---|---|---|---|---|---|
+| Unversioned | 144 | 1,082 | 1,771 | 1,999 | 3,248 |
+| One version of each key | 122 | 1,017 | 1,706 | 2,362 | 3,947 |
+| 200 versions of each key | 265 | 1,259 | 2,069 | 3,386 | 6,274 |
+| Behind 100,000 deleted keys | 1,089 | 1,943 | 1,829 | 2,384 | 4,776 |
+
+Versions cost 0.9 to 2.0 times a plain listing, so the goal of twice has no margin. They are read on a worker through cursors, and sent as whole messages, while a plain page is copied in its stored form.
+The last row's stat is unexplained. It reads the same one row as the others, so noise is likely, but that was not shown.
