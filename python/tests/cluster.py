@@ -135,11 +135,10 @@ class Cluster:
         self._processes[name].send_signal(signal.SIGSTOP)
 
     def heal(self) -> None:
-        for node in self.ports:
-            if node in self._processes:
-                self._processes[node].send_signal(signal.SIGCONT)
-            else:
-                self.start(node)
+        for process in self._processes.values():
+            process.send_signal(signal.SIGCONT)
+        for node in self.ports.keys() - self._processes.keys():
+            self.start(node)
         self.await_nodes()
 
     def await_nodes(self) -> None:

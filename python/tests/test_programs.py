@@ -1,12 +1,13 @@
 """Whole programs, each in a process of its own, that find the endpoint and key in the environment."""
 
 import os
+import re
 import subprocess
 import sys
 import textwrap
 
 import pytest
-from cluster import KEY
+from cluster import KEY, ROOT
 
 PRELUDE = """
 import sys, quarry_meta, s3fs
@@ -48,6 +49,12 @@ def test_pandas_dask_and_pyarrow_need_only_the_scheme(run, bucket):
         fs = quarry_meta.QuarryFileSystem()
         assert pyarrow.dataset.dataset(f"{bucket}/sales", filesystem=fs).count_rows() == 4
     """, bucket)
+
+
+def test_the_guides_programs_run(run, bucket):
+    programs = re.findall(r"```python\n(.*?)```", (ROOT / "docs/guides/python.md").read_text(), re.DOTALL)
+    table = 'import pandas; pandas.DataFrame({"a": [1]}).to_parquet("quarry://lake/sales/day=1/a.parquet")'
+    run("\n".join([table, *programs, "assert objects[0].size"]).replace("lake", bucket), bucket)
 
 
 def test_after_register_s3_paths_use_it(run, bucket):

@@ -1,6 +1,7 @@
 """A writer moves one object between the two ends of a bucket, so a read of two moments miscounts."""
 
 import itertools
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -56,6 +57,15 @@ def test_every_listing_shows_one_moment_while_listeners_fail_in_turn(cluster, pr
             stop.set()
         for task in tasks:
             task.result()
+
+
+def test_reads_outlast_the_leader_and_need_no_store(cluster, fs, proxy, table):
+    bucket, keys = table
+    cluster.pause("store")
+    assert fs.du(bucket) == sum(range(len(keys)))
+    with Client(proxy, timeout=120) as client:
+        cluster.kill(re.search(r"Leader\s+(voter-\d)", cluster.run("status"))[1])
+        assert [found.key for found in client.list(bucket).objects] == keys
 
 
 def test_with_no_listener_the_store_answers_until_they_return(cluster, fs, proxy, new_bucket, s3_calls):
