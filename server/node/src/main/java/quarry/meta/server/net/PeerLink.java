@@ -52,6 +52,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private volatile boolean greeted;
   private boolean saysListener;
   private boolean refused;
+  private boolean used = true;
   private int noticedLevel = FormatLevel.FIRST;
   private @Nullable Channel channel;
   private List<PeerMessage> unsent = new ArrayList<>();
@@ -122,6 +123,17 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   long ageNanos() {
     return System.nanoTime() - createdNanos;
+  }
+
+  void noteUse() {
+    used = true;
+  }
+
+  /** Whether the link is new, or has carried a message since the last call. */
+  boolean takeUse() {
+    boolean was = used;
+    used = false;
+    return was;
   }
 
   /** Those since the last call. */

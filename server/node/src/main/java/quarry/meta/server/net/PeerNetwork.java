@@ -1,5 +1,7 @@
 package quarry.meta.server.net;
 
+import static quarry.meta.server.net.UnusedLinks.SWEEP_SECONDS;
+
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
@@ -60,6 +62,7 @@ public final class PeerNetwork implements Transport {
   private final Map<Route, PeerLink> links = new HashMap<>();
   private final Map<Route, PeerLink> recentlyFailed = new HashMap<>();
   private final List<PeerLink> unflushed = new ArrayList<>();
+  private final UnusedLinks unused = new UnusedLinks();
   private final LongAdder sentBytes = new LongAdder();
   private final IntConsumer storeLevel;
 
@@ -89,6 +92,10 @@ public final class PeerNetwork implements Transport {
     this.bulkLoop = bulkLoop;
     this.access = access;
     access.onRevocations(() -> onCore(() -> links.values().forEach(this::tellRevocations)));
+    if (listener) {
+      core.eventLoop()
+          .scheduleWithFixedDelay(unused::sweep, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
+    }
   }
 
   /** Names the receiver. Until then, messages are dropped. */
@@ -106,6 +113,7 @@ public final class PeerNetwork implements Transport {
       }
       link = dial(route);
     }
+    link.noteUse();
     sentBytes.add(message.getSerializedSize());
     if (link.enqueue(message)) {
       unflushed.add(link);
@@ -189,6 +197,7 @@ public final class PeerNetwork implements Transport {
     }
     onCore(
         () -> {
+          link.noteUse();
           boolean fromVoter = access.isVoter(from.id()) && !saysListener;
           if (link.newestLevel() < requiredLevel()) {
             link.close();
@@ -356,10 +365,12 @@ public final class PeerNetwork implements Transport {
   }
 
   private void watch(PeerLink link, Channel channel) {
+    core.execute(() -> unused.opened(link));
     channel.closeFuture().addListener(done -> core.execute(() -> closed(link)));
   }
 
   private void closed(PeerLink link) {
+    unused.closed(link);
     boolean wasSeed = links.remove(seedRouteOf(link), link);
     Route route = wasSeed ? seedRouteOf(link) : routeOf(link);
     if (!links.remove(routeOf(link), link) && (!wasSeed || link.isGreeted())) {

@@ -110,6 +110,56 @@ class PeerNetworkTest {
     assertThat(network.admit(new EmbeddedChannel(), voter, false, 1, false)).isNotNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, false", "true, false, true", "false, true, true"})
+  void onlyUnusedLinksBetweenListenersAreClosed(
+      boolean onListener, boolean toListener, boolean stays) {
+    core.freezeTime();
+    PeerNetwork network = network(onListener);
+    Peer peer = new Peer("other", "127.0.0.1:2");
+    EmbeddedChannel link = adopt(network, peer, toListener, Lane.STREAM);
+    EmbeddedChannel crossed = adopt(network, peer, toListener, Lane.STREAM);
+
+    sweep();
+    assertThat(link.isOpen()).as("a new link").isTrue();
+    sweep();
+
+    assertThat(link.isOpen()).isEqualTo(stays);
+    assertThat(crossed.isOpen()).isEqualTo(stays);
+  }
+
+  /** The replica would take the end of the idle one for the loss of its parent. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aMessageInEitherDirectionKeepsAllOfItsPeersLinks(boolean isSent) {
+    core.freezeTime();
+    PeerNetwork network = network(true);
+    Peer parent = new Peer("parent", "127.0.0.1:2");
+    EmbeddedChannel stream = adopt(network, parent, true, Lane.STREAM);
+    EmbeddedChannel bulk = adopt(network, parent, true, Lane.BULK);
+    EmbeddedChannel other = adopt(network, new Peer("other", "127.0.0.1:3"), true, Lane.STREAM);
+
+    for (int sweeps = 0; sweeps < 4; sweeps++) {
+      if (isSent) {
+        network.send(parent, Lane.STREAM, PeerMessage.getDefaultInstance());
+      } else {
+        network.received(
+            stream.pipeline().get(PeerLink.class), true, PeerMessage.getDefaultInstance());
+      }
+      sweep();
+    }
+    assertThat(List.of(stream, bulk)).allMatch(EmbeddedChannel::isOpen);
+    assertThat(other.isOpen()).isFalse();
+
+    sweep();
+    assertThat(List.of(stream, bulk)).noneMatch(EmbeddedChannel::isOpen);
+  }
+
+  private void sweep() {
+    core.advanceTimeBy(UnusedLinks.SWEEP_SECONDS, TimeUnit.SECONDS);
+    core.runPendingTasks();
+  }
+
   private static void tick(EmbeddedChannel link) {
     link.advanceTimeBy(1, TimeUnit.SECONDS);
     link.runPendingTasks();
@@ -175,8 +225,12 @@ class PeerNetworkTest {
   }
 
   private EmbeddedChannel adopt(PeerNetwork network, Peer peer) {
+    return adopt(network, peer, false, Lane.STREAM);
+  }
+
+  private EmbeddedChannel adopt(PeerNetwork network, Peer peer, boolean isListener, Lane lane) {
     EmbeddedChannel channel = new EmbeddedChannel();
-    network.adopt(channel, peer, false, FormatLevel.NEWEST, Lane.STREAM);
+    network.adopt(channel, peer, isListener, FormatLevel.NEWEST, lane);
     channel.runPendingTasks();
     core.runPendingTasks();
     return channel;
