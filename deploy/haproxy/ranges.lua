@@ -3,8 +3,7 @@
 
 local PERIOD_SECONDS = 3
 local SOCKET = "unix@" .. (os.getenv("PROXY_NAME") or "quarry-meta") .. "-listeners.sock"
-local REQUEST = "GET / HTTP/1.0\r\nhost: localhost\r\nx-quarry-key-ranges: "
-  .. (os.getenv("PROXY_SECRET") or "none") .. "\r\nif-none-match: "
+local SECRET = os.getenv("PROXY_SECRET") or "none"
 
 -- Each range's start, in ascending order, and the ids of its owners. A hot range has several.
 local starts, owners, etag = {}, {}, "none"
@@ -30,16 +29,17 @@ local function parse(text)
   return new_starts, new_owners
 end
 
--- After any failure the last table stays in use.
+-- After any failure the last table stays in use. In HAProxy 2.6, core.tcp would wait out its time
+-- limit after each full buffer.
 local function refresh()
-  local link = core.tcp()
-  link:settimeout(10)
-  local reply = link:connect(SOCKET) and link:send(REQUEST .. etag .. "\r\n\r\n") and link:receive("*a")
-  link:close()
-  local head, body = (reply or ""):match("^HTTP/1.%d 200(.-\r\n)\r\n()")
-  if head and tonumber(head:match("\ncontent%-length: (%d+)")) == #reply - body + 1 then
-    starts, owners = parse(reply:sub(body))
-    etag = head:match("\netag: (%S+)")
+  local reply = core.httpclient():get{
+    url = "http://localhost/", dst = SOCKET, timeout = 10000,
+    headers = {["x-quarry-key-ranges"] = {SECRET}, ["if-none-match"] = {etag}},
+  }
+  local body = reply.body or ""
+  if reply.status == 200 and tonumber(reply.headers["content-length"][0]) == #body then
+    starts, owners = parse(body)
+    etag = reply.headers.etag[0]
   end
 end
 

@@ -7,7 +7,11 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler
 from pathlib import Path
+from socketserver import ThreadingUnixStreamServer
+from threading import Thread
 
 import boto3
 from botocore.auth import S3SigV4Auth
@@ -258,6 +262,26 @@ def follow_ranges(pid):
     os.kill(int(pid), signal.SIGKILL)
     time.sleep(0.1)
     print("then at", *set.union(*map(answerers, names)))
+
+
+def load_the_longest_table():
+    """A stand-in for the listeners gives a proxy that has only the script 4,096 longest starts."""
+    table = "".join(f"{f'{number:04}'.ljust(256).encode().hex()} id-{number}\n" for number in range(4096))
+
+    class Listener(BaseHTTPRequestHandler):
+        def do_GET(self):
+            head = f"HTTP/1.1 200 OK\r\netag: a\r\ncontent-length: {len(table)}\r\n\r\n"
+            self.wfile.write((head + table).encode())
+
+    listener = ThreadingUnixStreamServer(os.environ["PROXY_NAME"] + "-listeners.sock", Listener)
+    Thread(target=listener.serve_forever, daemon=True).start()
+    while True:
+        with suppress(ConnectionError):
+            proxy = http.client.HTTPConnection(DOMAIN, int(PORT))
+            proxy.request("GET", "/?4000x")
+            if owner := proxy.getresponse().read():
+                return print(owner.decode())
+        time.sleep(0.1)
 
 
 if __name__ == "__main__":
