@@ -17,7 +17,7 @@ bench=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
 # A build's ports, from its first.
 json=1 s3=2 listener_native=10 listener_json=11 listener_s3=12 proxied=30
 nginx_port=$((PORT - 1)) quarry_port=$((PORT - 2))
-# The mean, when eleven connections send batches of 22 and one sends the canary.
+# Just under the mean, when 43 connections send batches of 21 and one sends the canary.
 WRITES_A_REQUEST=20
 declare -A first_port listener proxy
 listener_flags='-Xmx1g -Xms1g' listener_memory=512MiB listener_ports=()
@@ -112,7 +112,7 @@ for line in sys.stdin:
 
 # Overwrites keys at this rate a second, and sets $writer. A canary among them lets readers check freshness.
 start_writes() {
-  LOAD_CORES=$VOTER_CORES send "$1" admin $json mode=write conns=12 rate=$(($2 / WRITES_A_REQUEST)) batch=22 secs="$3" label=writes >"$work/$1-writes.log" &
+  LOAD_CORES=$VOTER_CORES send "$1" admin $json mode=write conns=44 rate=$(($2 / WRITES_A_REQUEST)) batch=21 secs="$3" label=writes >"$work/$1-writes.log" &
   writer=$!
 }
 

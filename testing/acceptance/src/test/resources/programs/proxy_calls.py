@@ -14,6 +14,7 @@ from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
 from proxy_jobs import BUCKET, DOMAIN, PORT, REGION, direct
+from proxy_listings import SHARE, TENANT, leave_unread
 
 KEY = os.environ["AWS_ACCESS_KEY_ID"]
 LISTENER = "x-quarry-listener"
@@ -64,6 +65,14 @@ def refusals():
     ):
         reply = call("stat", stat, **how)
         print(f"{name}: {reply.status} {outcome(reply)}")
+
+
+def pin_beyond_the_share():
+    jobs = leave_unread(TENANT, SHARE)
+    opened = call("open-pin", {"bucket": BUCKET})
+    use_pin(f"{opened.fields['pin']},{opened.getheader(LISTENER)}")
+    for job in jobs:
+        job.close()
 
 
 def open_pins():

@@ -69,6 +69,14 @@ class ProxiedCallsTest {
   }
 
   @Test
+  @Order(1)
+  void callsBeyondAKeysShareAreAnsweredToo() throws IOException {
+    site.addRecords(IntStream.range(0, 1000).mapToObj(("long/%03d" + "x".repeat(1000))::formatted));
+
+    assertThat(python("pin_beyond_the_share")).isEqualTo("0");
+  }
+
+  @Test
   @Order(2)
   void aPinOutlivesItsProxyButNotTheMarkOrItsListener() throws IOException {
     String[] pins = python("open_pins").split(" ", -1);
