@@ -34,4 +34,6 @@ A policy clears the mark, so a snapshot from before a policy stops working at on
 The cookie travels as a header of our own. A library with a cookie jar would otherwise send all of a job's S3 reads to one listener.
 The proxy does not retry a pinned call, since another listener would answer a passing overload with `PinLost`. The job retries.
 
+A key's calls beyond its 64 places first got 503. All of a Dask job's workers share a key, and with 32 of them 70% of calls were refused, so they now wait in the queue of later pages.
+
 Calls are not routed by key range. Their keys are in the body, which may be longer than the proxy's buffer, and a parallel listing is better spread.

@@ -21,11 +21,11 @@ The first four rows are of prototypes without any fallback, on a busy machine, a
 ## The design
 
 A listener judges each request (`ProxyPolicy`). It forwards what is not its own if the proxy has shown its secret and named the caller, and otherwise answers 421.
-Each reply tells the proxy how to send the bucket's next reads, and the proxy remembers that for 3 s.
+Each reply tells the proxy how to send the bucket's next reads, and the proxy remembers one pass for a minute, and anything else for 3 s.
 
 **Two passes stay, as the route that assumes nothing.** We meant to delete them, and found that one pass has no good time limit. The proxy must give up on a silent listener after 5 s,
 yet the store may need minutes, and HAProxy cannot change a limit once a request is under way. An interim `100 Continue` would reset its clock, but would reach clients that do not expect one.
-So a forwarded read has 4 s, and its failure sends the bucket through two passes, where the SDK's retry may wait 15 minutes. The same route serves a bucket that has not been seen to be complete,
+So a forwarded read has 4 s, and its failure sends its key's reads through two passes, where the SDK's retry may wait 15 minutes. The same route serves a bucket that has not been seen to be complete,
 a site without the secret, and a listener that cannot reach the store. A mistake in the set-up therefore costs processor time, and no health check has to carry a secret.
 
 | Choice | Why |
@@ -59,7 +59,17 @@ The table holds other tenants' keys, so the task shows the secret in a header th
 | **The table names ids, and a stick table learns from replies which server has which** | Kept. HAProxy itself passes over a server that is down |
 
 Our first version routed virtual-hosted requests by the whole host name, which sorts after all of the bucket's keys. `ProxyRangesTest` found that.
-It shows that both kinds of read reach one listener for each key. **The pages that a read costs at full size were not measured,** and zones are ignored.
+It shows that both kinds of read reach one listener for each key. Zones are ignored.
+
+**The first measurement found that routing did nothing:** 0.91 pages a read with it, and 0.89 to 0.92 without, among twenty listeners with 6 million keys (`s3.sh ranges`). The test's table had been small, and its listeners two.
+
+| Cause | Fix |
+|---|---|
+| A listener worked the table out only after its first request, which got an empty one. That replaced the proxy's good table | It is worked out on request. The simulator checks that it is never empty while reads are routed |
+| HAProxy 2.6's `core.tcp` waits out its time limit after each full buffer, however it is read. A table of 270 KB took 80 s | `core.httpclient` takes 3 to 90 ms. It logs each request, so the log now has only failures |
+
+We found the first with four listeners, saw the pages fall, and took it for the whole cause. Two minutes had merely passed meanwhile.
+With both fixes, eight listeners with 2.4 million keys went from about 0.7 pages a read to under 0.004, on a shared machine.
 
 ## Measurements
 
@@ -76,11 +86,43 @@ It was one run of three rounds, with about 2 s measured for each release in each
 The listener's figures include its other changes since 0.5.0, and fall as the rate rises. A list cost 0.5.0's proxy twice what the prototypes' study found, and we do not know why.
 On a machine at a load of 140 the proxy's ratios were 0.49 and 0.65. A warm-up there met a 503 from HAProxy itself, behind one of the two releases, which we did not trace.
 
-We expected about 0.46 for a HEAD, between the two prototypes. The gap was not profiled. Likely causes are the rules that remain, the secret's header, and the reads that take two passes each time a bucket's entry expires.
-Renewing the entry before it expires would remove the last. No change was timed by itself, and neither the cost of Lua nor of a forwarded read was measured.
+We expected about 0.46 for a HEAD, and blamed the rules. The next section has the real causes. The cost of a forwarded read was not measured.
+
+## A cheaper HEAD
+
+A profile had `memmove` at 24% of the proxy, and `malloc` and `free` at 10%. For a request that it may retry, HAProxy copies the whole buffer, however short the request. Such buffers also overflow each thread's pool.
+These variants took turns before one listener on a busy machine, where rounds differed by a tenth.
+
+| Change by itself | The proxy's time for a HEAD | Its time for object data | |
+|---|---|---|---|
+| Buffers of 32 KiB, not 64 | 0.89 | 1.02 to 1.07 | Kept. It loses where jobs read over about 120 KB for each HEAD or listing, but by no more than that |
+| Buffers of 16 KiB | 0.79 | 1.06 to 1.15 | The HEAD of an object with 1,000 entries of metadata would not fit |
+| No retry once a request is sent | 0.69 | | Jobs would see each listener's death |
+| One pass is remembered for a minute, not 3 s | 0.93 | | Kept. It matters more with many quiet buckets, each of whose reads took two passes |
+| One rule that ends most HEADs | 0.95, where no rules at all gave 0.83 to 0.94 | | Kept |
+| `-dMglobal`, which shares the pools | 0.80 | | A debugging flag, which the file cannot set, and untried with many threads |
+| A shorter run queue, or fewer events for each poll | 0.92 to 1.03 | | No clear gain |
+| `req.len` in place of two lengths | Not timed | | HAProxy warns that it ignores it |
+
+Three runs on an idle AMD EPYC followed, each with three rounds of turns and 600,000 keys, while another benchmark used the other 16 cores. These are medians, and no answer was wrong or failed.
+
+| The proxy's µs, in each run | 0.5.0 | Before | After | Ratio to 0.5.0 | Floor |
+|---|---|---|---|---|---|
+| A HEAD | 135, 132, 126 | 80, -, 73 | 61, 56, 56 | **0.45, 0.42, 0.44** | 0.5 |
+| A list of 20 | -, 456, 305 | -, -, 150 | -, 172, 141 | **-, 0.38, 0.46** | 0.65 |
+
+The first run reached our time limit before its lists. In the second, the new rules with buffers of 64 KiB took the place of "before": 66 µs for a HEAD, and 182 for a list.
+
+## Tenants
+
+A failed forward used to send the whole bucket through two passes, and a stranger could cause one, or merely send an `Expect` header, whose refusal names no route. Now only the caller's key is slowed, and only if it was signed for or is unknown to listeners.
+A bucket takes two passes only when a listener cannot forward at all. The table of keys is not consulted while it is empty.
+
+Replies from the store shared their memory by arrival. A fixed share for each tenant would have halved the longest page on a small heap. So when the memory is full, the longest reply of the tenant that holds most gives way (`ReplyRoom`).
 
 ## Not done
 
 - The store that answers HEADs and listings itself was not compared at full size, so the manual does not say which to choose.
 - HTTP/2 for jobs is tested with curl, but its gain was not measured again.
-- With three test classes and a load of 155 on its cores, one thread of HAProxy timed out its own health checks in `ProxyTest`'s burst of 5,000 connections. That passed at loads of 50 to 120. We take it for starvation, but did not run 0.5.0 in the same way.
+- With three test classes and a load of 155 on its cores, one thread of HAProxy timed out its own health checks in `ProxyTest`'s burst of 5,000 connections. That passed at loads of 50 to 120. We blamed the proxy's thread, wrongly as far as we can tell.
+  Sharing the proxy's core with 15 to 40 busy loops failed no check, with one thread or four. Sharing the listener's core with 35 failed nine, each by its limit of 500 ms. So a starved listener is taken out of service, as is meant, and the test needs cores that are not that crowded. A longer limit would leave reads with a silent listener for longer.

@@ -87,6 +87,21 @@ Both were in one build. The first does almost nothing for a HEAD, and the second
 In the last row tests ran on the same cores too, and the newer listeners answered a third as many reads as 0.3.0. Their loops run at a lower priority ([bursts](bursts.md)), which probably let the other processes starve them.
 No answer was wrong. Three runs of the generator met 503s on those crowded cores, outside their measured turns: two from the newest listener, and one from a proxy. We did not record how many, or why. The manual keeps the first pass's figures, which came from quieter cores.
 
+## A third pass: the direct HEAD
+
+Of 36 µs in a direct HEAD's profile, sending and receiving with TLS took about 19, Netty's decoder 5.0, and the signature 4.9, of which hashing is 1.5. Nothing else had over 1.3.
+`PlainHeads` now reads a request that is whole, alone, in printable ASCII and without a body, with one copy. Anything else is Netty's, so no new judgement can differ from a proxy's. `PlainHeadsTest` compares the two on damaged streams.
+
+| µs in the last of three rounds, in three runs on an idle AMD EPYC | |
+|---|---|
+| nginx | 29.7, 33.2, 28.1 |
+| 0.5.0 | 60.9, 64.4, 56.0 |
+| Without `PlainHeads` | 61.3, 67.1, 52.9 |
+| With it | 59.6, 62.8, 53.3 |
+
+That is 0.94 to 1.01 of the time without it, where we expected 0.9, and **1.9 to 2.0 times nginx, which misses the floor of 1.85.** The medians were 1.94 to 2.10 times.
+A warm-up of 10 s was too short, since first rounds took up to 86 µs. Another benchmark used the other 16 cores.
+
 ## Designs that lost
 
 **Every read over HTTP/2.** This was the plan. But HAProxy 2.6 acknowledges data that it cannot pass on, and then stops reading the whole connection. A job that asked for a page of 1.1 MB and did not read it
@@ -99,7 +114,7 @@ A body needs flow control, more buffers and more promises, which used up most of
 
 **Netty's writer for HTTP/2 heads** is in the commit "Serve HTTP/2 on the S3 and JSON ports". Netty still reads all frames, keeps the streams' states, and writes everything else.
 
-**Our own parser for HTTP/1.1** was not built. Netty's takes 11% of a direct HEAD, so it could save about 7%, and would have to be proof against request smuggling. It is the next thing to try for the direct path.
+**A whole parser of our own for HTTP/1.1** was not built, since it would have to be proof against request smuggling.
 
 ## Streams
 
