@@ -66,13 +66,31 @@ Memory that callers or data can grow is reserved before it is allocated, or has 
 | A merge's index and scratch space | 6 | 5.5 |
 | Requests and replies, about | 6 | 6 |
 
+## What later dumps held
+
+Each dump of the flood on all three ports was walked from its roots, with the stack of the allocation that failed. In four of five whose stack was read, that was the next entry of 10 MB, as it arrived. Callers held 3 to 17 MB, of a budget of 24.
+
+| Also in the heap | Cause | Now |
+|---|---|---|
+| A flushed write buffer, 9 MB | A read had its view when the store made room. Views were freed only after the heavy step | The step waits up to a second for such reads (`WriteWeightTest`) |
+| The last entry, already written | `LogWriter` kept its list of jobs through the sync, though its backlog counted as empty | It clears the list |
+| The last entry, already applied | Probably a dead variable of `ApplyThread`, as in the row above | The variable has a method of its own |
+| The last entry, being applied | Probably: a child acknowledged an entry that had waited a second for its commit | It waits for as long as its parent has committed no more |
+| The same, after a checkpoint | Over 64 entries behind, a listener receives while it applies, or it would fall behind its parent's log | **Not fixed** |
+| The last entry's buffer, 8 MB, beside 17 MB for callers | Nothing holds an entry back while a buffer is flushed | **Not fixed** |
+
+Only the first has a test of its own. The serial collector adds to the problem: an entry that does not fit the old generation stays in eden, which has room for one.
+
+**The budgets do not add up at 64 MiB.** The worst sum is about 17 MB of classes and scratch space, two entries of 13, a buffer of 13, and three eighths of the heap for callers. That fits from about 96 MiB.
+The test's class path takes 8 MB more than the release's. Given that much more heap, the listener lived through two runs of 130 s, on a busy machine. No such run was made before the fixes.
+
 ## What remains
 
 - `load` holds every bucket's settings at once.
 - Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB. `Sizing` counts 48 MiB for applying, yet the budgets for requests and replies take another 24.
   `FloodsTest` has two such floods, of the native port and of all three, which are expected to fail. It showed only with batches of inline bodies that do not compress.
   With rows drained, the listener lived through the first and died in the second, once with the cut budget and once without.
-  One dump held a second entry of 10 MB beside the one being applied. The other held 49 MB, so it probably failed to allocate one. Where that entry comes from is not yet known: the parent's window, or a read of the log.
+  [Later dumps](#what-later-dumps-held) led to four more fixes, and the test's listener still died in both runs that ended.
 - A reader with a filter, or of the cold log, still makes a listener read a heavy entry from the disk.
 - `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.
 - A waiting read keeps its view's write buffers, which nothing charges.

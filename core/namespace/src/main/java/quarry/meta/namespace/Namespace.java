@@ -99,9 +99,8 @@ public final class Namespace implements AutoCloseable {
     for (long weight = 0; weight < STEP_WEIGHT && rest.hasNext(); ) {
       LoggedPayload logged = rest.next();
       long plainBytes = Payload.plainBytes(logged.bytes());
-      if (plainBytes > STEP_WEIGHT) {
-        state.store().makeRoomFor(plainBytes);
-        state.views().refresh();
+      if (plainBytes > STEP_WEIGHT && state.store().makeRoomFor(plainBytes)) {
+        state.views().refreshAndAwaitReaders();
       }
       Payload payload = Payload.decodeToApply(logged.bytes());
       step.add(Map.entry(logged.index(), payload));

@@ -10,9 +10,11 @@ import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,7 @@ import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreView;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Validation;
@@ -95,6 +98,44 @@ class WriteWeightTest {
       assertOk(listener.read(stat));
       assertThat(listener.read(stat)).isEqualTo(node.namespace.read(stat));
     }
+  }
+
+  @Test
+  void aListenerWaitsForAReadThatKeepsItsFlushedBuffersButNotForGood() {
+    TestNode node = TestNode.with().callingAsStore();
+    assertOk(node.write(batch(0, 600, i -> put("a", i))));
+    MemoryStore rows = new MemoryStore();
+    AtomicReference<Runnable> duringRead = new AtomicReference<>(() -> {});
+    InvocationHandler small =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "makeRoomFor" -> true;
+              case "view" -> reading(rows.view(), () -> duringRead.getAndSet(() -> {}).run());
+              default -> method.invoke(rows, arguments);
+            };
+    Class<?>[] types = {OrderedStore.class};
+    var store = (OrderedStore) Proxy.newProxyInstance(types[0].getClassLoader(), types, small);
+
+    try (Namespace listener =
+        new Namespace(store, new NamespaceOptions("cluster", 0, () -> 0, () -> 1))) {
+      duringRead.set(() -> listener.apply(node.log, node.log.size(), new byte[0]));
+      long began = System.nanoTime();
+      listener.read(Requests.stat("k"));
+
+      assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofSeconds(1));
+      assertThat(listener.appliedIndex()).isEqualTo(node.log.size());
+    }
+  }
+
+  private static Object reading(StoreView view, Runnable beforeEachCall) {
+    Class<?>[] types = {StoreView.class};
+    return Proxy.newProxyInstance(
+        types[0].getClassLoader(),
+        types,
+        (_, method, arguments) -> {
+          beforeEachCall.run();
+          return method.invoke(view, arguments);
+        });
   }
 
   /** Moves copies of the rows into a store, and returns the value of the middle one. */

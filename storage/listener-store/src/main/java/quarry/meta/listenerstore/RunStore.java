@@ -182,14 +182,16 @@ public final class RunStore implements OrderedStore {
 
   /** A heap with small buffers is small too, and cannot hold them beside such a write. */
   @Override
-  public void makeRoomFor(long bytes) {
-    if (contents.isHeavy(bytes)) {
-      checkWritable();
-      contents.endBuffer();
-      while (contents.fullBuffers() > 0 && !closed) {
-        maintain();
-      }
+  public boolean makeRoomFor(long bytes) {
+    if (!contents.isHeavy(bytes)) {
+      return false;
     }
+    checkWritable();
+    contents.endBuffer();
+    while (contents.fullBuffers() > 0 && !closed) {
+      maintain();
+    }
+    return true;
   }
 
   @Override

@@ -53,9 +53,9 @@ class SmallHeapTest {
   void onlyAHeavyWriteHasTheBuffersFlushedFirst() {
     store.write(rows(0, 1));
 
-    store.makeRoomFor(100_000);
+    assertThat(store.makeRoomFor(100_000)).isFalse();
     assertThat(store.getFlushed(key(0))).isNull();
-    store.makeRoomFor(3 << 20);
+    assertThat(store.makeRoomFor(3 << 20)).isTrue();
     assertThat(store.getFlushed(key(0))).isNotNull();
   }
 

@@ -105,9 +105,15 @@ final class RelayAppender {
     return ahead > 0 && ahead <= NEAR_ENTRIES && !progress.needsCheckpoint();
   }
 
-  /** Whether a heavy entry is held and will probably be committed. The next should wait for it. */
-  boolean awaitsHeavyCommit(long now) {
-    return !held.isEmpty() && isHeavy(held.getLast()) && now - heavyHeldNanos < COMMIT_WAIT_NANOS;
+  /**
+   * Whether a heavy entry is held and will probably be committed. The next should wait for it,
+   * which costs nothing for as long as the parent has committed no more than this node has.
+   */
+  boolean awaitsHeavyCommit(long parentsCommitIndex, long now) {
+    return !held.isEmpty()
+        && isHeavy(held.getLast())
+        && (parentsCommitIndex <= log.last().getIndex()
+            || now - heavyHeldNanos < COMMIT_WAIT_NANOS);
   }
 
   /** The log has been changed by someone else, so held entries may no longer follow it. */

@@ -200,7 +200,8 @@ final class Uplink {
     ParentLink link = parent;
     // While the disk or applying is behind, the parent's window closes, and no other is opened.
     boolean backedUp = unapplied.isFull() || node.log().isBackedUp() || appender.isDigesting();
-    boolean wantsMore = !backedUp && !appender.awaitsHeavyCommit(now);
+    boolean wantsMore =
+        !backedUp && link != null && !appender.awaitsHeavyCommit(link.commitIndex(), now);
     long pingAt = link == null ? Long.MAX_VALUE : link.poll(now, wantsMore, this::follow);
     boolean unfed = motive != Motive.ASKED_TO_MOVE && motive != Motive.BETTER;
     return motive == Motive.NONE || backedUp

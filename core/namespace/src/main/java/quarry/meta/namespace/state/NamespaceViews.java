@@ -15,6 +15,9 @@ import quarry.meta.namespace.store.StoreView;
  * because it takes a lock in the store that readers must not wait for.
  */
 public final class NamespaceViews {
+  /** A reader whose disk hangs must not hold up applying for a node's whole lag limit. */
+  private static final int READER_PATIENCE_MS = 1000;
+
   private final OrderedStore store;
 
   /** Held by the apply step. It guards all that changes here. */
@@ -92,6 +95,24 @@ public final class NamespaceViews {
       if (!closed) {
         publish(position(), settings());
       }
+    }
+  }
+
+  /**
+   * As {@link #refresh}, and then waits until no older view keeps a flushed buffer in the heap. A
+   * read that has a view waits for no entry, so it ends without the caller's help.
+   */
+  public void refreshAndAwaitReaders() {
+    refresh();
+    for (int ms = 0; ms < READER_PATIENCE_MS && hasRetiredInUse(); ms++) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+  }
+
+  private boolean hasRetiredInUse() {
+    synchronized (applyLock) {
+      freeUnused();
+      return !retired.isEmpty();
     }
   }
 

@@ -19,9 +19,11 @@ public interface OrderedStore extends AutoCloseable {
 
   /**
    * Announces a write of some megabytes, by the thread that will make it. The store may wait for
-   * the disk to free memory, which open views then still hold.
+   * the disk to free memory, and then returns true. Open views still hold that memory.
    */
-  default void makeRoomFor(long bytes) {}
+  default boolean makeRoomFor(long bytes) {
+    return false;
+  }
 
   /** Whether a write of a few hundred rows would now wait neither for the disk nor for merges. */
   default boolean writesAtOnce() {

@@ -80,17 +80,19 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   private void run() {
     try {
       while (!closed) {
-        Step first = steps.poll(POLL_MS, TimeUnit.MILLISECONDS);
-        if (first != null) {
-          applyFrom(first);
-        }
+        applyWaiting();
       }
     } catch (InterruptedException | RuntimeException | Error e) {
       onFailure.accept(e);
     }
   }
 
-  private void applyFrom(Step first) {
+  /** A method of its own, so that no variable keeps an applied entry while the next arrives. */
+  private void applyWaiting() throws InterruptedException {
+    Step first = steps.poll(POLL_MS, TimeUnit.MILLISECONDS);
+    if (first == null) {
+      return;
+    }
     List<Step> batch = new ArrayList<>();
     batch.add(first);
     steps.drainTo(batch);

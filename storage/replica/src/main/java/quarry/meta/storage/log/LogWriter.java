@@ -162,6 +162,7 @@ final class LogWriter implements AutoCloseable {
     for (DiskWorker.Job job : jobs) {
       job.run();
     }
+    jobs.clear(); // Or their entries would stay in the heap, uncounted, during the sync.
     appender.flush();
     writtenCounter = counter();
     backlogBytes.addAndGet(-bytes);

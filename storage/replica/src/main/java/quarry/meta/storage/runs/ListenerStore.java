@@ -131,8 +131,8 @@ public final class ListenerStore implements DiskStore {
   }
 
   @Override
-  public void makeRoomFor(long bytes) {
-    runs.makeRoomFor(bytes);
+  public boolean makeRoomFor(long bytes) {
+    return runs.makeRoomFor(bytes);
   }
 
   @Override
