@@ -156,7 +156,7 @@ The states are model-labelled, from the journal, the cases' notes and the code. 
 | kS1 | One credential takes most of a node's time | narrowed | [Its entry](bugs/processor-shared-by-connection.md) |
 | kS2 | A new node admits revoked nodes | narrowed | [Its entry](bugs/revocations-are-learnt-once.md). It learns as soon as any valid seed answers |
 | kS3 | A new authority adopts secrets that had leaked | narrowed | [Its entry](bugs/new-authority-forgets-leaked-secrets.md) |
-| kS4 | A node takes another cluster's old root secret | narrowed | [Its entry](bugs/secret-names-no-cluster.md) |
+| kS4 | A node takes another cluster's old root secret | fixed | [Its entry](bugs/secret-names-no-cluster.md) |
 | kS5, kS6 | Keys that 0.2.0 adopted count as `whole`, and work in any cluster | fixed | [Its entry](bugs/proxy-bypasses-quarrys-policies.md). Nodes refuse them |
 | kS7 | Clusters with one authority trust each other's certificates and revocations | narrowed | Nodes and clients refuse a foreign certificate. [Old lists name no cluster](bugs/revocations-name-no-cluster.md) |
 | kS8 | A leaked node's folder can make tokens and forge answers | assumption | [Its entry](bugs/revoked-nodes-folder-makes-keys.md) |

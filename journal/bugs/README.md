@@ -280,7 +280,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | narrowed | [Revocations are learnt only once, or too late](revocations-are-learnt-once.md) |
 | fixed | [One tenant stalls or breaks the proxy's shared connections](tenant-breaks-the-proxys-shared-connections.md) |
 | narrowed | [One tenant can fill pools and queues that all share](tenants-share-pools-and-queues.md) |
-| narrowed | [A node took another cluster's root secret](secret-names-no-cluster.md) |
+| fixed | [A node took another cluster's root secret](secret-names-no-cluster.md) |
 | narrowed | [A node took another cluster's list of revocations](revocations-name-no-cluster.md) |
 | narrowed | [A revoked node's folder still made valid tokens](revoked-nodes-folder-makes-keys.md) |
 | narrowed | [After a restore, the new authority adopts secrets that had leaked](new-authority-forgets-leaked-secrets.md) |

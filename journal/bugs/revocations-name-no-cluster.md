@@ -35,5 +35,6 @@ A client now checks the certificate's cluster before it reads the greeting (`Rev
 
 ## What remains
 
-A list from before 0.4.0 names no cluster, and must still open. If another cluster's is copied into a folder, its signature and form are those of this cluster's own.
+A cluster that 0.6.0's `init` made [knows that by its id](secret-names-no-cluster.md#a-new-cluster), and refuses a list that names none (`CredentialsTest.aNewClusterTakesNoListThatNamesNoClusterThoughItsSignerIsTrusted`).
+In an older cluster, a list from before 0.4.0 must still open. If another cluster's is copied into a folder, its signature and form are those of this cluster's own.
 `AuthorityChangeTest.anotherClustersListFromBeforeListsNamedTheirClusterIsRefused` is expected to fail. Whoever has a shared authority's key can also sign for any cluster, so the manual still asks for an intermediate for each.

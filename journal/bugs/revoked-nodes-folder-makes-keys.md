@@ -49,3 +49,6 @@ The sections above describe 0.3.0. The bug went with [the end of support for old
 
 With `--not-leaked`, the node's certificate writes nothing (`RevokedNodeTest.aListenerThatIsRevokedWithoutARotationWritesNeitherForItselfNorForOthers`). But its folder can derive the very bytes of a valid client's token, so no rule can refuse one and keep the other.
 `aTokenThatAListenerCouldDeriveEndsEvenIfItsFolderIsSaidNotToHaveLeaked` is expected to fail. Revoking again with `--rotate` ends them (`anUntrueNotLeakedIsMendedByRevokingAgainWithARotation`).
+
+Deleting `--not-leaked` was considered for 0.6.0, on the condition that a retired node could be revoked with an overlap in which all callers' keys keep working. Root secrets can overlap, but adopted keys end with the list that revokes them.
+An overlap for those would only postpone the cost: each routine replacement of a voter would end with Quarry issuing every tenant a new key. So the option stays.

@@ -1,7 +1,7 @@
 # A node took another cluster's root secret
 
 - **Kind:** security
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** a model-run reading of the credential files
 - **Cases:** none
 
@@ -33,7 +33,14 @@ The first of these and `RevocationTest.aReplacedSecretIsRefusedByAListenerThatSt
 
 A new secret has 192 random bits in place of 256. After a replacement by hand, the old tokens work until the first `revoke`.
 
-## What remains
+## A new cluster
 
-A new or restored cluster's log names no secret, so its voters take the unmarked one that they start on. Their folders cannot show that the authority's own has a mark. `CredentialsTest.aNewClusterDoesNotStartOnAnotherClustersSecretFromAnEarlierRelease` is expected to fail.
-Signing for the secret at `init` would close that. It was not done, because a first list that is not empty makes every new reader shake hands with every seed.
+A new or restored cluster's log names no secret, so in 0.5.0 its voters took an unmarked one that they started on. Their folders could not show that the authority's own has a mark.
+Now `init` makes the cluster's id a UUID of version 8 (`ClusterIds`), and a node of such a cluster does not start on a secret that is neither marked nor signed for.
+`CredentialsTest.aNewClusterDoesNotStartOnAnotherClustersSecretFromAnEarlierRelease` was expected to fail, and now passes with such an id. It holds only for a folder that this release's `init` made.
+
+| Rejected | Why |
+|---|---|
+| Sign for the secret at `init` | A first list that is not empty makes every new reader shake hands with every seed |
+| A mark in the authority's certificate | A company's authority replaces it |
+| Refuse unmarked secrets from format level 4 | A cluster that comes from level 1 reaches it with no secret in its log, and would lose its tokens |

@@ -6,13 +6,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.consensus.Peer;
+import quarry.meta.protocol.ClusterIds;
 import quarry.meta.security.Authority;
 import quarry.meta.security.Holder;
 import quarry.meta.security.Role;
@@ -45,7 +45,7 @@ final class InitCommand implements Callable<Integer> {
     if (Set.copyOf(addresses).size() < addresses.size()) {
       throw new IllegalArgumentException("--voters names an address twice");
     }
-    String clusterId = UUID.randomUUID().toString();
+    String clusterId = ClusterIds.next();
     List<Peer> voters = new ArrayList<>();
     addresses.forEach(at -> voters.add(new Peer(Holder.VOTER_PREFIX + (voters.size() + 1), at)));
     List<NodeConfig> configs =

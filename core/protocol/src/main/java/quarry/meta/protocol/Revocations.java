@@ -62,13 +62,18 @@ public record Revocations(Set<String> keyIds, String text) {
     return keyIds.stream().filter(id -> !id.startsWith(CLUSTER) && !id.startsWith(SECRET)).count();
   }
 
-  /** Returns this list, unless it names another cluster. An empty or older list names none. */
+  /** Returns this list, unless it is another cluster's. An empty or older list names none. */
   public Revocations requireOf(String clusterId) throws GeneralSecurityException {
     for (String id : keyIds) {
       if (id.startsWith(CLUSTER) && !id.equals(idOfCluster(clusterId))) {
         throw new GeneralSecurityException(
             "a list of cluster %s, not of %s".formatted(id.substring(CLUSTER.length()), clusterId));
       }
+    }
+    if (!keyIds.isEmpty()
+        && !keyIds.contains(idOfCluster(clusterId))
+        && ClusterIds.namesItsFiles(clusterId)) {
+      throw new GeneralSecurityException("a list of an older cluster, not of " + clusterId);
     }
     return this;
   }

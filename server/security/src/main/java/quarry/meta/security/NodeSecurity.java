@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.ClusterIds;
 import quarry.meta.protocol.Revocations;
 
 /** A running node's credentials: its TLS contexts, and what it knows of others'. Thread-safe. */
@@ -56,6 +57,11 @@ public final class NodeSecurity {
     this.accessKeys = AccessKeys.read(folder, self.clusterId());
     this.adoptedKeys = AdoptedKeys.read(folder, self.clusterId());
     this.revocations = Revocations.read(path, authorities, self.clusterId());
+    if (ClusterIds.namesItsFiles(self.clusterId()) && !isOwn(accessKeys)) {
+      throw new IOException(
+          "%s may be another cluster's. Copy it and %s again from the authority's folder"
+              .formatted(path.resolve(AccessKeys.FILE), Revocations.FILE));
+    }
     this.outgoingTls = folder.clientTls();
     this.nativeTls = serverTls(ClientAuth.REQUIRE, ApplicationProtocolConfig.DISABLED, "TLSv1.3");
     this.httpTls = serverTls(ClientAuth.NONE, HTTP_VERSIONS, "TLSv1.3", "TLSv1.2");

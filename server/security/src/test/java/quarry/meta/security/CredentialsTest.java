@@ -30,8 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.CredentialFolder;
+import quarry.meta.protocol.ClusterIds;
 import quarry.meta.protocol.Revocations;
 import quarry.meta.protocol.wire.Admin;
 import quarry.meta.protocol.wire.Request;
@@ -130,14 +130,26 @@ class CredentialsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/secret-names-no-cluster.md",
-      withExceptions = AssertionError.class)
   void aNewClusterDoesNotStartOnAnotherClustersSecretFromAnEarlierRelease() throws IOException {
-    Path folder = temp.resolve("ours/voter-1");
+    Authority young = Authority.create(temp.resolve("young"), ClusterIds.next());
+    Path folder = young.add("voter-1", Role.VOTER, List.of(), DAY);
     Files.writeString(folder.resolve(AccessKeys.FILE), Certificates.randomHex(32));
 
     assertThatThrownBy(() -> new NodeSecurity(folder)).hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void aNewClusterTakesNoListThatNamesNoClusterThoughItsSignerIsTrusted() throws Exception {
+    Authority young = Authority.create(temp.resolve("young"), ClusterIds.next());
+    Path folder = young.add("voter-1", Role.VOTER, List.of(), DAY);
+    young.add("leaked", Role.READ, List.of(), DAY);
+    NodeSecurity running = new NodeSecurity(folder);
+    String foreign = Revocations.sign(List.of("adopted-0"), young.own().key()).text();
+    Files.writeString(folder.resolve(Revocations.FILE), foreign);
+
+    assertThatThrownBy(() -> running.adopt(foreign)).hasMessageContaining("older cluster");
+    assertThatThrownBy(() -> new NodeSecurity(folder)).hasMessageContaining("older cluster");
+    assertThat(running.adopt(young.revoke("leaked").text())).isTrue();
   }
 
   @Test
