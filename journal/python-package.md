@@ -64,6 +64,7 @@ Building s3fs's dictionaries is over half of `find`. Building them only when ask
 
 - **Thirty-two workers on one key failed most of their listings.** The proxy gave 503 beyond 64 calls of a key. A listing gave up its snapshot after five attempts, on my guess that a refusal meant a dead node, and so wasted its pages and added to the load.
   A dead node shows as `PinLost` or a refused connection, so pinned calls now wait their whole timeout. Of 48 listings of the client, 46 and 39 failed before, and none after. The run took 70 and 54 s before, and 17 and 18 after.
+  Two calls in three were still refused, and a few file systems fell back to S3. The proxy now queues such calls: none was refused, and the run took 13 and 10 s.
 - **A forked child can close its parent's connections.** It shares their sockets and the epoll set, and aiohttp closes what the garbage collector frees. The child now holds such objects for good, even past the interpreter's exit.
 - **S3 listings show whole seconds,** and I had passed on milliseconds.
 - **fsspec's own tests failed twice.** Our 412 lacked Amazon's `<Condition>`, by which s3fs knows to raise `FileExistsError`. And s3fs does not refuse mode `x` at `open`, so the subclass does.
