@@ -48,6 +48,7 @@ class Run:
         self.began = time.monotonic()
         self.passed = 0
         self.slow: set[TestClass] = set()
+        self.skipped_classes: set[str] = set()
         self.lanes_by_class: defaultdict[str, list[str]] = defaultdict(list)
 
     def elapsed(self) -> str:
@@ -90,6 +91,8 @@ class Run:
         results = list(junit.read(reports))
         for name in {result.test_class for result in results}:
             self.lanes_by_class[name].append(job.lane)
+            if all(result.is_skipped for result in results if result.test_class == name):
+                self.skipped_classes.add(f"{name} in {job.lane}")
         failed = [f"{result.test_class.rpartition('.')[2]}#{result.test}: {result.failure[:200]}"
                   for result in results if result.failure is not None]
         skipped = sum(result.is_skipped for result in results)
@@ -139,6 +142,8 @@ class Run:
                 lines = log.read_text(errors="replace").splitlines()[1:]
                 print(f"\n==> The end of {job.name}'s log", *(line[:400] for line in lines[-400:]), sep="\n")
         self.print_costs()
+        for name in sorted(self.skipped_classes):
+            print(f"SKIPPED every test of {name}")
         for job in failed:
             print(f"FAILED {job.name}" + (f": log in {logs[job]}, files in {self.scheduler.folder(job)}/tmp"
                                           if job in logs else ""), *job.failures[:20], sep="\n    ")
