@@ -67,3 +67,16 @@ We had four cores, one voter, 200,000 keys and 5,000 writes/s. One run each:
 
 The first row measures the generator, which fell seconds behind its 1.8 million reads a second while the listener was half idle. It does show that a client whose own cores are full gets fewer answers.
 The search takes steps of 1.5 times, so it can understate a peak by a third. That may flatter 0.3.0, which answered only 18,000 a second in its next step.
+
+## Followers that are slow for other reasons
+
+On crowded cores, an outage of four listeners at 4,000 reads/s failed 472 reads, and the voters answered only 740 a second. The last errors were refusals by restarted listeners, so we guessed that reads circled among those.
+`ScriptedCluster` shows otherwise. One client read at that rate for 13 s, while the listeners refused, after 1, 200 or 1,000 ms:
+
+| Two followers answer every | They answer a second | Refusals, of 52,000 reads | Failed reads |
+|---|---|---|---|
+| 1 ms | 4,000 | 80 to 440 | 0 |
+| 100 ms | About 2,560 | 556 to 942 | 5,177 to 10,385 |
+| 300 ms | About 850 | 555 to 944 | About 25,000 |
+
+The limit is the client's: a follower that answers over 50 ms late may owe it little more than 64 reads. The client cannot tell whether its own reads are the cause, and commits need that follower, so the limit stays. The real run was not repeated.
