@@ -201,7 +201,9 @@ class VersionsModelTest {
           Put.Builder put =
               Requests.putOf(key.toStringUtf8(), name).setIfAbsent(random.nextInt(6) == 0);
           if (random.nextBoolean()) {
-            put.getRecordBuilder().setLocation(utf8("at " + name));
+            // Replicas apply only the head of an old record, so some must be longer than that.
+            String padding = " ".repeat(random.nextInt(2 * Payload.OLD_HEAD_BYTES));
+            put.getRecordBuilder().setLocation(utf8("at " + name + padding));
           } else {
             put.getRecordBuilder().setBody(utf8(name));
           }

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import quarry.meta.namespace.codec.Payload;
+import quarry.meta.namespace.codec.Records;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Validation;
@@ -32,6 +34,7 @@ import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListParts;
 import quarry.meta.protocol.wire.ListVersions;
+import quarry.meta.protocol.wire.MetadataEntry;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.OpenPin;
 import quarry.meta.protocol.wire.Part;
@@ -132,6 +135,30 @@ class VersionsTest {
     ok(Requests.deleteBucket());
     ok(Requests.createBucket());
     assertThat(ok(put("k", "plain")).hasVersionId()).isFalse();
+  }
+
+  @Test
+  void noMarkerIsSoLongThatApplyingWouldCutIt() {
+    ObjectRecord marker =
+        ObjectRecord.newBuilder()
+            .setDeleteMarker(true)
+            .setNullRank(Long.MAX_VALUE)
+            .setPlacedMs(Long.MAX_VALUE)
+            .build();
+    assertThat(Records.encode(marker, -1, -1)).hasSizeLessThan(Payload.OLD_HEAD_BYTES);
+
+    ObjectRecord bare = marker.toBuilder().clearPlacedMs().build();
+    assertThat(Validation.check(Requests.request(imported("k", bare.toBuilder())))).isNull();
+    for (ObjectRecord.Builder longer :
+        List.of(
+            bare.toBuilder().setEtag("e"),
+            bare.toBuilder().setStorageClass("TAPE"),
+            bare.toBuilder().setContentType("text/plain"),
+            bare.toBuilder().setAttributes(utf8("a")),
+            bare.toBuilder().setLocation(utf8("l")),
+            bare.toBuilder().addUserMetadata(MetadataEntry.newBuilder().setName("n")))) {
+      assertThat(Validation.check(Requests.request(imported("k", longer)))).isNotNull();
+    }
   }
 
   @Test

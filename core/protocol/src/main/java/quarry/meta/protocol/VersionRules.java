@@ -48,8 +48,13 @@ final class VersionRules {
                 && record.getLocation().isEmpty()
                 && !record.hasBody()
                 && record.getUploadId() == 0
-                && record.getPartListCount() == 0),
-        "A delete marker has no data");
+                && record.getPartListCount() == 0
+                && record.getEtag().isEmpty()
+                && StorageClasses.of(record).equals(StorageClasses.STANDARD)
+                && record.getContentType().isEmpty()
+                && record.getUserMetadataCount() == 0
+                && record.getAttributes().isEmpty()),
+        "A delete marker has only a key, an id and times");
   }
 
   static void notMarker(ObjectRecord record) throws InvalidRequest {

@@ -30,7 +30,10 @@ public interface RowCodec {
 
   /** The codec of a kind whose rows count towards their bucket's totals and quotas. */
   interface Counted extends RowCodec {
-    /** Returns how many objects a value, or its {@link #loggedOldValue}, adds to the totals. */
+    /**
+     * Returns how many objects a value, or its {@link #loggedOldValue}, adds to the totals. That
+     * may have been {@linkplain Payload#decodeToApply cut}.
+     */
     int countedObjects(byte[] value);
 
     /** The same for bytes. It is never negative. */

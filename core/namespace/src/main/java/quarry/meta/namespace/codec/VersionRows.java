@@ -33,9 +33,10 @@ public final class VersionRows {
       return Records.location(value);
     }
 
+    /** A marker has only its times and its id, so it is shorter than any value that was cut. */
     @Override
     public int countedObjects(byte[] value) {
-      return Records.isMarker(value) ? 0 : 1;
+      return value.length < Payload.OLD_HEAD_BYTES && Records.isMarker(value) ? 0 : 1;
     }
 
     @Override
