@@ -73,6 +73,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [birth-tokens](birth-tokens.md) | A new location needs a token, and dropping a blob needs the object model | Yes |
 | [kinds-of-change](kinds-of-change.md) | Readers name the kinds of change that they know | Yes |
 | [five-times-the-writes](five-times-the-writes.md) | What limits writes at 100,000 a second | Partly |
+| [table-b-before-0.6.0](table-b-before-0.6.0.md) | Runs with data in memory beside 0.5.0, and what following costs | A measurement |
 
 ## Storage
 

@@ -34,6 +34,25 @@ Two other designs were rejected on paper:
 - **Holding them in the `WriteInbox`** needs less code, but is unsafe. `HistoryGuard` would have judged them by a log that was not yet applied.
 - **No back-off in the client** would make the successor parse and refuse each backlog many times, just when it is slowest.
 
+## What a new leader did first
+
+We profiled a follower for two seconds around the pause of its leader, at 12,000 writes/s over 40,000 buckets, on four cores of a very busy machine. We had expected an empty row cache to matter most. Two jobs that no write needs came first.
+
+| ms of processor time, one run each | Before | After |
+|---|---|---|
+| Replaying the journal of buckets' totals, on `decide` before its first decision | 134 | None there; 110 to 140 on another thread |
+| Looking for buckets that an old release left uncounted | 210 to 300 | 113 |
+| Sorting and writing out the store's whole buffer, because that search opened 156 cursors | 140 to 300 | None |
+
+**The journal.** An ordinary write only adds to its bucket's totals, so it need not know them. `InheritedTotals` reads the journal meanwhile, and adds the result to the accounts.
+A quota, or a change to a bucket's own rows, needs the totals at once, and then `decide` reads the journal itself as before. So a cluster whose busy buckets have quotas gains nothing.
+Having followers keep the totals current was rejected on paper: it would add about 0.15 µs to every write on every voter, to save this once.
+
+**The search** now walks the rows of totals with a second cursor, in two steps, where it made a lookup for each bucket.
+
+The slowest write on that machine was 1,163 ms before and 1,540 and 1,614 after. Every thread waited for a core two or three times as long as it ran in the later runs, so these say nothing of the gain.
+The compilers took more than all of these jobs together, and a bucket's first write still reads five rows in two rounds.
+
 ## What remains
 
 **A pause still misses the floor.** The election takes 0.33 s, and a first-time leader 0.3 s for the backlog. We did not shorten [the election's timeout](failover.md), and did not run a cut or separate machines.

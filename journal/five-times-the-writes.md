@@ -71,9 +71,51 @@ The aim needs 40,000 disk reads a second, and 80,000 in the doubled one, plus ab
 | [End a view's batch where the log ended when it began](ledgerview-batch-goal.patch), since a busy view never counts as caught up | The lag's p99 above is a third worse than 0.5.0's. More commits probably leave less time to read the log. It was not timed alone, nor the build without it | No |
 | [Keep one preempted read from raising `ReaderPool`'s mean](reader-pool-outliers.patch) | Never built or timed | No |
 
+## A second look, with table F's traffic
+
+That traffic is `iceberg`: half new keys, 40% deletes of old ones and 10% overwrites.
+
+### The roofline
+
+A four-core leader has 20 µs for each write of the doubled second. These are µs a write, by the figures above and [those of the peak](peak-writes.md).
+
+| Request loop | `decide` | `apply`, `encode` and `core` | Collector | Reads, half of them from the disk | In all |
+|---|---|---|---|---|---|
+| 2.3 | 3.8 | 2.4 | 1 | 13 to 22 | 23 to 32 |
+
+So four cores can do 125,000 to 175,000 a second, with compaction put off. The client's 65,536 calls then just about cover a doubled second, and a backlog is certain.
+
+The readers' profile is flat: 28% is the kernel's read, 9% the index, 8% LZ4, 9% going to sleep, and the rest is spread over RocksDB's lookup. Its Java binding neither tells where a block lies nor has `io_uring`, so reads cannot be submitted together.
+Of `decide`, tasks, locks and second visits are about a fifth, and new keys have half of that. **We had overrated both.**
+
+### Why a backlog delays reads
+
+We had blamed the readers for crowding out the `core` thread. With an eighth as many readers, the read p99 under an overload stayed at 50 to 140 ms, against 99, and the median at 2 ms.
+The tail was the collectors'. The leader paused for 38 to 46 ms every two seconds, against 5 to 9 with no backlog, and a read check needs the leader. It holds 8,192 writes for each connection, and a write allocates 5.8 kB in all, in dozens of objects with no large one.
+The generator, which holds up to 65,536 calls, paused for 216 ms, and that counts too.
+
+### Each change alone, on a busy machine
+
+One voter with three cores and 8 million keys was offered 70,000 writes/s, while its tables were dropped from the page cache. A scratch build changed one setting every 4.5 s, five times each. The machine's load was over 120, so times are about double an idle machine's.
+
+| Medians, and the range of the first two | Thousands of writes/s | Mean pause, ms | Readers, µs a write | `decide` | Request loop | `core` waits for each second it runs |
+|---|---|---|---|---|---|---|
+| As it is | 49 (40 to 51) | 29 (21 to 34) | 30 | 6.6 | 2.8 | 2.6 s |
+| [Only as many readers as fill the cores](reader-pool-by-cores.patch): 17 to 33, not 128 | 44 (39 to 52) | 33 (25 to 40) | 29 | 7.4 | 3.1 | 2.2 s |
+| [Request loops rule out new keys](new-keys-on-loops.patch) | 53 (38 to 59) | 23 (19 to 31) | 23 | 5.8 | 9.1 | 3.0 s |
+| [At most 2,048 writes in flight on a connection](write-backlog-fixed-limit.patch) | 46 (37 to 51) | 17 (12 to 19) | 30 | 6.5 | 2.8 | 2.9 s |
+
+**None is in the product.**
+
+- The smaller pool gained no throughput. A read costs the same with 128 threads, so the "collapse" above was probably just the cores' limit, with one disk read for every write.
+- Ruling out new keys only moves the work, and onto the one loop that serves a client's connection. That loop then costs more than `decide`. The binding's cheaper `keyMayExist` reports a failed read as an absent key, so it cannot be used.
+- The fixed limit nearly halves the pauses. But by [the peak's figures](peak-writes.md#beside-030), 4,096 in flight already cost a tenth of the peak, and 512 two thirds.
+  [A limit that applies only while 2,048 writes wait to be decided](write-backlog-when-behind.patch) avoids that. It held the queue there, but the pauses stayed at 26 to 32 ms, against 25 to 33. We suppose that the rest were awaiting their commit on the busy disk.
+
+`decodeToApply` still hashes old values of over 128 bytes when no audit runs. The hash did not show in a listener's profile, where all decoding is 7% of the `core` thread, and a large store is being audited most of the time.
+
 ## To try next
 
-1. Size `ReaderPool` by the time that reads wait for the disk, and not for a core. Start with the patch above.
-2. Let the request loops rule out new keys by the filters, before `decide` sees them. Half of the writes would then need no task and no locks.
-3. Read old records from one thread through Linux AIO, as listeners do, in place of a thread for each read.
-4. A voter that answers 16 lists in a minute starts counting rows for `DeletedRanges`. That took 33 to 42% of a core in one run of 0.5.0, at the normal priority, just when the voters had none to spare.
+1. Keep a waiting write as its bytes, and parse it only when its turn comes. The backlog would then cost the collector nothing, at any limit.
+2. Let followers look up old records for the leader. Their cores and disks are idle, and it is the only way that we see to 200,000 a second on four cores.
+3. A voter that answers 16 lists in a minute starts counting rows for `DeletedRanges`. That took 33 to 42% of a core in one run of 0.5.0, at the normal priority, just when the voters had none to spare.

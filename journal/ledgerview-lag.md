@@ -52,3 +52,19 @@ Ledgerview's polls accept 2 s of staleness. So it shared the lag of starved list
 
 A reader with no other node is served once it is as far behind the node as the node is behind the cluster, so at worst its lag doubles. Polls without a staleness bound wait for their check as before.
 A listener over 150 ms from the voters is often that stale, and sends such readers to other nodes. The rule has a unit test and passed 600 simulator seeds. Its gain was not measured on real processes.
+
+## Less work for each change
+
+At 30,000 writes/s on a busy machine, the three views of totals and the meter took 22 µs a change. Half was in SQLite's statements, and 13% in parsing, since each of the four parsed every page.
+
+| µs of processor time for a row, in a throwaway driver with 400,000 rows; three runs | Batches of 512 | Batches of 16,384 |
+|---|---|---|
+| An upsert, and a conditional delete for each count that falls | 9.6, 7.6, 7.8 | 6.2, 5.5, 5.9 |
+| **An upsert that skips a row that it would empty, and says so** | 6.2, 6.6, 5.8 | 4.4, 4.6, 4.4 |
+| 32 rows in a statement, with the deletes | 7.0, 7.8, 6.9 | 5.1, 5.1, 5.2 |
+| 32 rows in a statement that skips | 5.6, 6.1, 5.4 | 3.5, 3.8, 3.9 |
+
+The last cannot tell which row it skipped, so it was not built. PostgreSQL keeps the first.
+
+Sharing parsed pages had been [rejected on paper](ledgerview-speed.md#fewer-fetches-and-fewer-objects), because they would live too long. `ParsedPages` holds them weakly, so a collection drops them and copies nothing. Taking pages fell from 10% of the three views' threads to 4%.
+With both changes the threads took 19.7 µs a change, in one run.
