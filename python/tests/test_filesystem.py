@@ -1,5 +1,6 @@
 import asyncio
 import logging
+import math
 import pickle
 
 import pytest
@@ -114,6 +115,11 @@ def test_a_listing_that_its_caller_has_reordered_still_answers(fs, new_bucket):
     bucket = new_bucket(list("abcde"))
     fs.ls(bucket, detail=True).reverse()
     assert [fs.size(f"{bucket}/{key}") for key in "abcde"] == list(range(5))
+
+
+def test_find_ends_with_the_tree_however_deep_it_may_go(fs, new_bucket):
+    bucket = new_bucket(KEYS)
+    assert fs.find(bucket, maxdepth=math.inf) == [f"{bucket}/{key}" for key in KEYS]
 
 
 def test_it_is_pickled_and_runs_in_a_callers_loop(cluster, fs, table, s3_calls):

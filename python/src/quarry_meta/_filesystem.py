@@ -198,7 +198,8 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
         if cache.use_listings_cache and not cache.max_paths and cache.listings_expiry_time is None:
             level = [path]
             with suppress(OSError):  # The walk decides what it means.
-                for _ in range(depth):
+                while level and depth > 0:
+                    depth -= 1
                     level = [info["name"] for infos in await in_parallel(self._lsdir, level) for info in infos
                              if info["type"] == "directory" and not info["name"].endswith("/")]
 
