@@ -252,7 +252,7 @@ class AwsSdkTest {
             r -> r.sourceKey("in-quarry"), 403,
             r -> r.sourceKey("b"), 400,
             r -> r.sourceVersionId("7"), 404,
- r -> r.sourceVersionId("v"), 400);
+            r -> r.sourceVersionId("v"), 400);
     refused.forEach(
         (more, status) ->
             assertThatThrownBy(() -> copy.apply(more))
