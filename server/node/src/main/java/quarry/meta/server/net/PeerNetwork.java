@@ -1,6 +1,6 @@
 package quarry.meta.server.net;
 
-import static quarry.meta.server.net.UnusedLinks.SWEEP_SECONDS;
+import static quarry.meta.server.net.UnusedLinks.SWEEP_MS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -27,6 +27,7 @@ import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.protocol.Dialing;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.server.access.Access;
+import quarry.meta.server.loop.Periodic;
 import quarry.meta.server.loop.PolledLoop;
 
 /**
@@ -93,8 +94,7 @@ public final class PeerNetwork implements Transport {
     this.access = access;
     access.onRevocations(() -> onCore(() -> links.values().forEach(this::tellRevocations)));
     if (listener) {
-      core.eventLoop()
-          .scheduleWithFixedDelay(unused::sweep, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
+      Periodic.start(core.eventLoop(), unused::sweep, SWEEP_MS, SWEEP_MS);
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.Set;
  */
 final class UnusedLinks {
   /** Several times the longest silence between a parent and its child, or during a copy. */
-  static final int SWEEP_SECONDS = 5;
+  static final long SWEEP_MS = 5000;
 
   /** Also those that lost a crossing, which no route names. */
   private final Set<PeerLink> open = new HashSet<>();

@@ -156,7 +156,7 @@ class PeerNetworkTest {
   }
 
   private void sweep() {
-    core.advanceTimeBy(UnusedLinks.SWEEP_SECONDS, TimeUnit.SECONDS);
+    core.advanceTimeBy(UnusedLinks.SWEEP_MS, TimeUnit.MILLISECONDS);
     core.runPendingTasks();
   }
 
