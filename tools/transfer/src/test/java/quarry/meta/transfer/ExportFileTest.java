@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.backup.BackupSource;
@@ -30,11 +32,16 @@ import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
+import quarry.meta.protocol.wire.Versioning;
 
 class ExportFileTest {
   private static final BucketRecord BUCKET = BucketRecord.newBuilder().setName("logs").build();
   private static final ObjectRecord PLAIN =
       ObjectRecord.newBuilder().setKey(ByteString.copyFromUtf8("k")).setContentType("a/b").build();
+
+  /** Only a bucket with versioning has these, and that decides the export's version. */
+  private static final Set<String> FIELDS_OF_VERSIONS =
+      Set.of("version_id", "null_rank", "delete_marker", "latest");
 
   private static final Observer SILENT =
       new Observer() {
@@ -47,15 +54,16 @@ class ExportFileTest {
 
   @TempDir Path folder;
 
-  static Stream<FieldDescriptor> newFields() {
+  static Stream<FieldDescriptor> fieldsOfLevelThree() {
     return ObjectRecord.getDescriptor().getFields().stream()
+        .filter(field -> !FIELDS_OF_VERSIONS.contains(field.getName()))
         .filter(
             field -> field.getNumber() != ObjectRecord.BODY_OMITTED_FIELD_NUMBER) // Never stored.
         .filter(field -> field.getNumber() > ObjectRecord.PARTIAL_FIELD_NUMBER);
   }
 
   @ParameterizedTest
-  @MethodSource("newFields")
+  @MethodSource("fieldsOfLevelThree")
   void aFieldOfLevelThreeTakesAVersionThatOlderImportsRefuse(FieldDescriptor field)
       throws IOException {
     Object value =
@@ -71,8 +79,22 @@ class ExportFileTest {
         .hasLineCount(4);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"VERSIONING_ENABLED", "VERSIONING_SUSPENDED"})
+  void aBucketWithVersioningTakesAVersionThatEveryEarlierImportRefuses(Versioning versioning)
+      throws IOException {
+    BucketRecord.Builder bucket = BUCKET.toBuilder();
+    bucket.getConfigBuilder().setVersioning(versioning);
+
+    for (ObjectRecord object : List.of(PLAIN, PLAIN.toBuilder().setVersionId(1).build())) {
+      assertThat(export(bucket.build(), object))
+          .startsWith("{\"format\":\"quarry-meta-export\",\"version\":3,")
+          .hasLineCount(4);
+    }
+  }
+
   @Test
-  void soDoesABucketsOwnerButNothingOfLevelTwo() throws IOException {
+  void aBucketsOwnerIsOfLevelThreeButNothingOfLevelTwoIs() throws IOException {
     BucketRecord.Builder owned = BUCKET.toBuilder();
     owned.getConfigBuilder().setOwner("ann");
 
