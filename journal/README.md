@@ -231,6 +231,7 @@ The reviews are model-labelled.
 | [ten-minutes-and-the-peer](ten-minutes-and-the-peer.md) | The main job for ten minutes, `engines`, the best peer, a listener with little memory, and S3 | Yes |
 | [one-machine-at-the-release](one-machine-at-the-release.md) | Which floors for one machine 0.4.0 meets, from one commit beside 0.3.0 | Yes |
 | [a-thousand-listeners](a-thousand-listeners.md) | 1,002 listeners with half a core each: unused links are closed, and the fill and the tree fail under starvation | Yes |
+| [twenty-listeners-in-three-zones](twenty-listeners-in-three-zones.md) | Tessellate's cluster before 0.6.0: 35,000 small clients hold, and failovers miss their floors on busy hosts | Yes |
 | [thousand-nodes](thousand-nodes.md) | 500 machines with 50 million keys: the fill, the peak, faults, and why routed reads wait for each other | Yes |
 | [twenty-listeners](twenty-listeners.md) | Separate machines with 50 million keys: ten minutes at full load, a failed leader, restarts, 8,000 clients, and why reads fail when listeners return | Yes |
 | [twenty-listeners-at-the-release](twenty-listeners-at-the-release.md) | The same cluster with the released build, and also 50,000 clients, a lost zone and `engines` | Yes |
