@@ -53,6 +53,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [retry-budget](retry-budget.md) | One budget pays for a client's hedges, pings and dials | Yes |
 | [idle-clients](idle-clients.md) | Idle clients sleep and share threads, and nodes tell them of changes | Yes |
 | [waiting-in-batches](waiting-in-batches.md) | A read waits for the disk in its batch | Yes |
+| [lone-callers](lone-callers.md) | A trace of lone callers, and a shortcut past Netty for short TLS messages | Yes |
 | [lone-requests](lone-requests.md) | What the collector and the request path cost lone callers | Partly |
 
 ## Writes
