@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.namespace.codec.BucketConfigs;
 import quarry.meta.namespace.codec.BucketUsage;
@@ -114,62 +113,6 @@ class BucketUsageTest {
       assertThat(UsageJournal.replay(rows, 0, new HashMap<>()))
           .isLessThan(100 + 2L * unloggedChanges);
     }
-  }
-
-  /** The new leader's journal is read at some turn of the seed's choosing, or never. */
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void aNewLeaderDecidesBeforeItHasReadItsJournalAndStaysExact(int seed) {
-    node =
-        new TestNode(
-            new WriteLimits(9999, 1 << 20, 1 << 20, 4, 9, 9, 9, Duration.ofDays(1), 600), 1 << 20);
-    node.write(createBucket());
-    node.write(createBucket().setBucket("other"));
-    Random random = new Random(seed);
-    boolean hasQuota = seed % 3 == 0;
-    if (hasQuota) {
-      update(UpdateBucket.newBuilder().setQuotaObjects(30));
-    }
-    IntStream.range(0, 20).forEach(i -> node.write(sized("old" + i, i)));
-    node.holdsSearches = true;
-    node.flushAndRestart();
-    assertThat(node.searches).as("the journal has yet to be read").hasSize(1);
-
-    int readAt = random.nextInt(100);
-    for (int turn = 0; turn < 90; turn++) {
-      if (turn == readAt) {
-        node.searches.removeFirst().run();
-      }
-      switch (random.nextInt(40)) {
-        case 0 -> update(UpdateBucket.newBuilder().setOwner("owner" + turn));
-        case 1, 2, 3 -> node.write(delete("old" + random.nextInt(20)));
-        case 4, 5, 6, 7, 8, 9 -> node.write(sized("k", turn).setBucket("other"));
-        default -> node.write(sized("new" + turn, turn));
-      }
-      assertThat(totals()).isEqualTo(summed());
-      assertThat(details().getTotals().getObjects()).isLessThanOrEqualTo(hasQuota ? 30 : 110);
-    }
-  }
-
-  static IntStream seeds() {
-    return IntStream.range(0, 40);
-  }
-
-  @Test
-  void aDeletedBucketLeavesItsNamesakeNothingOfAJournalThatWasReadLate() {
-    IntStream.range(0, 20).forEach(i -> node.write(sized("old", i)));
-    node.holdsSearches = true;
-    node.flushAndRestart();
-    node.write(delete("old"));
-    node.holdsSearches = false;
-    node.write(deleteBucket());
-    node.write(createBucket());
-    node.write(sized("a", 1));
-
-    node.searches.removeFirst().run();
-    update(UpdateBucket.newBuilder().setOwner("ann"));
-
-    assertThat(totals()).isEqualTo("1 objects, 1 bytes");
   }
 
   @ParameterizedTest
@@ -344,28 +287,6 @@ class BucketUsageTest {
     node.settle();
     assertThat(details().getId()).isPositive();
     assertThat(totals()).isEqualTo(summed());
-  }
-
-  /** Each step opens cursors, and a voter's store must sort its newest rows for those. */
-  @Test
-  void aNewLeaderFindsTheOneUncountedBucketAmongThousandsInAFewSteps() {
-    for (int bucket = 0; bucket < 3000; bucket++) {
-      node.submit(request(createBucket().setBucket((bucket % 2 == 0 ? "aaa" : "zzz") + bucket)));
-    }
-    node.settle();
-    node.write(sized("a", 7));
-    dropTheRowThatOldReleasesLack();
-
-    for (int step = 0; step < 3; step++) {
-      node.settle();
-      if (!node.scans.isEmpty()) {
-        node.scans.removeFirst().run();
-      }
-    }
-    node.settle();
-
-    assertThat(totals()).isEqualTo("1 objects, 7 bytes");
-    assertThat(node.scans).isEmpty();
   }
 
   private void dropTheRowThatOldReleasesLack() {

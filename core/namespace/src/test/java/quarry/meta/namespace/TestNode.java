@@ -44,8 +44,6 @@ final class TestNode implements PipelineHost {
 
   final List<Runnable> reads = new ArrayList<>();
   final List<Runnable> scans = new ArrayList<>();
-  final List<Runnable> searches = new ArrayList<>();
-  boolean holdsSearches;
   final List<Runnable> completions = new ArrayList<>();
   final List<LoggedPayload> log = new ArrayList<>();
   int formatLevel = FormatLevel.NEWEST;
@@ -323,11 +321,6 @@ final class TestNode implements PipelineHost {
   @Override
   public void runScan(Runnable task) {
     scans.add(task);
-  }
-
-  @Override
-  public void runSearch(Runnable task) {
-    (holdsSearches ? searches : reads).add(task);
   }
 
   @Override

@@ -95,19 +95,8 @@ public final class UsageJournal {
       long afterPayload,
       Predicate<ByteString> isWanted,
       Map<ByteString, Amount> unlogged) {
-    return replay(rowsAfter(afterPayload, view), isWanted, unlogged);
-  }
-
-  /** The same for every bucket, but only up to a payload that ended a step. */
-  public static long replayThrough(
-      StoreView view, long afterPayload, long lastPayload, Map<ByteString, Amount> unlogged) {
-    return replay(view.cursor(keyAfter(afterPayload), keyAfter(lastPayload)), _ -> true, unlogged);
-  }
-
-  private static long replay(
-      StoreCursor row, Predicate<ByteString> isWanted, Map<ByteString, Amount> unlogged) {
     long count = 0;
-    try (row) {
+    try (StoreCursor row = rowsAfter(afterPayload, view)) {
       while (row.next()) {
         for (ByteReader in = new ByteReader(row.valueBuffer(), row.valueLength());
             in.remaining() > 0;
@@ -195,10 +184,7 @@ public final class UsageJournal {
   }
 
   private static StoreCursor rowsAfter(long payload, StoreView view) {
-    return view.cursor(keyAfter(payload), RowKind.USAGE_JOURNAL.end());
-  }
-
-  private static byte[] keyAfter(long payload) {
-    return RowKind.USAGE_JOURNAL.key((payload + 1) << PLACE_BITS);
+    return view.cursor(
+        RowKind.USAGE_JOURNAL.key((payload + 1) << PLACE_BITS), RowKind.USAGE_JOURNAL.end());
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 /**
  * Counts the buckets from before format level 3, and gives them ids, while they take writes. It
  * logs each step with the bucket's totals, so the next leader goes on from there. Once all are
- * counted, a new leader only passes over two rows for each bucket.
+ * counted, a new leader only reads two rows for each bucket.
  *
  * <p>It needs no snapshot. Writes keep the totals true for the keys that are already counted. A
  * step adds up the next keys in one view, and then the {@link UncountedChanges} since that view.
@@ -42,9 +41,7 @@ final class UsageSurvey {
   /** Some tens of milliseconds of work, so that no view is held for long. */
   private static final int ROWS_PER_STEP = 65_536;
 
-  private static final int ROWS_PER_COUNTED_BUCKET = 2;
-
-  /** Beginning to count a bucket takes about as long as reading this many objects. */
+  /** Looking at a bucket takes about as long as reading this many objects. */
   private static final int ROWS_PER_BUCKET = 256;
 
   /** What some of a bucket's objects came to in a step's view. */
@@ -108,27 +105,18 @@ final class UsageSurvey {
     long payload = view.position().totals().payloads();
     List<Stretch> stretches = new ArrayList<>();
     int rows = 0;
-    ByteString first = Keys.bucketOf(from.bytes());
-    try (StoreCursor buckets = view.rows().cursor(Keys.bucket(first), RowKind.BUCKET.end());
-        StoreCursor usages =
-            view.rows().cursor(BucketUsage.key(first).bytes(), RowKind.BUCKET_USAGE.end())) {
-      RowKey usageRow = nextKey(usages);
+    try (StoreCursor buckets =
+        view.rows().cursor(Keys.bucket(Keys.bucketOf(from.bytes())), RowKind.BUCKET.end())) {
       while (buckets.next()) {
         RowKey row = new RowKey(buckets.copyKey());
         if (rows >= ROWS_PER_STEP) {
           return new Step(payload, stretches, row);
         }
+        rows += ROWS_PER_BUCKET;
         ByteString bucket = Keys.bucketOf(row.bytes());
-        RowKey wanted = BucketUsage.key(bucket);
-        while (usageRow != null && usageRow.compareTo(wanted) < 0) {
-          usageRow = nextKey(usages);
-        }
-        byte[] usage =
-            wanted.equals(usageRow)
-                ? Arrays.copyOf(usages.valueBuffer(), usages.valueLength())
-                : null;
-        RowKey start = BucketUsage.decode(bucket, usage).countedBelow();
-        rows += start == null ? ROWS_PER_COUNTED_BUCKET : ROWS_PER_BUCKET;
+        RowKey start =
+            BucketUsage.decode(bucket, view.rows().get(BucketUsage.key(bucket).bytes()))
+                .countedBelow();
         if (start == null) {
           continue;
         }
@@ -151,10 +139,6 @@ final class UsageSurvey {
       }
     }
     return new Step(payload, stretches, null);
-  }
-
-  private static @Nullable RowKey nextKey(StoreCursor cursor) {
-    return cursor.next() ? new RowKey(cursor.copyKey()) : null;
   }
 
   private void onRead(@Nullable Step step) {

@@ -26,9 +26,6 @@ import quarry.meta.protocol.wire.Versioning;
  * Keeps each bucket's totals in step with the decided writes, and holds those to its quotas. One
  * thread decides, so the totals are exact without a lock. The {@link TotalsLog} logs them. For the
  * pipeline's thread.
- *
- * <p>Until the {@link InheritedTotals} are known, accounts lack them, and are only added to. Any
- * other use of a total, and any change to a bucket's own rows, requires them first.
  */
 final class BucketAccounts {
   /**
@@ -44,30 +41,13 @@ final class BucketAccounts {
   /** Spares a write's later rows the lookup. */
   private @Nullable BucketAccount latest;
 
-  BucketAccounts(
-      AppliedState state,
-      PipelineHost host,
-      WriteLimits limits,
-      PendingRows pending,
-      Surveys surveys) {
-    this.log =
-        new TotalsLog(
-            state, pending, limits.unloggedChanges(), MAX_ACCOUNTS / 2, this::addInherited);
+  BucketAccounts(AppliedState state, WriteLimits limits, PendingRows pending, Surveys surveys) {
+    this.log = new TotalsLog(state, pending, limits.unloggedChanges(), MAX_ACCOUNTS / 2);
     this.surveys = surveys;
-    log.inheritance().start(host);
-  }
-
-  private void addInherited() {
-    accounts.values().forEach(account -> account.usage.plus(log.inherited(account.name)));
   }
 
   /** See {@link Transaction#usage}. */
   BucketUsage usage(ByteString bucket, Transaction txn) {
-    log.inheritance().require();
-    return knownUsage(bucket, txn);
-  }
-
-  private BucketUsage knownUsage(ByteString bucket, Transaction txn) {
     BucketAccount account = accounts.get(bucket);
     return account == null || account.lag == null
         ? BucketUsage.decode(bucket, txn.get(BucketUsage.key(bucket))).plus(log.inherited(bucket))
@@ -97,7 +77,6 @@ final class BucketAccounts {
           footprint.noteSharing();
         }
         if (account.hasQuota()) {
-          log.inheritance().require();
           limited = limited == null ? new HashMap<>() : limited;
           limited
               .computeIfAbsent(account, _ -> new Amount())
@@ -177,7 +156,6 @@ final class BucketAccounts {
   }
 
   private void onBucketChanged(ByteString bucket, RowKind kind, byte @Nullable [] value) {
-    log.inheritance().require();
     if (kind == RowKind.BUCKET && value != null) {
       accounts.put(bucket, new BucketAccount(bucket, BucketUsage.decode(bucket, null)));
       latest = null;
@@ -229,7 +207,7 @@ final class BucketAccounts {
                         BlobRows.markKey(bucket)))
             .toList());
     for (ByteString bucket : missing) {
-      BucketAccount account = new BucketAccount(bucket, knownUsage(bucket, txn));
+      BucketAccount account = new BucketAccount(bucket, usage(bucket, txn));
       account.configure(before(changes, BucketConfigs.key(bucket), txn));
       account.isMarked = before(changes, BlobRows.markKey(bucket), txn) != null;
       accounts.put(bucket, account);

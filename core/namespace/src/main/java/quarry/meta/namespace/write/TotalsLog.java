@@ -1,10 +1,12 @@
 package quarry.meta.namespace.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -14,6 +16,7 @@ import quarry.meta.namespace.codec.BucketUsage;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Outcome;
 import quarry.meta.namespace.state.AppliedState;
+import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.state.UsageJournal;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -55,39 +58,21 @@ final class TotalsLog {
   private final List<BucketAccount> urgent = new ArrayList<>();
 
   /** What rows lacked when this leader began, until each is next logged. */
-  private Map<ByteString, Amount> inherited = new HashMap<>();
-
-  /** Until it has been read, {@link #inherited} is empty, and nothing is logged. */
-  private final InheritedTotals inheritance;
-
-  private long inheritedNotes;
+  private final Map<ByteString, Amount> inherited = new LinkedHashMap<>();
 
   private long clock;
   private long clockAtLastEntry;
   private long clockAtHorizon;
   private boolean isSettling;
 
-  /**
-   * @param onInherited called once {@link #inherited} has its values
-   */
-  TotalsLog(
-      AppliedState state, PendingRows pending, int maxAge, int maxLagging, Runnable onInherited) {
+  TotalsLog(AppliedState state, PendingRows pending, int maxAge, int maxLagging) {
     this.pending = pending;
     this.maxAge = maxAge;
     this.maxLagging = maxLagging;
-    this.inheritance =
-        new InheritedTotals(
-            state,
-            found -> {
-              inherited = found.byBucket();
-              inheritedNotes = found.notes();
-              clockAtHorizon = -inheritedNotes;
-              onInherited.run();
-            });
-  }
-
-  InheritedTotals inheritance() {
-    return inheritance;
+    try (NamespaceView view = requireNonNull(state.views().acquire(), "the namespace is closed")) {
+      clock = UsageJournal.replay(view.rows(), UsageJournal.horizon(view.rows()), inherited);
+    }
+    clockAtLastEntry = clock;
   }
 
   @Nullable Amount inherited(ByteString bucket) {
@@ -123,10 +108,6 @@ final class TotalsLog {
     }
     clock += NOTES_PER_ENTRY;
     clockAtLastEntry = clock;
-    if (!inheritance.isKnown() && urgent.isEmpty() && clock < maxAge) {
-      return;
-    }
-    inheritance.require();
     urgent.stream()
         .filter(account -> account.lag != null && !account.usage.isCounted())
         .forEach(account -> log(account, draft));
@@ -144,7 +125,7 @@ final class TotalsLog {
 
   /** Logs some of the inherited totals if they are due. Their rows must first be read. */
   void settleInherited(Consumer<PendingWrite> pipeline) {
-    if (isSettling || inheritedNotes + clock < age() || inherited.isEmpty()) {
+    if (isSettling || clock < age() || inherited.isEmpty()) {
       return;
     }
     isSettling = true;
