@@ -90,7 +90,7 @@ final class ReadTable {
           words(
               "PutObject CopyObject DeleteObject DeleteObjects CreateBucket DeleteBucket"
                   + " CreateMultipartUpload UploadPart UploadPartCopy CompleteMultipartUpload"
-                  + " AbortMultipartUpload"),
+                  + " AbortMultipartUpload PutBucketVersioning"),
           Way.COMMAND,
           words(
               "demo up init node listener bench faults mb rb put mv rm import status voter upgrade"
