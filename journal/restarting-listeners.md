@@ -52,6 +52,18 @@ One core, a heap of 512 MiB, 25 s away under 20,000 writes/s and 4,000 reads/s, 
 
 The two runs replayed different amounts, so they say less than the table above. **A one-core listener still takes about as long to return as it was away.**
 
+## Callers that retry at once
+
+A listener that refuses every read can be [kept busy refusing](lone-requests.md#what-to-try-next). Once it has been out of service for 2 s, each loop now refuses 500 calls a second at once, and holds further ones for 0.5 s.
+Two one-core listeners, one of each build, were paused together for 15 s of 15,000 writes/s, while `wrk` asked each on 256 connections. Three times, on a busy machine:
+
+| | Ready again after, s | The loop's processor time until then, s |
+|---|---|---|
+| Before | 5.1, 4.1, 4.0 | 1.7, 1.4, 1.3 |
+| After | 3.1, 2.7, 2.0 | 0.3, 0.1, 0.1 |
+
+**It does nothing for a restart with credentials,** which was our first test of it. Such a node refuses callers earlier, since it cannot yet judge their credentials. The same callers make its replay 70% longer.
+
 ## The whole outage
 
 `testing/bench/restart.py` ran three four-core voters, six two-core listeners and Ledgerview on an idle machine, with TLS, 3 million keys, 20,000 writes/s and 60,000 reads/s.

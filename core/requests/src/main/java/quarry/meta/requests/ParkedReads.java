@@ -31,6 +31,7 @@ final class ParkedReads {
   private final Runnable requestCheck;
   private final Consumer<Call> serve;
   private final RequestCounters counters;
+  private final RefusalPace refusals;
   private final ArrayDeque<Call> parked = new ArrayDeque<>();
   private final AtomicBoolean wantsWaking = new AtomicBoolean();
   private final Runnable releaseTask = this::release;
@@ -49,6 +50,7 @@ final class ParkedReads {
     this.requestCheck = requestCheck;
     this.serve = serve;
     this.counters = counters;
+    this.refusals = new RefusalPace(gate);
   }
 
   int size() {
@@ -58,7 +60,13 @@ final class ParkedReads {
   void admit(Call read) {
     // Behind a parked read, one that must wait shares its fate, and need not read the clocks.
     boolean follows = !parked.isEmpty() && read.ticket() > gate.confirmedTicket();
-    if (!follows && settle(read, judge(read))) {
+    Verdict verdict = follows ? Verdict.WAIT : judge(read);
+    long delay = verdict == Verdict.REFUSE ? refusals.delayNanos(loop.nanos()) : 0;
+    if (delay > 0) {
+      loop.schedule(() -> refuse(read, Freshness.LAGGING), delay);
+      return;
+    }
+    if (settle(read, verdict)) {
       return;
     }
     if (parkedReads + read.size() > MAX_PARKED) {

@@ -128,6 +128,29 @@ class ReadSchedulerTest extends ReadFixture {
   }
 
   @Test
+  void onlyANodeThatIsLongOutOfServiceHoldsBackAFloodOfRefusals() {
+    int flood = 3 * RefusalPace.PROMPT_CALLS;
+    passLagLimit();
+    assertThat(promptRefusalsOf(flood)).isEqualTo(flood);
+
+    replica.pass(Duration.ofNanos(RefusalPace.NOTICE_NANOS));
+    assertThat(promptRefusalsOf(flood)).isEqualTo(RefusalPace.PROMPT_CALLS);
+    loop.fireTimers();
+    assertThat(replies).hasSize(flood).allMatch(reply -> reply.getError() == UNAVAILABLE);
+
+    loop.nanos += RefusalPace.PERIOD_NANOS;
+    assertThat(promptRefusalsOf(1)).isOne();
+  }
+
+  private int promptRefusalsOf(int reads) {
+    replies.clear();
+    for (int i = 0; i < reads; i++) {
+      read(request(OperationCase.STAT));
+    }
+    return replies.size();
+  }
+
+  @Test
   void aParkedReadIsRefusedInTimeThoughTheCoreThreadIsStuck() {
     read(request(OperationCase.STAT));
     loop.fireTimers();

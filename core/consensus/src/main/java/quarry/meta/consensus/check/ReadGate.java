@@ -105,6 +105,10 @@ public final class ReadGate {
     return !isDiskHung && stalenessNanos() <= maxLagNanos;
   }
 
+  public long maxLagNanos() {
+    return maxLagNanos;
+  }
+
   public boolean isDiskHung() {
     return isDiskHung;
   }
