@@ -40,6 +40,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [listener-overload](listener-overload.md) | An overloaded listener stops reading first, and refuses at most one read in eleven | Yes |
 | [listener-outage](listener-outage.md) | Followers take the overflow while half of the listeners are away or cold, and voters keep their pacing | Yes |
 | [restarting-listeners](restarting-listeners.md) | What a restart costs, when a listener starts to serve, and why its buffers stay large | Yes |
+| [starved-listeners](starved-listeners.md) | Optional moves displace nobody by size, and a busy one-core listener leaves new copies to the voters | Yes. Pacing copies by lag lost |
 | [hung-disks](hung-disks.md) | A listener times a read of its own, and refuses reads while that hangs. Only readers that ask are sent away from a stale node | Yes |
 | [one-call-and-one-table](one-call-and-one-table.md) | A call carries a read's last check, and one table describes the operations | Yes |
 | [relay-tree](relay-tree.md) | The tree's shape and repair, ranks against loops, and pacing small listeners | Yes |

@@ -60,6 +60,7 @@ public final class CheckpointSource {
   private final Map<String, Long> longerCopyNanos = new HashMap<>();
 
   private long bytesSent;
+  private boolean isSpared;
   private Chains.Turn turn;
 
   public CheckpointSource(
@@ -167,6 +168,11 @@ public final class CheckpointSource {
     };
   }
 
+  /** A node that is spared makes no new checkpoint, and still sends those that it has. */
+  public void setSpared(boolean spared) {
+    isSpared = spared;
+  }
+
   public void onServiceTimes(ServiceTimes times) {
     pace.look(times, progress.isVoter(), host.clock().nanos());
   }
@@ -270,7 +276,7 @@ public final class CheckpointSource {
   }
 
   private boolean canCreate(long atLeastIndex) {
-    return !progress.needsCheckpoint() && atLeastIndex <= progress.commitIndex();
+    return !isSpared && !progress.needsCheckpoint() && atLeastIndex <= progress.commitIndex();
   }
 
   private boolean canServe(Place place, long now) {
@@ -299,6 +305,7 @@ public final class CheckpointSource {
     } else if (!canServe(place, now) || !isWilling(place.request.getLastResort())) {
       refuse(place);
     } else if (!progress.needsCheckpoint()
+        && !isSpared
         && place.request.getAtLeast().getIndex() <= progress.appliedIndex()) {
       if (converts) {
         runs.demand(now);

@@ -19,6 +19,7 @@ final class CheckSpacing {
 
   private final long longestNanos;
   private int steps = LONGEST_STEPS;
+  private boolean isBusy;
 
   CheckSpacing(long longestNanos) {
     this.longestNanos = longestNanos;
@@ -26,8 +27,14 @@ final class CheckSpacing {
 
   /** Takes the share of the last second for which this machine was busy. Backs off faster. */
   void onLoad(double load) {
+    isBusy = load > (isBusy ? FASTER_BELOW : SLOWER_ABOVE);
     int change = load > SLOWER_ABOVE ? 2 : load < FASTER_BELOW ? -1 : 0;
     steps = Math.clamp(steps + change, SHORTEST_STEPS, LONGEST_STEPS);
+  }
+
+  /** Whether this machine has lately had little time to spare. */
+  boolean isBusy() {
+    return isBusy;
   }
 
   /** What this machine has time for, and so asks of its paced children, even if it is unpaced. */

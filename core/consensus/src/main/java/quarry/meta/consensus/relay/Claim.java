@@ -32,11 +32,13 @@ record Claim(int width, int subtreeSize) {
 
   /**
    * Width wins a place only for an asker that is moving up from a working parent. One that has just
-   * started may be unable to feed anyone for minutes.
+   * started may be unable to feed anyone for minutes. Size wins only for one that has to move, or
+   * each try for a better place would set off a chain of moves.
    */
   boolean yieldsTo(Follow asker) {
     Claim other = of(asker);
-    return (isNarrowerThan(other.width) && asker.getBelowDepth() > 0)
-        || (subtreeSize > 0 && other.subtreeSize > 2 * subtreeSize && !other.isNarrowerThan(width));
+    return asker.getBelowDepth() > 0
+        ? isNarrowerThan(other.width)
+        : subtreeSize > 0 && other.subtreeSize > 2 * subtreeSize && !other.isNarrowerThan(width);
   }
 }

@@ -62,7 +62,8 @@ final class Rebalancer {
   }
 
   @Nullable Wish look(ParentLink parent, int depth, long now) {
-    Wish wish = now >= nextNearerNanos ? nearer(parent, now) : null;
+    // A busy machine's delay is mostly its own, and each try would cost it new connections.
+    Wish wish = now >= nextNearerNanos && !node.pace().isBusy() ? nearer(parent, now) : null;
     if (wish != null || now < nextLookNanos) {
       return wish;
     }
@@ -123,7 +124,7 @@ final class Rebalancer {
     if (worthTrying) {
       pauseNanos = Math.min(2 * pauseNanos, MOST_PAUSE_NANOS);
       triedNanos = now;
-    } else if (now - triedNanos > INTERVAL_NANOS) {
+    } else if (now - triedNanos > INTERVAL_NANOS + pauseNanos) {
       pauseNanos = LEAST_PAUSE_NANOS;
     }
     return worthTrying ? new Wish(suits, Integer.MAX_VALUE, true) : null;

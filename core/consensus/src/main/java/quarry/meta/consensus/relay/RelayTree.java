@@ -114,6 +114,11 @@ public final class RelayTree {
     tick.onLoad(load);
   }
 
+  /** Whether this is a small listener whose machine has little time to spare. */
+  public boolean isSmallAndBusy() {
+    return node.settings().pace().isPositive() && node.pace().isBusy();
+  }
+
   public List<Peer> children() {
     return children.peers();
   }

@@ -84,6 +84,9 @@ final class CatchUp {
       receiver =
           new CheckpointReceiver(settings, host, progress, voters, source, new ReceiverOwner());
     }
+    // It would fall behind, and so would the whole chain that it fed. The voters can send instead.
+    source.setSpared(
+        tree.isSmallAndBusy() && checks.unansweredNanos(now) < settings.maxLag().toNanos());
     long receiverAt = receiver == null ? Long.MAX_VALUE : receiver.poll(now);
     return Math.min(receiverAt, source.poll(now));
   }

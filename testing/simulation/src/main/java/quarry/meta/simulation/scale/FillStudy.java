@@ -13,10 +13,14 @@ import quarry.meta.consensus.ReplicaStatus;
 public final class FillStudy {
   private static final String USAGE =
       "usage: FillStudy LISTENERS MILLIONS_OF_KEYS SEND_NANOS_A_BYTE RECEIVE_NANOS_A_BYTE"
-          + " FIRST_CONTACT_MS SEED none|deaths|slow_disks|slow_links|source_dies|source_crawls";
+          + " FIRST_CONTACT_MS SEED none|deaths|slow_disks|slow_links|source_dies|source_crawls"
+          + "|half_cores";
 
   private static final long LIMIT_NANOS = 900 * SECONDS;
   private static final long CRAWL_BYTES_PER_SECOND = 3_000_000;
+
+  /** How many listeners serve before a crowd with half cores comes. */
+  private static final int SERVING = 12;
 
   /** A fault of listeners strikes one in this many. */
   private static final int STRUCK = 20;
@@ -33,7 +37,9 @@ public final class FillStudy {
     /** The voter that has sent the most loses power. */
     SOURCE_DIES,
     /** That voter sends at a crawl. */
-    SOURCE_CRAWLS
+    SOURCE_CRAWLS,
+    /** From the start, every listener has half a core, and a few are serving already. */
+    HALF_CORES
   }
 
   /**
@@ -41,12 +47,22 @@ public final class FillStudy {
    *
    * @param conversions how many nodes converted tables
    * @param copies the bytes that an average listener received, as a multiple of its store
+   * @param outageSeconds how long those that served before the crowd came did not, together
+   * @param copiesByServing what they sent together, as a multiple of the store
    */
-  record Result(double medianSeconds, double lastSeconds, long conversions, double copies) {}
+  record Result(
+      double medianSeconds,
+      double lastSeconds,
+      long conversions,
+      double copies,
+      long outageSeconds,
+      double copiesByServing) {}
 
   private final ModelCluster cluster;
   private final StoreSize store;
   private final List<ModelNode> excused = new ArrayList<>();
+  private List<ModelNode> serving = List.of();
+  private long outageSeconds;
 
   FillStudy(int listeners, StoreSize store, int firstContactMillis, long seed) {
     Model model = new Model(listeners, 6, 4, 4000, 105, 1, 10, firstContactMillis);
@@ -83,7 +99,11 @@ public final class FillStudy {
   }
 
   Result run(Fault fault) {
-    cluster.startListenersBehindTheLog(LIMIT_NANOS);
+    if (fault == Fault.HALF_CORES) {
+      startOnHalfCores();
+    } else {
+      cluster.startListenersBehindTheLog(LIMIT_NANOS);
+    }
     long start = cluster.world().now();
     cluster.runUntil(
         () -> cluster.listeners().stream().anyMatch(node -> 4 * received(node) > store.runBytes()),
@@ -98,7 +118,25 @@ public final class FillStudy {
         (double) last / SECONDS,
         conversions(cluster.voters()) + conversions(cluster.listeners()),
         cluster.listeners().stream().mapToLong(FillStudy::received).average().orElseThrow()
+            / store.runBytes(),
+        outageSeconds,
+        serving.stream().mapToDouble(node -> counters(node).checkpointBytesSent()).sum()
             / store.runBytes());
+  }
+
+  private void startOnHalfCores() {
+    serving = cluster.startListeners(SERVING, 4);
+    excused.addAll(serving);
+    cluster.runUntilAllServe(LIMIT_NANOS);
+    serving.forEach(ModelNode::shareCore);
+    cluster.startListenersBehindTheLog(LIMIT_NANOS);
+    cluster.listeners().stream().skip(SERVING).forEach(ModelNode::shareCore);
+    countOutages();
+  }
+
+  private void countOutages() {
+    outageSeconds += serving.stream().filter(node -> !node.replica().gate().isServing()).count();
+    cluster.world().after(SECONDS, this::countOutages);
   }
 
   /** Returns the time at which at most so many of the listeners have yet to serve. */
@@ -114,7 +152,7 @@ public final class FillStudy {
 
   private void inject(Fault fault) {
     switch (fault) {
-      case NONE -> {}
+      case NONE, HALF_CORES -> {}
       case DEATHS -> strike(node -> node.kill(true));
       case SLOW_DISKS -> {
         strike(node -> node.state().limitWrites(CRAWL_BYTES_PER_SECOND));

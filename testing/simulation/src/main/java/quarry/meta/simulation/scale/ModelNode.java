@@ -9,6 +9,7 @@ import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaEvents;
 import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.consensus.ServiceTimes;
 import quarry.meta.consensus.Transport.Lane;
 import quarry.meta.consensus.raft.RaftOptions;
 import quarry.meta.consensus.replica.ListenerReplica;
@@ -42,6 +43,11 @@ import quarry.meta.simulation.world.World;
  */
 final class ModelNode implements ReplicaEvents {
   private static final int CACHED_ENTRIES = 2_000;
+  private static final long NEIGHBOURS_TURN_NANOS = 35 * World.MILLIS;
+
+  /** Of the median machine with two listeners to a core. See journal/a-thousand-listeners.md. */
+  private static final double SHARED_LOAD = 0.84;
+
   private static final long WAKE_NANOS = 20 * World.MICROS;
 
   private static final Request STAT =
@@ -96,6 +102,7 @@ final class ModelNode implements ReplicaEvents {
   private long stallNanos;
   private long handshakes;
   private long cpuNanos;
+  private boolean sharesCore;
   private long sentBytes;
   private long messagesReceived;
   private long lastServedAt;
@@ -143,8 +150,9 @@ final class ModelNode implements ReplicaEvents {
             new RequestCounters());
     process.start(this::poll);
     watchLoad();
+    watchService();
     if (machine.stallEveryNanos() > 0) {
-      stallNowAndThen(world.dice().fork());
+      stallNowAndThen(world.dice().fork(), machine.stallEveryNanos(), machine.stallNanos());
     }
   }
 
@@ -204,6 +212,12 @@ final class ModelNode implements ReplicaEvents {
     if (!machine) {
       cluster.network().close(this);
     }
+  }
+
+  /** From now on a neighbour takes its core for a third to a half of the time. */
+  void shareCore() {
+    sharesCore = true;
+    stallNowAndThen(world.dice().fork(), 2 * NEIGHBOURS_TURN_NANOS, NEIGHBOURS_TURN_NANOS);
   }
 
   long handshakes() {
@@ -290,17 +304,29 @@ final class ModelNode implements ReplicaEvents {
     process.after(
         World.SECONDS,
         () -> {
-          replica.onLoad((cpuNanos - cpuBefore) / (double) World.SECONDS);
+          double own = (cpuNanos - cpuBefore) / (double) World.SECONDS;
+          replica.onLoad(sharesCore ? SHARED_LOAD : own);
           watchLoad();
         });
   }
 
-  private void stallNowAndThen(RandomGenerator random) {
+  /** The model does not time its reads or syncs. */
+  private void watchService() {
+    ServiceTimes.Total none = new ServiceTimes.Total(0, 0);
     process.after(
-        (long) (random.nextExponential() * machine.stallEveryNanos()),
+        ServiceTimes.INTERVAL_MS * World.MILLIS,
         () -> {
-          stallNanos += (long) (random.nextExponential() * machine.stallNanos());
-          stallNowAndThen(random);
+          replica.onServiceTimes(new ServiceTimes(none, none));
+          watchService();
+        });
+  }
+
+  private void stallNowAndThen(RandomGenerator random, long every, long mean) {
+    process.after(
+        (long) (random.nextExponential() * every),
+        () -> {
+          stallNanos += (long) (random.nextExponential() * mean);
+          stallNowAndThen(random, every, mean);
         });
   }
 

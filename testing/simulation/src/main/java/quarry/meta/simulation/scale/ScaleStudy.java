@@ -13,9 +13,9 @@ import quarry.meta.simulation.world.World;
 /** Runs one scenario on the model, and prints what it measured. */
 public final class ScaleStudy {
   private static final String USAGE =
-      "usage: ScaleStudy steady|failures|crowd|relays-first|relays-last LISTENERS VOTER_CHILDREN"
-          + " LISTENER_CHILDREN LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED [PACE_MS"
-          + " [FIRST_CONTACT_MS]]";
+      "usage: ScaleStudy steady|failures|starved|crowd|relays-first|relays-last LISTENERS"
+          + " VOTER_CHILDREN LISTENER_CHILDREN LINK_MBIT BYTES_PER_WRITE READS_PER_SECOND SEED"
+          + " [PACE_MS [FIRST_CONTACT_MS]]";
 
   private static final long LIMIT_NANOS = 300 * World.SECONDS;
 
@@ -41,6 +41,7 @@ public final class ScaleStudy {
     switch (args[0]) {
       case "steady" -> steady(cluster);
       case "failures" -> failures(cluster);
+      case "starved" -> starved(cluster);
       case "crowd" -> crowd(cluster);
       case "relays-first" -> relays(cluster, true);
       case "relays-last" -> relays(cluster, false);
@@ -117,6 +118,27 @@ public final class ScaleStudy {
     warmUp(cluster, SETTLE_NANOS);
     cluster.world().runFor(ADAPT_NANOS);
     System.out.println(cluster.measure(3 * World.SECONDS));
+  }
+
+  /** Leaves each listener half a core, and returns how often they change parents in 30 s. */
+  static long movesWhenStarved(ModelCluster cluster) {
+    warmUp(cluster, SETTLE_NANOS);
+    long before = parentChanges(cluster);
+    cluster.listeners().forEach(ModelNode::shareCore);
+    cluster.world().runFor(30 * World.SECONDS);
+    return parentChanges(cluster) - before;
+  }
+
+  private static long parentChanges(ModelCluster cluster) {
+    return cluster.listeners().stream()
+        .mapToLong(node -> node.replica().status().counters().parentChanges())
+        .sum();
+  }
+
+  private static void starved(ModelCluster cluster) {
+    long moves = movesWhenStarved(cluster);
+    System.out.printf("%d moves; by depth: %s%n", moves, countByDepth(cluster.listeners()));
+    System.out.println(cluster.measure(5 * World.SECONDS));
   }
 
   private static void failures(ModelCluster cluster) {

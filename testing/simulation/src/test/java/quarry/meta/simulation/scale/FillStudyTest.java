@@ -46,6 +46,14 @@ class FillStudyTest {
   }
 
   @Test
+  void aCrowdLeavesBusySmallListenersToServe() {
+    FillStudy.Result result = new FillStudy(40, STORE, 5, 1).run(Fault.HALF_CORES);
+
+    assertThat(result.conversions()).isBetween(1L, 3L);
+    assertThat(result.copiesByServing()).isZero();
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "study", matches = ".+")
   void study() {
     FillStudy.main(System.getProperty("study").split(" ", -1));

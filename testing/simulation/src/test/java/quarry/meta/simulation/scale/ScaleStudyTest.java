@@ -81,6 +81,14 @@ class ScaleStudyTest {
     assertThat(ScaleStudy.countByDepth(cluster.listeners())).containsEntry(1, 8L);
   }
 
+  /** Each try for a better place used to displace another listener, which displaced a third. */
+  @Test
+  void starvedListenersInAFullTreeSeldomMove() {
+    ModelCluster cluster = new ModelCluster(new Model(165, 1, 4, 1000, 105, 3000, 10, 5), 2);
+
+    assertThat(ScaleStudy.movesWhenStarved(cluster)).isLessThan(165);
+  }
+
   @Test
   void aFollowerTakesTwiceAsManyPacedListeners() {
     assertThat(steady(new Model(16, 2, 4, 1000, 150, 1_000, 10, 0)).depth()).isEqualTo(1);
