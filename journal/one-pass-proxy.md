@@ -70,6 +70,8 @@ It shows that both kinds of read reach one listener for each key. Zones are igno
 
 We found the first with four listeners, saw the pages fall, and took it for the whole cause. Two minutes had merely passed meanwhile.
 With both fixes, eight listeners with 2.4 million keys went from about 0.7 pages a read to under 0.004, on a shared machine.
+Twenty listeners with 2 million keys and the full size's memory for each key then took **0.08 and 0.25 pages with routing, and 1.01 and 1.09 without.** They shared four cores, so each turn had only 15,000 reads to warm 25,000 pages.
+The floor of 0.1 is therefore not confirmed, and the run with 6 million keys was not repeated. Lua cost the proxy about 40 µs a read at these low rates.
 
 ## Measurements
 
@@ -112,6 +114,11 @@ Three runs on an idle AMD EPYC followed, each with three rounds of turns and 600
 | A list of 20 | -, 456, 305 | -, -, 150 | -, 172, 141 | **-, 0.38, 0.46** | 0.65 |
 
 The first run reached our time limit before its lists. In the second, the new rules with buffers of 64 KiB took the place of "before": 66 µs for a HEAD, and 182 for a list.
+
+**The highest rate behind the proxy misses its floor of 25,000.** At 20,000 reads/s, two runs of `s3.sh number` had p99s of 11.7 and 10.7 ms, and the listener used 1.7 of its two cores.
+Their twelve writing connections offered only 15,000 to 17,000 writes/s, so the script now has 44, which has not been run. A profile of the mix has no large part: the HTTP/2 codec, signatures, the kernel and read checks each take a tenth to a fifth.
+
+The new rules and the script also passed `ProxyRangesTest` and `ProxiedCallsTest` on HAProxy 3.5.0, with the tests' `nbthread` taken out of `site.cfg`, where that release refuses it.
 
 ## Tenants
 
