@@ -122,6 +122,17 @@ def test_with_the_cache_reads_between_writes_equal_those_of_s3fs(cluster, fs, bu
         assert outcome(fs, *call) == outcome(stock, *call), (step, call)
 
 
+@pytest.mark.parametrize("pattern", ["d/p*", "p*", "d/e/p?", "d*/**/p*", "**/p*", "d/**", "d/e/**", "d*/p*"])
+def test_a_glob_hides_no_later_write_that_s3fs_shows(cluster, fs, stock, new_bucket, pattern):
+    keys = ["p0", "d/p1", "d/e/p2"]
+    bucket = new_bucket(keys)
+    assert fs.glob(f"{bucket}/{pattern}") == stock.glob(f"{bucket}/{pattern}")
+    for key in keys:
+        cluster.call("delete", bucket=bucket, key=key)
+    for key in [*keys, "d", "d/e"]:
+        assert stock.exists(f"{bucket}/{key}") or not fs.exists(f"{bucket}/{key}"), key
+
+
 def test_large_listings_equal_those_of_s3fs_and_use_no_s3(cluster, fs, table, s3_calls):
     bucket, keys = table
     stock = S3FileSystem(**cluster.options(use_listings_cache=False))

@@ -157,7 +157,7 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
             glob = Glob(bucket, pattern, only_directories=path.endswith("/"))
             matches = await self._read_whole(bucket, glob.prefix, glob.read)
             if matches is not None:
-                self._cache_matches(matches)
+                self._cache_matches(glob, matches)
                 return matches if kwargs.get("detail") else list(matches)
         return await super()._glob(path, maxdepth=maxdepth, **kwargs)
 
@@ -203,11 +203,13 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
                     level = [info["name"] for infos in await in_parallel(self._lsdir, level) for info in infos
                              if info["type"] == "directory" and not info["name"].endswith("/")]
 
-    def _cache_matches(self, matches: dict[str, Info]) -> None:
+    def _cache_matches(self, glob: Glob, matches: dict[str, Info]) -> None:
         """s3fs's glob caches whole directories, on which a job's next call for each file relies."""
         for parent, infos in _infos.by_parent(matches.values()).items():
             self.dircache.pop(parent, None)  # It may be too old to have them.
-            self.dircache[_MATCHES, parent] = dict(zip(map(_name, infos), infos))
+            self.dircache.pop((_MATCHES, parent), None)
+            if glob.is_cached_by_s3fs(parent):  # Otherwise it would hide writes that s3fs shows.
+                self.dircache[_MATCHES, parent] = dict(zip(map(_name, infos), infos))
 
     def _is_cached(self, path: str) -> bool:
         parent = self._parent(path)

@@ -33,6 +33,13 @@ class Glob:
         self._may_match_directories = only_directories
         self._directory_suffix = "/" if only_directories or self._names[-1] == "**" else ""
         self.prefix = _stem(pattern)
+        self._root, _, self._stem_of_name = f"{bucket}/{self.prefix}".rpartition("/")
+
+    def is_cached_by_s3fs(self, directory: str) -> bool:
+        """s3fs caches no listing that the start of a name narrows, nor a bucket's from a deep one."""
+        if "**" in self._names:
+            return not self._stem_of_name and "/" in directory and len(directory) >= len(self._root)
+        return not self._stem_of_name or directory != self._root
 
     async def read(self, view: View) -> dict[str, Info]:
         """In order. A directory hides a file of the same name, as in s3fs."""
@@ -44,8 +51,7 @@ class Glob:
 
     async def _at_any_depth(self, view: View) -> list[Info]:
         files = _infos.of_listed(self._bucket, (await view.list(self._query())).objects)
-        root = f"{self._bucket}/{self.prefix}".rpartition("/")[0]
-        return files + _infos.directories_above(_infos.by_parent(files), root)
+        return files + _infos.directories_above(_infos.by_parent(files), self._root)
 
     async def _at_one_depth(self, view: View) -> list[Info]:
         """Most patterns match only files. One that matches a directory would bring all that it holds."""
