@@ -55,6 +55,7 @@ No request failed. Times are in ms.
 
 A new leader answered at most 9,400 writes in its first second, and 30,000 to 50,000 in the next. In that first second its optimizing compiler took 0.9 to 1.5 cores, and reading the journal of totals 0.2 to 0.7.
 Each of the four was leading for the first time. So the trained cache and the made-up writes still leave much of its code cold.
+This build also let a new leader decide writes while it read that journal. On one machine that proved to lengthen the slowest write in five pairs of five, and `e03437369` took it back.
 
 ## Every listener is killed
 
