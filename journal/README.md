@@ -82,6 +82,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | Entry | Decides | In the product |
 |---|---|---|
 | [log-on-disk](log-on-disk.md) | Append-only segments that tell a torn write from damage | Yes |
+| [byte-layouts](byte-layouts.md) | The layout of each stored file, which the manual leaves out | Yes |
 | [cold-log](cold-log.md) | A day of log for the change stream, which replicas and restarts never see | Yes |
 | [archive](archive.md) | The archive's manifest, compression and replay, and undoing a delete | Yes |
 | [archive-in-a-bucket](archive-in-a-bucket.md) | Writing the archive straight to S3, and fencing archivers with conditional writes | Yes |

@@ -44,3 +44,17 @@ Its first form let four planted lies pass: a lost attempt that deleted after its
 
 Calls of eight kinds went through real nodes of 0.5.0 and 0.6.0, in each order and under each leader. No retry undid a later write, leaving out those whose nodes and leaders all ran 0.5.0.
 A leader of 0.5.0 still repeats a first answer while its data is in place, even to a put with `If-Match: *`.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Retries and late requests: writes whose outcome is unknown
+
+The leader refuses a write about 3.5 s after it reached the forwarding node's machine, and that node waits at least 5 s before it gives up.
+So the 504 may take 10 s at a busy node, or longer at a paused one.
+
+### Retries and late requests: operators' requests
+
+The leader refuses a delayed administrative request once it has accepted a later one or been replaced, and in any case after 5 s.
+Commands that run at the same time take turns, and one that dies delays the others by at most 2 s.

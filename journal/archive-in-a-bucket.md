@@ -55,3 +55,14 @@ One voter, SeaweedFS on loopback and 2,000 writes a second shared four overloade
 `ledgerview verify --archive` then recomputed 22 periods from the bucket, and no row differed.
 
 Nothing was measured against a distant server, or with a large base. A block of up to 2 MB takes two requests in turn, so at an assumed 100 ms each the limit would be about 10 MB of changes a second.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### The archive: in an S3 bucket
+
+Changes go directly to the bucket, so an archiver on an empty disk loses only an unfinished base.
+
+- **Outages.** A running archiver waits, but a starting one exits, and readers fail. It also exits if a request is refused.
+- **A second archiver** on a prefix exits if it sees the first write within 5 s. Otherwise it takes over, and the first exits harmlessly.

@@ -42,3 +42,13 @@ The old test wanted `Archive.gaps` to end where the node's entries begin. That w
 `GapFillerTest.anEntryIsMissingOnlyIfNoNodeEverHadIt` offers random stretches one after another, across restarts and resets of the time.
 `MomentsTest` has the first base, and `ArchiverCrashTest` crashes at each step of both. `ArchiveTest` does both against real nodes.
 Tests of lost pins now trim the log's first entry, or the replay would hide their failures.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### The archive: gaps
+
+It keeps every part of the gap that a node of 0.6.0 or later has, then or on its return, if its hashes lead to a node's present log or to a later part of the archive.
+
+The first base, or the first after a gap, starts again if the archiver or its source is away for over ten minutes, or the source restarts. That leaves a gap, unless the archive gets all entries since an earlier base or the log's beginning.

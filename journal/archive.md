@@ -68,3 +68,22 @@ end, and keeps a key only if its last change is one of the chosen deletes.
 
 One bucket's export reads a whole base, 30 s at 50 million keys and so about 20 minutes at two billion. A base's ranges are separate LZ4 frames, so an index of
 their offsets would cut that to seconds.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### The archive: running it
+
+More bases make exports faster, but take more disk. Expired files go two or three intervals later, and age only while an archiver runs, so a wrong clock cannot delete them.
+
+- If a node has the cluster's first entry, it also copies the log from there, into up to a quarter of the free disk, so that the first bill can be proved. Exports still begin at the first base.
+
+### The archive: export and restore
+
+Each command compares its result with the log's object count and digest, except that `--deleted` relies on checksums. It needs at most 1 GiB of heap, and disk for twice the changes since the nearest base.
+`export` and `backup` use FILE's folder for that. `restore` and `--verify` use `--scratch DIR` or the temporary folder, where `restore` also needs room for a backup.
+
+### The archive: verifying and copying
+
+They can go sooner after a shorter `--retention` or a failed write.

@@ -21,3 +21,18 @@ That run found one more fault: a date header of more than 64 characters got 500,
 Without the fixes, the default 600 seeds end the node with `OutOfMemoryError` within seconds. But they pass if a stream merely keeps its refused head again, so that fault depends on `Http2RefusedHeadTest`.
 
 The tenant may only read, so that the node's data does not grow. Writes are parsed and then denied, and the leader's decisions are not covered.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Import, load and export: bad rows
+
+The import reports each bad row, skips it, and loads the rest:
+
+    keys.csv:4: size '1.000' is not a whole number in plain digits
+
+A CSV row is also bad if it has a word such as `NULL` or `\N` for its etag, content type or data. Even with `--without-etags`, so is a row without an etag whose key is a label such as `Total`, or that sums the rows above it.
+
+The import stops after 1,000 bad rows (`--max-bad-rows`), or if it cannot read the rest of a file, as after an unclosed quote or in a damaged gzip file. Zeros after a gzip file count as damage, unless an MD5 or an export's last line shows it whole.
+It also stops if spaces or quotes may or may not be part of a key: in padded columns, or between tabs or bars under a header without quotes.

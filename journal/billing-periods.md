@@ -90,3 +90,22 @@ Each was put into the code in turn, on SQLite.
 | A gap's time is counted | Those two |
 | Pages that a close has reset are not stored | `SeededPeriodsTest` |
 | An entry at a period's very end does not close it | `SeededPeriodsTest`, `BillTest` |
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Ledgerview and billing: periods
+
+A bucket that was deleted and created again shares one row.
+
+### Ledgerview and billing: incomplete periods
+
+Every five minutes, the mirror compares its totals with the cluster's. If they differ, the periods since they last agreed become incomplete, and may be too high or too low.
+
+A mirror completes a period by itself once its archive has the entries, or a node has entries whose hashes lead to the gap's end. Nodes cannot fill a gap from before `adopt`, or one with a reset of the time.
+So a bill made with `--allow-incomplete` may later come out higher.
+
+### Ledgerview and billing: disputes
+
+Without `--month` or `--period`, it merely counts the periods that the archive does not cover.

@@ -75,3 +75,11 @@ Audits were not timed. By their pace, a voter's takes 28 minutes at this size. P
 Loading was the worst of what grows with the keys, and the backup now is. We first guessed that Ledgerview scans once for each view, since `up` reported 13 million objects of 10.
 The views share their pages, and only that message added them up. The real limit of a scan is that a two-core listener gives scans one thread, which waited for the disk 42% of its time, in reads of 65 KB.
 Overlapping those waits could gain up to 1.7 times. A second thread would do it, but could take both cores where the store is in memory, so it needs a measurement of reads on an idle machine. It was not built.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Import, load and export: fill a new cluster
+
+Files that share that time are ordered by their rows alone, so a rename or an undelete needs `placedMs`.

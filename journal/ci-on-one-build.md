@@ -100,3 +100,22 @@ a voter that the leader had not heard, and a disk of 96 MiB that filled. Duratio
 
 A job now also waits until its cores were under 65% busy for the last 3 s, with stolen time counted as busy. That gives up some of the 20 minutes for a run that passes.
 `SmallDiskTest` takes the fault runs' own cores. It can still meet [the open bug](bugs/small-disk-at-full-speed.md).
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Testing: cI
+
+| Lane | What it runs |
+|---|---|
+| `build` | One build of this commit, and the earlier releases and tools that tests need |
+| `lint` | The formatter, and the linters of Java, Python, shell and JavaScript |
+| `verify`, `slow` | `mvn verify`, and each class's slow tests in a process of their own |
+| `hadoop` | Hadoop's contract tests and Spark jobs on the connector. Java 17 must be the system's `java`. |
+| `seeds`, `faults` | 4,000 simulated runs, and three fault runs on their own cores |
+| `cases` | Each program in `testing/cases`, such as a real bad sector under a compaction |
+| `product` | The release archive, the Helm chart, the Spark example and the Python package |
+
+A failure stops no other job. The summary names each failed test, and its log in `target/ci/logs`. A run also fails unless every test class ran exactly once in its lane.
+The longest jobs start first, by `.ci/durations`, in which a new class needs no entry.

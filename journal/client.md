@@ -111,3 +111,27 @@ gives it the shortest worst wait. This has run only in that test and the simulat
 On separate machines, three relays were paused at once, and a few reads took 4 s. A read had at most two attempts, and a node that
 has just stopped looks as well as any other. `ReadRoutingTest` showed it with five of eight paused: 3,023 ms, until the
 connection was given up. An attempt on a node that ignores pings may now be hedged in its turn, and the test's slowest read is within 400 ms.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### The Java client: writes and batches
+
+Batches of 32 keys or more have a low priority. The leader accepts up to 250,000 of their keys a second in all, or 100,000 while at least
+
+### The Java client: snapshots
+
+A resumed snapshot waits ten minutes for a node that is away. `summarize` and `listBuckets` start again elsewhere by themselves.
+
+### The Java client: errors
+
+The deadline holds to within a third of a second, even if a callback blocks the I/O thread. Nor can such a callback hang `close()`, which fails the calls in flight.
+
+The code `WRONG_CLUSTER` has three causes:
+
+- The client or token belongs to another cluster, or to another [history](../docs/concepts/histories.md) of this cluster. A client keeps to the first history that it meets, so create a new client after a restore.
+- The session has seen entries that the voters have since lost, because they all went back to old disks. The session's token is refused too. Check your last writes, and continue with `newSession()`.
+- Another cluster, or a history that the seeds do not name, answers at every seed and every known voter. If it answers at only some of them, calls that fail get `UNAVAILABLE`.
+
+Use [seeds that name the history](../docs/concepts/histories.md#naming-a-history). With bare seeds, a new client first connects to all of them, and gives `INVALID_ARGUMENT` if they belong to two clusters or histories.

@@ -35,3 +35,16 @@ modification time, which spares reading it. A wrong clock can thus cost one node
 
 A node that copies a checkpoint loses its cold log, which no longer joins its log. Replacing every listener in a day leaves only the voters' logs, which
 `ChangeStream` does not ask while there are listeners. The archiver asks every node.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### How a node protects its disk and memory: the cold log
+
+By default the cold log takes a tenth of the space that would be free without it, counting only space more than 2 GiB beyond the reserve.
+It is not read at startup, and takes about 100 bytes of heap for each 16 MiB.
+
+A node that copies a checkpoint moves its old log into the cold log.
+Each of its files names the membership in force, and is served only as far as that and the cluster's eras prove it committed. It is not included in the log's reported span, and it is deleted first when space runs low.
+For a day after a start or such a move, nothing is deleted because of its age.

@@ -53,3 +53,29 @@ We first listed both as limits, because a request for each object makes the paus
 | Tags pass only if the last inventory has the record's attributes. | Any record with attributes. They are opaque, and may be older than the tags. |
 | The checks run in the comparison's own walk, and not in a bucket that its settings already refuse. | Checking data before the pause and saving the result. A blob can go missing afterwards, and the saved state needs its own rules. |
 | `inventory.py` ends with the bucket's own row, and the old store must list nothing if no key was compared. | Accepting an empty file, which is also what a failed script leaves. |
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Migrating a bucket: 2. Copy while the old store serves
+
+It changes a record only if its version and etag still match. It names each object that it leaves, and then exits with 4:
+
+- The object has changed or gone since the inventory. The next pass mends that.
+- The object is locked, has tags while its record has no `attributes`, or has over 2 KiB of headers. Change the object in the old store. Objects' own ACLs are neither read nor kept.
+
+The script then copies everything to new locations, since the earlier ones are being freed.
+
+### Migrating a bucket: 3. Pause the writers, and cut over
+
+Their ids would change, and nothing compares them.
+
+### Migrating a bucket: comparing
+
+| Verdict | Meaning | Exit code |
+|---|---|---|
+| The same | The record agrees with the inventory. | 0 |
+| Changed | The record agreed at some moment since the inventory began, or the key is not listed and was written since then. | 0 |
+| Different | No later write explains the mismatch. The first 100 such keys of each bucket are printed, and a marked bucket loses its mark. | 4 |
+| Undecided | A later write may explain the mismatch, but the log is too short, lacks the body, or has times that are in doubt. Or the key's row has no time, or several files list it. Compare a newer, whole inventory. | 4 |

@@ -87,3 +87,11 @@ Four clusters acknowledged 150,288 writes. No check found a difference, and no s
 
 Still not followed: systemd, `train`, discovery by DNS, the proxy's upgrade, a full disk, low memory, a slow voter, a store set aside, `--across-gaps`, a root secret written by hand, a company's authority, PostgreSQL, and an upgrade from 0.1.0.
 One attempt at `Damaged data` proved nothing: after 200 bytes of a table were overwritten, the voter logged nothing, and a backup of its folder passed. The table may have been obsolete.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Deploying
+
+It starts five more JVMs, so for small machines, train elsewhere and copy `lib/trained` with its modification times.

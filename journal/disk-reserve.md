@@ -53,3 +53,36 @@ therefore flushes every second, and compacts at one file. The ballast covers ano
 Refilling a listener from short voters failed the test twice more. The listener's first merge found no room beside the checkpoint that it
 had just converted, which it kept for 5 s. And deletes freed too little on the voters for two minutes, while a kept checkpoint and idle
 RocksDB cursors could both hold replaced files; which one did was not isolated. A short node now drops both.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### How a node protects its disk and memory: freeing disk space
+
+| Free space | What the node does |
+|---|---|
+| Within 1 GiB of the reserve | The cold log is already gone. The node shortens the recent log, down to 64 MiB. |
+| Within 512 MiB | It drops checkpoints whose receivers have made no progress for 5 s. |
+| Within 340 MiB | It ends tenants' pins, and pins that nobody has read for 10 s. |
+| Within 128 MiB | It ends all other pins. It drops a checkpoint that a listener has been copying for a minute, and gives each further attempt twice as long while 512 MiB are free. |
+| Below the reserve | It reports that it is low on space, and a leader hands over. |
+| Below 256 MiB | It deletes `quarry-meta.ballast`, a file of 32 MiB that it wrote when free space fell below 4 GiB. |
+
+On a disk smaller than 8 GiB, these sizes shrink in proportion. The node spares a checkpoint or pin unless dropping it may free at least 64 MiB and at least half of the shortfall.
+A cluster that is full of live keys can therefore still be copied and backed up.
+
+On a listener, a pin keeps the files that merges have replaced. When those files exceed 1.25 times the store plus 1 GiB, the listener ends its oldest pins.
+It ends all pins if a merge would leave less than 1 GiB free, and also less than the pins hold.
+
+### Deploying: disk space
+
+Reads and other writes still work,
+but only 100,000 [HTTP writes with an idempotency key](../docs/concepts/retries.md#retries-over-http) in 15 minutes, not counting those that delete data.
+
+The reserve does not cover catching up. A node keeps its old store while it copies a checkpoint, and a listener needs up to 2 GiB more to convert a voter's store.
+A listener without that room deletes its old store first, [if that is safe](../docs/concepts/histories.md#when-all-voters-go-back-to-old-disks). Otherwise the node waits.
+
+### Deploying: the log's length
+
+The recent log then takes up to 512 MiB or the store's size, whichever is larger.

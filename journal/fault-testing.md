@@ -369,7 +369,7 @@ Seed 671629820 kept its whole log, and its archive had no gap. By hand, `ledgerv
 ## Backups, imports, bills, buckets and tenants
 
 `--operators` brings in most of what the table above marks "No", after the rig that independent model-run testing wrote for 0.2.0. It found no fault of the product.
-[docs/internals/testing.md](../docs/internals/testing.md#what-the-rig-leaves-out) says what is still left out. Runs without the option draw the same choices as before.
+[docs/internals/testing.md](../docs/internals/testing.md) says what is still left out. Runs without the option draw the same choices as before.
 
 Imports and short-lived buckets stay out of the recorded log, where each change needs a recorded write. An import is judged by its bucket afterwards, which
 cannot show a row that was written twice. A short-lived bucket gets 14 calls, so every order can be tried. `reset-time` was left, since the checks of periods rely on a time that never falls.
@@ -429,3 +429,18 @@ connection, split across the pause, or reset. None of the 15 overwrote the later
 
 **The simulator.** At `f710bc31`, seeds 7,000,000 to 7,009,999 passed, with 352 million events. The third 2,500 had `--voters`. Seeds 7,100,000 to 7,103,999 passed too.
 That is far short of [the earlier sweeps](simulator.md#the-last-sweeps), which found about one failure in 100,000 seeds.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Testing: real processes
+
+CI does not run two further recorders: `testing/faults/secure.sh`, with TLS and revocations, and [`testing/history/run.py`](last-histories-of-0.4.0.md), with the proxy and 20,000 writes/s.
+
+### What the rig leaves out
+
+- It does not run `reset-time`, `backup --data-dir` or `ledgerview adopt`. It does not import exports or delete markers, and it does not cut links under TLS.
+- It damages only copies of the archive. The archiver's and Ledgerview's own disks never fill, stall, rot or lose power.
+- Tenants only read. They and the rotation of secrets meet only the faults of `secure.sh`, and the authority is never replaced.
+- Its nodes keep only seconds of log, so it accepts a gap in the archive unless a node that stayed in service has the gap's first entry. It also accepts a missing base whose pin was lost.

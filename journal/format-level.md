@@ -49,3 +49,15 @@ On loopback, a node cannot tell an old listener that forwards a write from an ol
 and there are no rights to ignore. With credentials it is refused.
 
 `UpgradeTest` runs all of this against a build of `85b6248`, in about 75 s.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Stored and wire formats: the format level
+
+`protocol.Feature` and `FourthLevelFields` list what needs level 4, and [Upgrading](../docs/operations/upgrading.md#what-each-release-wrote) says how to raise the level, and what each release wrote.
+
+- A request that needs a higher level gets `UpgradeRequired`. A node refuses a request with an unknown field, and stops at a log entry of an unknown kind.
+- A node is told the new level before it is sent anything of that level. It stores the level in `identity` as soon as that peer leads or feeds it. From then on it refuses older peers, and an older release refuses its folder.
+- `identity` has at least version 3 once this release has opened the folder.

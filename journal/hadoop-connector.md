@@ -71,3 +71,36 @@ Of 141 contract tests, 130 pass and five skip themselves. Six are disabled, and 
 Hive; Spark with separate executors; Spark 4.1; the magic committer on Spark 3.5, whose `spark-hadoop-cloud` jar could not be fetched; client-side encryption;
 and a caller so slow that a snapshot's lease must be renewed. Answers were compared with S3A's key by key only on Hadoop 3.5.
 The guide's advice on Trino, s3fs, pyarrow, `prefix_listing` and Delta's listing rests on the earlier study, and was not run again.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### The Hadoop connector
+
+[The tests](../docs/internals/testing.md#ci) run Hadoop 3.5's contract tests, and Parquet, Delta and Iceberg on Spark 3.5.6 and 4.0.1. DistCp and Hive's tables have run once.
+
+### The Hadoop connector: what it answers
+
+A glob, or a listing of over 1,000 entries, uses a snapshot. An iterator holds at most about 33,000 entries.
+A listener adds up a summary, unless the directory has `_$folder$` markers or names that are empty, `.` or `..`, which the connector must list.
+
+### The Hadoop connector: when it uses plain S3A
+
+Clearing a mark takes effect at once, and a busy job notices a new one within about 3 s.
+
+This takes about 10 s to notice, and lasts until the job restarts.
+
+### The Hadoop connector: when something fails
+
+A listing starts again in a new snapshot, and continues only if the entries that it has already read are unchanged there.
+Otherwise it throws an `IOException` that says "list it again". The same happens to a job's idlest listings when a node allows it no more snapshots.
+
+Only buckets already known to be incomplete go on with S3A.
+
+### Analytics engines: spark
+
+The default committer renames each file, which in S3 is a copy, and makes over four times
+as many metadata requests.
+
+A metastore avoids most of the listing, since Spark then lists only the partitions that a query needs.

@@ -49,3 +49,17 @@ The same for every CSV and JSON file was rejected: their format defines the defa
 ## Tests
 
 `ImportAdmissionModelTest` repeats an import among kills, quotas, a client's writes and ends of the migration, in four modes, and checks the log. Without the check for clients' records and the markers' condition, 5 of its 24 seeds failed. Without the leader's check of the tracking, 2 did.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Import, load and export: which buckets take an import
+
+That holds in two cases, and each write is conditional on it.
+
+In a cluster that was restored, or began below format level 3, a new bucket needs a file from after the restore or upgrade.
+
+The cluster's own export needs no time, since it proves its place in the log. It changes no stored object, and enters a later bucket of the same name only if that has the same properties.
+
+So may a delete marker beside such a row, which may be a rename.

@@ -65,3 +65,42 @@ Files that are imported oldest first never meet it. A command that takes no row 
 - A file with no time of its own is believed about its rows' times. A rename in it needs `placedMs`, unless it brings back the stored object.
 - A listing with times is taken as of its start. If a delete is undone while it runs, a log that ends between the two removes the record until the log's next rows come. Doubting that would leave every change during an inventory unsettled.
 - A file need not list a whole bucket, so a key that a newer listing lacks can still come from an older one.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Import, load and export: keys that exist
+
+Each write is conditional on the record's version.
+
+| The row differs from the record, and is | Outcome |
+|---|---|
+| Newer | It is applied, unless both the row and its file are older than a listing that an earlier command imported into the bucket. |
+| Older | It is superseded. It is unsettled if it comes from another cluster's export, or if its file was begun after the record's time and it has no `placedMs`, because an undelete looks like that. |
+| Of the same time, or has no time | It is unsettled. |
+
+Rows and records are compared by `placedMs` if they have it. A time in whole seconds equals any time within that second. Times prove nothing if either is in the future, or if both are in one minute and either may have lost its seconds.
+
+    keys.csv:7: not imported: the key has another object, and no time shows which is newer
+
+Check each such key in the store. If the record is wrong, import the key's current state with the present time as `placedMs`, or put it yourself if a client wrote the record.
+
+A row describes the **same object** as the record if it has the same size and etag or, lacking an etag, the same size and time. The record then keeps any fields that the row lacks, unless the row is an export's.
+A newer row of the same size with no etag and no data is unsettled if the record would lose anything. Some changes leave an object's time as it is, and so have their own rules:
+
+- **Location, parts and attributes** change only by a newer row, and only if an import wrote the record during the present migration.
+- **The storage class** changes by a row with the same time only if the record is from before the migration, and the file is no older than an imported listing. Outside a migration, times within a minute count as the same.
+- **Headers** can be added to a record that has none, under the rule for classes or if an import wrote it during the migration.
+
+An imported delete marker leaves a tombstone, and later imports compare their rows with it as with a record. A key that is merely absent from a newer file leaves no trace, so of several full inventories, import only the latest.
+
+### Several rows for one key
+
+A key's rows in one command are applied oldest first, by the rules above and these:
+
+- If one row is unsettled, and no newer row outdates it, the key stays unchanged. So does a key with more than 64 MiB of rows.
+- A newer row's location replaces one that came only from an older row.
+- Of two classes with the same time, the later inventory's wins, or else that of the file that was named last.
+- Files with the same time may have been written in either order. So if one ends on an older row with no `placedMs`, and its time is after the newest row, the key is unsettled. Name files oldest first, and give the earliest start as `--as-of`.
+- A command takes only one export of each cluster, because an index does not order two exports if the voters went back to old disks.

@@ -59,3 +59,29 @@ was replaced by one regular expression before that run. Decoding rows on other t
 was timed only on a busy machine, where a dry run of 5 million rows went from 18.9 to 16.0 s. What remains on that thread
 is mostly the CSV lexer. Reading an inventory's files in parallel is the next step, at the price of a checkpoint for
 each file.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Import, load and export: files
+
+An inventory's data files must be beside the manifest or in `../data`. Their MD5 sums are checked, as is any `manifest.checksum`, and their keys are URL-decoded.
+An inventory without the StorageClass field needs `--default-class`, since a record always has a class.
+
+That option never applies to an export or an inventory, and is refused if it would change one of several files that is valid UTF-8.
+
+A local time that daylight saving repeats or skips needs its offset.
+
+The object may be as late as its import, so only a row or a file from after that import changes it.
+
+### Import, load and export: export
+
+It first saves its scan in the folder `FILE.scan`, which needs about as much space as a backup.
+The file appears under its name only when it is complete and has been read back, and its object count and digest match the log's. An existing file is replaced only with `--force`. If an export is killed, delete the `.partial` file that it may leave.
+
+- **Storage classes.** An import with an admin credential adds any class that the cluster lacks. Any other import stops there, and can resume once an admin has added the class.
+- **[Owners, quotas and settings](../docs/guides/buckets.md)** are exported, except with a tenant's credential. The import sets quotas last. If the bucket already has other values, they stay, and the row is unsettled.
+- **[Counted blobs](../docs/guides/blobs.md#when-a-blob-is-free)** need `--blobs-kept`, and `migration finish` afterwards. The import stores nothing if it cannot give the bucket the same `countBlobs`, or if that was turned off.
+- **[Versions](../docs/concepts/versions.md)** follow their key's object, newest first, with `versionId`, `isLatest` and `isDeleteMarker`. The import stores nothing if their bucket exists without versioning.
+- **[Multipart objects](../docs/guides/uploads.md)** keep their parts, but open uploads are left out.

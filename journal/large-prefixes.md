@@ -64,3 +64,18 @@ The commands' figures are medians of three, and are mostly the JVM's start. All 
 
 A row is about 50 bytes, so memory would allow a million in about 5 ms. A summary is 50 times slower than that, because a cursor rebuilds each key and record.
 With the grouped format it took about 350 ms of CPU, of which about two thirds was that rebuilding. Adding up a group's size column in place would avoid it, and is not built.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Reading a large prefix: limits
+
+On a full node, a credential's first snapshot displaces a snapshot of the credential that has the most.
+When a listener has no free slot, the Java client tries other listeners until its timeout, and does not turn to a voter.
+
+These reads share a node's scan threads, which use at most half of its cores. Credentials take turns at them, a page at a time.
+
+### Reading a large prefix: patterns and times
+
+With either filter, a page ends after about 65,000 keys have been examined, or sooner for a costly pattern, so it may be empty. `listAll` and `ls` skip such pages.

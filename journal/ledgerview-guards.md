@@ -50,3 +50,20 @@ history either, and adopts that of the first cluster it meets: nothing stored co
 A batch used to end just before the next entry with changes, at an index whose hash it had never seen. It now ends at the last
 entry applied. Views in one process share pages of the log, which would have let a view skip the cluster's check, so each
 view's first request is its own.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Ledgerview and billing: failures
+
+PostgreSQL releases a paused mirror's locks after 5 s. With SQLite, the standby waits until that mirror resumes or dies.
+
+- **The mirror falls behind the log's retention.** It rebuilds each view, and the old rows stay readable meanwhile.
+- **The seeds lead to another cluster or history.** The mirror exits. If they lead to two, a new mirror waits until you [name the history](../docs/concepts/histories.md#naming-a-history).
+- **Its tables or its SQLite file are deleted.** It creates new ones only when you restart it.
+- **A custom view throws.** Only that view stops, and `status` names the key.
+
+### Ledgerview and billing: damaged rows
+
+A mirror verifies checksums at its start, after anything else has rewritten a view, and every 10 s. For large tables that stretches to an hour for totals, and a day for the rest. It rebuilds a damaged view, and makes a damaged period incomplete until the archive restores it.

@@ -52,3 +52,17 @@ single runs differ by a factor of three. Medians, with the mirror's CPU time in 
 The PostgreSQL rows are from `f742ef2`. No difference in time is beyond the noise. SQLite's extra CPU time is probably the
 check of the totals at start-up, which has its own thread. One first build with the inventory on PostgreSQL took 20.8 s
 against 17.0, and was not repeated.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Ledgerview and billing: databases
+
+Ledgerview turns on `synchronous_commit`, turns off the server's timeouts of statements and transactions, and drops a silent connection after 8 to 17 s, even if a full pooler is the cause.
+
+After a failed sync, the mirror waits until every other program has closed the database.
+
+### Ledgerview and billing: the inventory
+
+We estimate that it stops keeping up at 100 million objects for 64 GiB of memory.

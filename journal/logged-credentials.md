@@ -54,3 +54,31 @@ it is asked to use, so that would have counted the leader three times. It was re
 
 A write on a connection whose certificate had expired first got `AccessDenied`. But every long-lived connection meets that moment, even after a
 timely renewal, so a careful client would have seen a failed call once a year. It is now `Unavailable`, and the connection is closed.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Credentials: tenants
+
+- Its pins have no count or digest, and have split points only within a bucket that it names. All tenants together may hold half of a node's pins.
+
+### Credentials: revoking
+
+An unconfirmed revocation is sent with the next one, and until then a voter's blocks `replace-authority`.
+A name that you add again gets a new key, so its holder must restart. A client's old folder moves to `authority/replaced/`.
+
+### Credentials: replacing the root secret
+
+A majority of the voters' clocks times the overlap, so `--overlap` is refused while they disagree. A second rotation ends any earlier overlap, and a retired secret can never return.
+If a rotation is interrupted, run it again. That can shorten its overlap, but not extend it.
+
+To do without the command, write 64 new upper-case hexadecimal digits into that file, in the authority's folder and on every node. Then revoke the clients and add them again.
+Until the first `revoke`, running nodes keep the old secret, and restarted ones refuse every key. It is retired once the leader and a majority of the voters have the new file.
+
+### One endpoint for jobs: keys
+
+If the file is truncated or belongs to another cluster, a running node keeps its old keys, and a stopped node does not start.
+
+The adopted secrets are never in the log or in a backup, but every node has the file. If a node's folder leaks, run [`revoke --rotate`](../docs/operations/credentials.md#revoking-a-node), and change the keys in Quarry.
+`adopt` then refuses the leaked secrets, including any that you had dropped earlier. It recognises them by the `*.sha256` files in `authority/`. It also reads those of your other clusters' folders beside its own, as after [a restore](../docs/operations/runbook.md#restore-a-backup).

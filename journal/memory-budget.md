@@ -45,3 +45,51 @@ thread's CPU time for a stat, the best of 30 rounds, in two or three runs on a b
 
 A whole one-core listener took about 9,000 ns a read at 60,000 reads/s, so the budget is 0.2% to 2% of a read. That is far below the
 spread between whole runs on this machine, and we did not try to see it there. A stat allocates 40 bytes more.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### How a node protects its disk and memory: the budget for callers
+
+A node charges a request to the budget before it keeps the request, or before it parses a request of more than 1 KiB. It keeps an HTTP body only after the headers have shown a valid credential.
+A listener's read that waits for the disk is charged for its cursor too.
+
+Every connection has 16 KiB for requests, and as much for replies, that no other caller can take. That is enough for any stat, or for a put of 6 KiB.
+A connection that holds a quarter of either kind of memory gets no more, and the last 3/16 are kept for connections that hold little. One of those sixteenths is kept for credentials that hold little.
+When thousands of reads wait at one of a listener's threads, it stops reading from each connection that adds to them.
+
+When all connection slots are taken, the node closes the oldest unauthenticated connection from the address that has the most.
+When clients hold 7/8 of the slots, it closes a connection of the credential that has the most. A credential's certificate, token and S3 keys count as one, by its key id.
+
+The last eighth of the slots is kept for other nodes, for new callers, and for eight admin connections on the native port.
+The leader also limits its writes in progress to 1/32 of its heap, and the records that they replace or move to 1/64. Messages between nodes are outside the budget. A node sends an entry of over 2 MiB to only as many children at once as its heap allows.
+
+### Limits and refusals: requests that are too large
+
+That size includes its keys, its new records, its old records without their bodies, and 256 bytes for each key.
+  Each [counted blob](../docs/guides/blobs.md#when-a-blob-is-free), and each part that a put lists, adds as much as a key. A freed blob adds two, or up to three if it is a tenant's or must wait for a migration. Without counted blobs and parts, a batch of deletes or of at most 300 operations always fits.
+
+With a heap of 64 MiB, 1,000 records of 7 KB as JSON fit.
+
+With a heap of 64 MiB, the limit is 3 MiB of records, or 2 MiB of one batch's changes.
+  A heap of 256 MiB can send the changes of any batch, unless JSON escapes more than double their size.
+
+### Limits and refusals: overload
+
+- A request, or a read's reply, does not fit the budget at the moment. A list, scan, pin, many-key stat or JSON batch with `returnPrevious` first waits up to 2 s for room. A write's outcome is always sent, or else its connection is closed or its HTTP/2 stream is reset.
+- The leader has too many writes in progress.
+- A credential already holds as many slots as remain free. This applies to [pins](../docs/guides/large-prefixes.md#limits), to the 8,192 slots for requests that wait for changes, to the 4,096 slots for queued pages of scans, summaries and filtered listings, and to the queues of a voter's reads and of status, discovery and admin requests.
+- Reads wait 250 ms for their turn at a listener, or a busy listener's compaction is so far behind that it cannot apply the log. The listener then refuses up to one read in eleven, and answers the rest.
+- A read has waited 5 s for a thread.
+
+### Limits and refusals: connections
+
+| Situation | What the node does |
+|---|---|
+| A native client has 8,192 requests in flight, holds 1/8 of the memory for requests, or leaves 4 MiB of replies unread. | It stops reading from that connection until the backlog shrinks. |
+| An HTTP/2 connection has 100 open streams, or 200 unfinished requests including streams that it has reset. | It refuses the next stream. The other limits on this page apply to each stream. |
+| An HTTP request has a URL of more than 16 KiB, or more than 16 KiB of headers. | It answers 400. HTTP/2 also allows at most 64 KiB for both, counting 32 bytes more for each header. |
+| A request takes 60 s to arrive, or a reply takes 60 s to leave. | It closes the connection. In HTTP/2 it resets only the stream, unless the whole connection has stalled. |
+| A transfer moves less than 256 KiB in a second while other callers need the memory that it holds. | The same. |
+| The node is running out of connections. | It closes unauthenticated connections, or connections of the credential that has the most. Some room is reserved for other nodes and for admins. |

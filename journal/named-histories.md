@@ -55,3 +55,15 @@ A run with TLS, two clusters and two restores from one set of files found no wri
 
 `NamedHistoryTest` has 200 seeds of clients among an earlier restore, another cluster and an empty node. `NamedListenerTest` and `SeedVoteTest` are seeded too, and every second listener of the simulator names its history.
 The first form of `NamedHistoryTest` failed in 49 seeds because it expected `UNAVAILABLE` for a write on a connection that had just been reset. That write is rightly in doubt, so the test now lets the reset arrive.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Histories: naming a history
+
+A new client or empty listener first asks all its bare seeds, at up to ten addresses of each name, and waits a second for a silent one (a client waits 100 ms once most have answered). If they disagree, the client gives `INVALID_ARGUMENT` and the listener copies nothing. Only a minority that is left over from a history without a leader is ignored.
+
+### Histories: when all voters go back to old disks
+
+To delete it before the copy, for lack of space, it also needs a fresh answer from a majority of the voters.

@@ -22,3 +22,40 @@ with the right subject would be an admin. Nodes trust the intermediate alone, se
 That broke HTTPS clients that were given `ca.pem`, as the manual first said: OpenSSL accepts no path that stops at an intermediate unless asked to. curl asks,
 and the test trusted the root itself, so neither showed it. HAProxy marked every listener down and sent all listings to Quarry, and the AWS CLI failed. So each
 step also writes `https-ca.pem`, with the roots, and a chain that lacks its root is refused.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Monitoring: the status page
+
+The page refreshes every second, and its banner says what is wrong. It shows a listener as behind when its last report is over 10,000 entries old.
+
+### Monitoring: status
+
+The busiest callers are sampled above about 100 requests a second, so one with under 1% may be missed. A batch is one request, and a write counts only at the leader.
+
+A voter that [makes no progress](../docs/concepts/failover.md#voters-that-answer-and-do-not-work) is not `reachable`, and `joining` is also briefly true during a removal.
+
+### Monitoring: metrics
+
+| Metric | Meaning |
+|---|---|
+| `check_step_seconds` | A check's waits for the `answer`, for its `entry`, and to `apply` that. The rest of `check_seconds` is mostly the wait for a check to start. |
+
+### Monitoring: prometheus and Grafana
+
+Prometheus finds listeners by asking two voters for `/v1/targets`, and keeps a voter's last list while that voter is not ready. A dead or retired listener stays listed for ten minutes, so that its alerts can fire.
+
+### Runbook: back up and restore
+
+It never replaces a file or object, and writes none if the copy differs from the log's count and digest, which means that a node's store is damaged.
+If it is interrupted, run it again. It resumes while the log reaches back far enough, but once it has begun the final file, only within ten minutes.
+
+### Runbook: undo a mass delete
+
+| If | Then |
+|---|---|
+| A client writes or deletes a key after step 2. | The key keeps its newer object, or stays deleted. |
+
+Repeat from step 3, or from step 2 if a node of 0.5.0 led or fed the archive. While one still does, check step 3 yourself, and add `--revive` and `--as-of` with the present time.

@@ -31,3 +31,26 @@ defers only after an earlier one has lost the log.
 
 Every object is now written to the local disk twice. We have not timed that against 0.3.0. The archiver still reads changes [in its own loop](restructuring.md#two-aims-that-we-left).
 It also stores whole pages with their cursors, and `LogFollower` hands out single entries. What the two share is about ten lines, so they stay apart.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### The change stream: rules for a consumer
+
+The client waits 5 to 15 s for a node that is down, and shorter calls get `UNAVAILABLE` meanwhile.
+
+### The change stream: scans that outlast the log
+
+If reading a snapshot takes longer than the nodes keep their logs, follow the changes meanwhile, or use no snapshot, as Ledgerview does. A native `Scan` without a pin returns a page that is exact at its reply's index.
+Keep a scan position P and a log index N, such that your copy holds exactly the objects before P as of N. Then repeat these steps:
+
+1. Scan from P with `min_index` N. The reply names an index M.
+2. Apply the entries after N and up to M, but only their changes to keys before P. `ScanPosition.of` gives a key's position.
+3. Add the page to your copy. Set P to the page's `next`, and N to M.
+
+You can commit after any step, and resume at any node. When `next` is empty, your copy is complete as of N.
+
+A scan does not list buckets. To copy them too, call `ListBuckets` before the first scan, use its index as the first N, and apply every bucket change after it.
+
+A `Scan` with `usage_only` returns just buckets, keys, sizes and storage classes, in under half the bytes. `UsageReader` unpacks it.

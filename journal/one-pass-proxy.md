@@ -133,3 +133,35 @@ Replies from the store shared their memory by arrival. A fixed share for each te
 - HTTP/2 for jobs is tested with curl, but its gain was not measured again.
 - With three test classes and a load of 155 on its cores, one thread of HAProxy timed out its own health checks in `ProxyTest`'s burst of 5,000 connections. That passed at loads of 50 to 120. We blamed the proxy's thread, wrongly as far as we can tell.
   Sharing the proxy's core with 15 to 40 busy loops failed no check, with one thread or four. Sharing the listener's core with 35 failed nine, each by its limit of 500 ms. So a starved listener is taken out of service, as is meant, and the test needs cores that are not that crowded. A longer limit would leave reads with a silent listener for longer.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### One endpoint for jobs
+
+A later page goes to the side that issued its continuation token, [with a rare exception](../docs/reference/known-issues.md). If that was a listener and none can answer, the page gets 503.
+[`status` and the metrics](../docs/operations/monitoring.md) count, by bucket, the reads that listeners answered, and why they left the others. They do not see reads that the proxy sends straight to Quarry.
+
+### One endpoint for jobs: setting it up
+
+It connects to itself through two socket files, whose absolute paths begin with `PROXY_NAME`, so their folder must exist, and it cannot use `chroot`.
+
+### One endpoint for jobs: when something fails
+
+| Event | Result |
+|---|---|
+| A listener dies, lags, is overloaded, or is silent for 5 s. | The proxy retries up to three times on listeners. The job then gets 503, which SDKs retry, or in two passes Quarry's answer. Any listener accepts any listener's continuation token. |
+| No listener is ready. | Quarry answers. |
+| Quarry fails a forwarded read, or takes over 4 s. | The job gets a 5xx, and for 3 s its key's reads take two passes, so its retry may wait 15 minutes. A listener that cannot reach Quarry logs why, and forwards nothing for a minute. |
+| A listener's `/readyz` fails twice, half a second apart. | The listener gets no requests until the check has passed twice. |
+| Thousands of connections arrive at once. | Reads slow down while the proxy does the TLS handshakes, at about 1,000 a second on each core. Listeners stay in service, because health checks use plain HTTP. |
+| A request to Quarry fails. | The proxy retries only if it could not connect. |
+
+The proxy logs failed requests, without their query strings.
+
+### One endpoint for jobs: limits
+
+- A proxy has 400 HEADs in flight to each listener, or 150 in all in two passes, and queues the rest.
+- A listener forwards 256 reads at once, and 64 for one credential or for all unknown keys together. At half of either, the key's reads take two passes. Beyond it, a read gets 503.
+- Each access key may have 64 pages and [JSON calls](../docs/reference/s3.md#json-calls) in flight, and all keys together 256 first pages, or 128 in two passes. Beyond that, Quarry answers first pages. A key's further calls, and pages with a listener's token, wait in a queue that all keys share.

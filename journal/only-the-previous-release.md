@@ -52,3 +52,19 @@ We also expected a write of 0.4.0 that is retried across the raise to be refused
 - The simulator plays levels 1 and 2 only before it stops the cluster to upgrade, and level 3 as a rolling upgrade. Those early nodes log an old release's memberships but this release's rows, so only the fixtures show old rows.
 - The fixture in mid-survey was made with `-Xint`, which slows the survey enough for a script to kill the node between two steps. It has 150,000 keys in 420 kB.
 - `UpgradeTest` could fail by chance in two ways. A client with the default timeout ran out of time on crowded cores, so its clients now wait two minutes, and a failed call still fails it. It also asked for the upgrade beside one old listener, which the leader may not have heard from; `UpgradeRefusalTest` does that after it has seen the leader list the listener.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Upgrading
+
+If it reaches no voter, it starts, and refuses each old node that it meets. It never raises their level.
+
+### Upgrading: a stopped cluster
+
+A store of long hexadecimal paths can grow.
+
+### Upgrading: older programs
+
+A client of 0.4.0 reports an unknown outcome instead, if an earlier attempt may have taken effect.

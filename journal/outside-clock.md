@@ -55,3 +55,28 @@ An archiver whose clock is wrong makes those moments need `--index` for good, an
 
 `WitnessedBillsTest` is the seeded model: drifts, hidden restarts, steps, `reset-time`, restores, stalls, and mirrors that are down, paused or wrong, on both databases. `WitnessedMomentsTest` covers the archive, and `ClockStepTest` real processes.
 Other tests write a whole log before a mirror reads it, so they give it an `AgreeingClock`.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Ledgerview and billing: wrong clocks
+
+Two checks guard a period's times. While either is open, the period is **provisional**: it has `complete` 0, and `provisional` 1 in `billing_periods`. [The runbook](../docs/operations/runbook.md#a-clock-is-wrong) has the steps.
+
+| Check | What opens it | What ends it |
+|---|---|---|
+| The voters watch their own clocks. | Most clocks step by over 5 s, or every voter's machine restarts in an outage of over 3 minutes. | `reset-time`. One step forward leaves the periods exact. After a step back or several steps, they are **closed early**, for good. |
+| A mirror compares new entries with its own clock. | Every period, until the mirror next finds the log within 5 s of its clock. That takes a second once it has caught up, but never happens while each of its commits takes over 5 s. | That agreement, which also covers time when no mirror ran. |
+| | The mirror sees the clocks differ by more, or they stepped while no mirror ran. Everything between the agreements before and after is disputed. | `ledgerview confirm-clocks --since TIME`, if you know that the voters were right. |
+
+So an exact period's times were within 10 s of the mirror's clock, whenever a mirror was looking. An error passes if the mirror shares it, or if it begins and ends without a step while no mirror runs.
+The archiver guards against the second: a mirror that returns takes over the disputes of its `--archive`, if it can read it then.
+
+Clocks that step back may have been ahead for long. That closes early the periods back to a restart that explains the step, or else 31 days. A mirror that ran through it all keeps those that it saw to be right.
+
+When `reset-time` goes back into closed periods, their time is measured again, into `repeated_usage_periods`, which `bill` prefers. The rows of both views with `complete` 1 hold no time twice.
+
+### Ledgerview and billing: after a restore
+
+`adopt` refuses, and says what to do, if the new cluster's time is behind what was billed, or if the old cluster had not confirmed a step of its clocks.

@@ -58,3 +58,15 @@ is known not to have happened.
 
 `Process.onExit()` watches a process id. `up` called it again at shutdown, for children that had been killed long before, and so waited
 for whichever process or thread had that id by then. We reproduced it by killing a child and starting threads until one had its id.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### The Java client: overload
+
+When the listeners are overloaded, the client queues its reads, and spares the voters unless half of the listeners are down or have just returned. A burst just waits its turn. Calls fail with `UnavailableException` in these cases:
+
+- The queue has kept growing for a second, and its oldest read has waited a second. Every read that then waits 100 ms fails, until the listeners have kept up for a second.
+- `maxInFlight` reads are already unfinished, or that many writes. New calls of that kind fail at once.
+- A call reaches its deadline while it is queued. It is then never sent. If an earlier attempt at the same write is in doubt, it throws `OutcomeUnknownException` instead.

@@ -31,3 +31,12 @@ The cluster cannot check a proof, so `complete: true` in Java and JSON still set
 
 Listeners know only roles and buckets. The leader clears the mark in the entry that stores the setting `policy` or `acl`, so no read falls between the two.
 Interpreting the policy was not considered for long: a listener would have to agree with the store on every condition key.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### One endpoint for jobs: switching a bucket to listeners
+
+The proof adds a record, and then removes it. Quarry's HEAD, GET and listing must follow at once. An object that Quarry itself stores must also get a record, and go when that is removed.
+The proof writes only empty objects, under the reserved key `.quarry-meta-proof`, so it needs room for one object in the quota. The next run removes what a killed one left.

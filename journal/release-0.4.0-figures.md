@@ -100,7 +100,7 @@ The bare program's p99 was 19 to 61 ms, and no limit below makes allowance for i
 | | Measured | Floor |
 |---|---|---|
 | Read p99 at 3,000,000 reads/s, in two runs | 166 and 147 ms | 100 ms: **missed** |
-| The same with this release's client, whose slow reads [share packets](../docs/internals/client.md#sharing-packets) | 108 and 80 ms | **Met in one run of two** |
+| The same with this release's client, whose slow reads [share packets](tuned-thresholds.md) | 108 and 80 ms | **Met in one run of two** |
 | The same with `--max-listeners 23`, which turns off [routing by key range](../docs/operations/routing.md) | 63 and 72 ms | Met. Clients now choose for themselves, which has been run only with [twenty listeners](twenty-listeners.md#small-listeners) |
 | Read p99 without routing, at 5, 7 and 10 million reads/s | 182, 251 and 688 ms | The goal of 40 ms at 10 million is missed |
 | The leader's bytes, CPU and write p99 at 100,000 reads/s, against those with twenty listeners | 1.02, 1.21 and 1.48 times | 1.5: met |

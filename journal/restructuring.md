@@ -99,3 +99,85 @@ We also read the product's comments that name a release before 0.3.0. Their code
 
 No Java file of the product exceeds 450 lines. Two of the largest did several jobs: `SecretRotation` and `KeyAdoption` were split from `Authority`, and `CredentialReloader` from `TlsAccess`.
 `Archiver` both follows the log and schedules bases. It stays whole, because skipping a gap needs the state of both.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Architecture: modules
+
+In a real node, `Node` builds a `ReplicaHost`, which connects a `VoterReplica` or a `ListenerReplica` to its
+`ReplicaStorage` and `PeerNetwork`.
+
+Code that opens an old release's data is in the `upgrade` packages of `consensus`, `namespace`, `listenerstore`, `archive` and `ledgerview`, so that new code need not depend on it. `ArchitectureTest` names the few classes that may use each but the archive's.
+
+### Architecture: inside consensus
+
+`consensus.replica` assembles a voter or a listener from `raft`, `check`, `relay`, `catchup`, `latency`, `history`, `time` and `voters`. All run on the `core` thread, which delivers messages and then calls the replica's `poll`.
+Nodes exchange `PeerMessage`s in three lanes, so that votes, entries and checkpoint files do not delay each other.
+
+### Architecture: how a request arrives
+
+`RequestReader` charges native requests to the `Budget`. `JsonFrontEnd` and `S3FrontEnd` build native requests, and their `Forwarder` sends writes to the leader.
+The `Gatekeeper` authorizes each request, and `RequestDispatcher` validates it and passes it to a `ReadScheduler`, the `WritePath` or `ControlRequests`.
+Every path ends in `Call.finish`, which checks a read's credential and the node's lag again, and releases its memory.
+
+### Architecture: a read
+
+A fresh node skips the check for a staleness bound or a pin. A voter's reads, and long reads such as scans, run on `ReadWorkers`, which may wait for the disk. `ChangeFeed` serves the change stream from the log.
+
+### Architecture: a write
+
+A new leader must first apply its whole log, and `EarlyWrites` holds writes for up to 0.5 s meanwhile.
+
+### Architecture: adding a kind of write
+
+If `decide` asks for an undeclared row, or a range of up to 10,000 rows, the pipeline reads them and calls it again. So it must change nothing but its transaction.
+
+### Architecture: copies
+
+[A node's catch-up](../docs/internals/listeners.md#catch-up) starts at `CatchUp.poll`. `SourcePicker` chooses the source, `Download` fetches the files, `Staging` verifies them, and `Installer` switches stores by replacing one pointer file.
+
+Ledgerview, backups, exports and the archive's bases share the package `follow`. `LogFollower` delivers the log's entries in order, with no gap or repeat, from whichever nodes are up.
+`Copier` copies every object while writes continue, [without a pin](../docs/guides/change-stream.md#scans-that-outlast-the-log). Only an archive's first base, and the first after a gap, use a pin. `Archiver` has its own log reader.
+
+### Architecture: the two stores
+
+Both stores implement `OrderedStore`. On every node, the `Auditor` slowly compares the data rows with a digest that the leader logs. It holds no pin, since `RunningDigest` applies each write to the sum of the rows that it has read.
+
+### Architecture: kinds of row
+
+`RowKind` lists every kind of row. The first byte of its keys gives its scope:
+
+| Scope | Prefixes | Stored by | In the digest, backups and archives |
+|---|---|---|---|
+| `VOTERS` | `A` to `Z` | Voters | No |
+| `DATA` | `a` to `q` | Every node | Yes |
+| `REPLICAS` | `r` to `z` | Every node | No, so a restore clears these rows |
+
+Conversion, the audit, backups and the archive look only at the scope. So a new kind of row needs only a line in `RowKind`, a class that lays out its keys and values, and a write that is gated by a `Feature`.
+
+### Architecture: a voter's store
+
+`RocksStore` is built on RocksDB. Applied rows go into a buffer that readers see at once, and `WriteBehind` hands them to RocksDB in sorted batches.
+`CompactionPace` slows bulk writes before RocksDB would stall, and `DeletedRanges` lets lists skip ranges whose keys have all been deleted.
+
+### Architecture: the listener store
+
+`RunStore` is a log-structured merge tree, built so that an event loop never waits for the disk.
+
+- Recent changes stay in a `WriteBuffer`. Older rows are in immutable runs, in up to eight levels, and replacing the `Manifest` moves the store to a new index.
+- `PagePool` caches their pages and busy rows outside the heap, read by direct I/O through Linux AIO. Indexes are pinned only as far as they fit, so memory does not limit the store's size.
+- A run's `HashIndex` finds a key for `Lookups`, or a folder's first row for `Listings`, which copies rows into the reply in their stored form.
+- `Maintenance` flushes and merges on a low-priority thread, each key range at its own pace. If it lags, a second thread helps, and at last `apply`.
+
+### Architecture: the format level and limits
+
+The [format level](../docs/reference/formats.md#the-format-level) is a field of the logged `Membership`, so every node learns it at the same index. `ClusterLevel.raise` requires the new level of every peer before it logs it.
+Until a node has applied that entry, `FourthLevelFields` refuses requests that an old node would misread, and a `Feature` disables each new format.
+
+Other modules derive their limits from `Limits`, and `Sizing` derives a node's buffers from its heap, cores and `node.json`.
+
+### Architecture: a node's threads
+
+Slow work has its own threads: `handshake` for TLS, `encode` and `read-for-write` on the leader, `log-writer`, `apply`, `merge` and the readers that may wait for the disk. A listener applies small entries on `core`.

@@ -158,3 +158,42 @@ On real processes, 16 faults on three voters and 100 on five kept every promise,
 
 - When a majority reboots under a live leader, that leader must step down and a roll call must elect one. That takes about a second.
 - After a power cut the cluster also waits for a member that is joining or leaving.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Voters and their disks: verified voters
+
+The winner can then commit in its own term. A roll call also needs any voter that is being removed, and any joining voter that has caught up and has not since been
+silent for 10 s. Each must answer from the same process that granted the pre-vote.
+
+| Situation | Result |
+|---|---|
+| Three stores are damaged, but not their logs. | They copy the store of a voter that has all the entries before those logs. |
+
+### Voters and their disks: old copies of a folder
+
+Every 5 s, a verified voter records a committed entry as its **watermark**, beside `node.json` and in the start mark. A sole voter does so before every acknowledgement, unless a save takes over 2 s.
+At every start on a folder that lacks what either file names, the voter reports that it has lost data.
+Once a voter has been verified on a wrong folder, its original folder is out of date in the same way.
+
+No log is [elected without a quorum](../docs/concepts/voters.md#proofs-of-later-writes) if it lacks the watermark of a voter that has lost data or was newly created. So if you create or restore a cluster again, include every voter.
+If one voter has an empty or damaged folder and still has its old watermark file, the cluster elects no leader.
+
+After a reboot, a voter cannot tell its own old copy in three cases: the copy is less than 5 s old, the folder of `node.json` is read-only, or that folder was restored together with the data.
+
+A watermark of another history stops an election too, unless it was there before the folder was made. That exposes the folders of an earlier restore, and copies from before the first start.
+If you start voters with `--watermark-dir`, give `load` and `restore` the same option. Otherwise copies from before the first start look like a new `restore`.
+
+### Voters and their disks: proofs of later writes
+
+An election by a roll call, or with a trusted disk, first waits 5 s to hear from the listeners, or 1 s if the voters have never seen one. An ordinary failover does not wait.
+It then elects no log that lacks a committed entry which a listener has, or which another voter has or had.
+
+The voters save such a proof, so it outlasts their restarts and its source. `status` names the source, and you can [discard those writes](../docs/operations/runbook.md#recover-from-a-site-power-cut).
+A listener of another history, or of a log that the voters have already left, stops no election.
+
+### Voters and their disks: one process for each voter
+
+A voter whose folder may be a copy refuses to start if it finds itself running at an address that its log or `node.json` lists. Every node also refuses a voter's second process, until the first has closed its connections or been silent for 1 to 2 s. Both report `voter-1 is already running at ADDRESS`.

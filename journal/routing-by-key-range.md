@@ -185,3 +185,17 @@ It is not in the proxy's configuration. Nothing yet brings the map and its owner
 - A fleet whose reads all come from slow clients gains nothing. Forwarding reads between listeners would serve both cases, at the price of a second hop.
 - A merge puts kept pages straight into the pool. Its gain over reading them back afterwards was not measured by itself.
 - Nothing here ran with more than 40 million keys. The fleet was not run again where the data fits.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Key ranges and zones: routing by key range
+
+Clients pass over an owner that is down or slow, and spread a hot range within about five seconds. Routing stops when most listeners have a tenth more memory than their store needs.
+
+- Reads of a client that is older than 0.4.0, sets `readFrom`, or sets `maxListeners` below the number of listeners.
+- A client's first thousand or so reads, and all of them if an I/O thread makes fewer than five a second for each listener.
+- Reads for which routing would not pay. It always pays if seven or more listeners each cache an eighth of the store, and seldom if each caches most of it.
+
+More than 24 listeners form 24 groups, and these rules then count groups.

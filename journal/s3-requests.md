@@ -66,3 +66,30 @@ itself, and 84 use a feature that [gives 501](../docs/reference/s3.md#headers-an
 The suite marks these tests as failing on AWS (*) or on Ceph (†) too.
 
 Of the 120 tests with `copy` in their names, at commit `5b39871`, 14 pass, 87 use a feature that gives 501, and 18 put an object of over 4 KiB. The last needs a second user, which that run lacked.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### S3 endpoint: connecting
+
+The test suite runs the Java SDK and Hadoop 3.5. We have also tried AWS CLI 2.34, boto3 1.43, rclone 1.73, JavaScript SDK 3.1202, pyarrow 24, DuckDB 1.5 and conda-forge's s5cmd.
+
+### S3 endpoint: host names
+
+A host that ends in two of the names is ambiguous, as `logs.s3.example.com` is with the names `s3.example.com` and `example.com`.
+It is refused unless a wildcard, here `*.s3.example.com`, shows where the bucket ends.
+
+With only `*.meta.example.com`, both `meta.example.com` and `logs.meta.example.com` are refused, since the second could mean a node or a bucket.
+Add `meta.example.com`, and the second means the bucket `logs`. A host that is itself a name always uses path style.
+
+### S3 endpoint: keys
+
+ListObjects encodes its own `Prefix` element only if the prefix contains `%`, `+` or a character that XML cannot carry.
+
+Without URL encoding they are written as character references, as in S3, and a strict parser rejects the page.
+
+### S3 endpoint: ceph/s3-tests
+
+Of 247 tests of listings, buckets, reads, deletes and conditions in ceph/s3-tests, 146 pass and 84 use a feature that [gives 501](../docs/reference/s3.md#headers-and-parameters).
+[The journal](s3-requests.md#cephs3-tests) accounts for the rest, and for the tests of copies. Of 40 tests of versions, [21 pass on a node and 25 in the example store](versions-in-the-tools.md#cephs3-tests).

@@ -123,3 +123,40 @@ A second level costs 3 ms of p99, which would break the limit of 10. `--max-chil
 
 Compressing the stream again gains little. On 16 MiB of a follower's log, `zstd -1` gave 1.13 times as one stream and 1.10 in blocks of 4 KiB, and LZ4 1.01.
 At 595 MB/s it would add only some 10 µs to an entry at each listener, but it saves half as much as a fifth child costs, and needs a new wire format. It was not built.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Failover: a slow leader
+
+Each voter times its round trips to a majority, its syncs and its applies, and the leader also times its store reads.
+The leader hands over to a voter that would take less than half as long, with 10 ms to spare. That takes 0.6 to 3 s, depending on the difference.
+
+- The leader stays if all voters are equally slow, and during its first 2 s. After that it may hand over even if you chose it with `voter lead`.
+- An overload moves leadership only once. The successor stays until it has performed well for 5 s, or for at most 10 minutes.
+- One cut link does not unseat a leader that still reaches a majority.
+- A leader hands over if a sync or apply hangs for 1 s, unless the others hang too.
+- It also hands over if a store read hangs for 1 s, or 2 s in a large batch. Its successor allows 5 s at first.
+- The successor's log must not be behind. Nor may it be low on disk space or memory, unless the leader hangs or is low too.
+
+A voter is also treated as slow if it runs only in bursts, as under a container's CPU quota, or if most other voters have been unable to open a new connection to it for 10 to 20 s. On Linux, so is a leader that is losing packets, or whose cores other programs have filled.
+
+### Failover: voters that answer and do not work
+
+A voter can answer heartbeats while its disk hangs, so the cluster judges its health by progress on the log. Receiving part of a large entry is progress too.
+
+| Situation | What happens |
+|---|---|
+| For 1 s, a follower receives or stores none of the entries that it lacks. | It is treated as failed in `status`, in a change of voters, and in the choice of a successor. |
+| For 2 s, the leader brings no entry any nearer to a quorum. | It steps down, and lets the other voters campaign first. This time doubles with each term that commits nothing, up to 32 s. |
+| For 10 s, a handover waits for entries that leave the leader too slowly. | The leader steps down, if it has committed in its term and the others are a quorum without it. |
+| For 10 s, none of the store reads for a write ends. | The write gets `Unavailable`, and those behind it go on. |
+| Most voters' disks hang. | The leader stays, since no other voter could commit either. `status` names those voters, and exits with 5. |
+
+### Failover: addresses and silent links
+
+Every connection checks the id of the node that answered. Nodes resolve a host name at each attempt and try all its addresses, and each address of a seed's name is a seed, for clients too.
+The `quarry-meta` command caches DNS results for 1 s. A node replaces a connection that has been silent for 4 to 5 s.
+
+A leader hands over if its clock is more than a minute from a majority's time, or is outside its certificate's validity while no majority agrees on the time.

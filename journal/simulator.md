@@ -183,3 +183,15 @@ At `10d20713`, seeds 7,000,000 to 7,079,999 ran, every second block of 2,000 wit
 None comes from the change to handovers in `5c6ded17`. With that change undone, each has the same trace.
 
 Seeds 7,080,000 to 7,099,999, the rest of the sweep from 7,000,000, all passed.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Testing: the simulator
+
+With 2,000 seeds or more, the test goes on until every listed fault and rare path is reached, and fails if 8,000 further seeds do not do that.
+
+### Testing: what checks each promise
+
+`QuorumModelTest` tries every schedule of up to five nodes or three terms against the quorum and membership rules, without checkpoints or unsynced writes.

@@ -63,3 +63,25 @@ A put costs three log writes and two reads, and a part four writes. Its speed wa
 ## A test that has yet to join the suite
 
 [This patch](example-store-failover-test.patch) kills the leader twice under the example's writers and collector. It passed once, and has not been shown to pass on crowded cores. Until it has, no test in the suite kills the leader under the example.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Building an object store: writing
+
+The example confirms a repeated put with no condition if the key holds the same bytes, and gives it a new version.
+
+### Building an object store: reading
+
+The example's locations name their bucket, and it answers 403 for a record in any other. A copy within a bucket shares the blob, and a copy between buckets writes a new one.
+
+### Building an object store: freeing blobs
+
+To start one in the example, stop it and delete `.cursor` in its folder.
+
+### Building an object store: the example's folder
+
+| Case | What happens |
+|---|---|
+| The volume goes away. | Writes fail, and the collector waits. |

@@ -75,3 +75,13 @@ We ran the 40 tests of `test_s3.py` whose names have `version` or `delete_marker
 | `If-Match` on a missing version gives 404. The suite marks this test as failing on AWS | 1 | 1 |
 
 The first run found that a put into a suspended bucket must not name its null version.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Import, load and export: versions
+
+- A key is unsettled if its rows fit nowhere among its stored versions, give one of them another location or class, or would hide a client's write. So is one that a client has deleted from during the migration.
+
+Of two with the same time, the one that the file has first is the newer.

@@ -46,3 +46,18 @@ Timing each move took a page of 1,000 from 0.39 and 0.46 ms to 0.41 and 0.58.
 - The bound is for each row found, and not for each page. If one key in every cell survives, nothing is skipped.
 - The counts take at most 4 MiB, which covers about four million keys.
 - The simulator has a model in place of RocksDB, so it does not run this code. `DeletedRangesTest` compares old and new views with a model, with writes during each count. No cluster was timed.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Voters and their disks: adding voters
+
+Two rules prevent that.
+
+**The leader announces a change first.** With two or four voters, it commits an announcement under the present voters. Until the change is known to have committed, the cluster stops if half of the voters lose their data, although it would normally recover from that.
+The exception is the leader of two voters, which can continue alone. Because of the announcement, going from two voters to one needs both to be up.
+
+**Voters record growth in `node.json`** when a cluster grows from one voter to three, or to five after replacing a dead voter of three. Merely growing from three to five, or replacing a voter, does not need this.
+A majority of the voters, the new voter and every later one must first write the counter `votersAdded`. It rises by one or more with each addition, and keeps them out of any roll call of the smaller cluster.
+[The runbook](../docs/operations/runbook.md#add-voters) covers read-only files, and a sole voter's images.

@@ -101,3 +101,14 @@ Its log could not be trimmed, and held 146 MiB against a retention of 8. Droppin
 would be simplest, but a voter has acknowledged them. So once a retention's worth is unapplied, a follower stops reporting entries as durable, a listener
 stops opening its window, and the feed stops. The limit is on growth from the least backlog since a checkpoint, or the long spool
 after a copy would itself stop the feed.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Deploying: memory and settings
+
+**A voter** uses up to 48 MiB of `--memory` for write buffers, and the rest of the machine for filters, indexes and the page cache. Filters take 1.25 bytes a key, and the voter does not start unless they fit.
+Indexes take 1.1 bytes for a key of 100 bytes, but 40 or more for one of 1,023. If they outgrow a third of the remaining memory, a write may wait for two disk reads.
+
+To fit it into 256 MiB without the page cache, use `-Xmx64m` and `--memory 16MiB`, and add `-XX:-UseTransparentHugePages`.
