@@ -65,3 +65,31 @@ Lone callers and `engines` each came first after a start, with 24 s of warm-up, 
 
 The `iceberg` workload deletes loaded keys, and the checker knows each delete. A run puts them back at its end, so the next run's checks stay exact.
 The alternative was to let any such key be absent, which would have hidden a lost one. The price showed at once: after we interrupted a run, the next reported 438 wrong answers, and two runs on a new store reported none. The script now refuses such a store.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Sizing: for each machine
+
+In a scale model of two billion keys, a listener's merges wrote 1,300 bytes for each write, or 2,400 below format level 4. That is **2.2 TB a day**, or 7 times a disk of 300 GB, and ordinary SSDs are rated for one to three.
+
+By calculation, a listener of two billion keys keeps 4,500 open, and twice that under a pin, and [connections](../docs/reference/limits.md#limits-on-callers) may take half the limit.
+
+### Sizing: how many
+
+| Share of the store in memory | Callers | Plan for, reads/s | Measured with 0.5.0 |
+|---|---|---|---|
+| All, plus 3 GiB | Busy Java clients | 100,000 | A p99 of 9.5 ms |
+| A tenth, or 8.6 bytes a key | The same, [routed](../docs/operations/routing.md) to ranges that fit in memory | 60,000 | 7.0 ms. Twice the rate missed. |
+| | The same, not routed | 20,000 | 8.7 ms. Twice the rate missed in four runs of six. |
+| | The same, with the `engines` workload | 8,000 | 8.0 ms |
+| | One native request at a time | 7,500 | Three runs of four held 15,000 or more. |
+| | Direct S3 | 5,000 | Three runs held 10,000. |
+
+The first four p99s are of single 30 s runs, with 100 million keys and no TLS, on a busy machine. The last two rows halve the rates of 5 s runs without a burst, with 12 million keys, TLS and 1,536 connections, on an idle machine.
+
+### Sizing: s3 callers
+
+Behind [the proxy](../docs/operations/proxy.md), plan for at most **10,000 reads/s on a two-core listener** that has its store in memory. With 2 million keys, three 12 s runs of `testing/bench/s3.sh` had p99s of 7.4 to 7.9 ms, though their small voter probably took fewer writes than were offered. One run at 15,000 had 20 ms.
+The proxy took 270 µs a read. With room for traffic to double, that is **1,800 reads/s on each of its cores**, besides its data traffic. [Measure your own machines](../docs/operations/benchmarking.md#over-s3), since reads cost more at low rates.

@@ -65,3 +65,18 @@ These are sums over the commits of this work. The level-1 branches of the write 
 
 The review expected 700 to 900 product lines to go, which was about right. It did not count what replaces them: the gates, the first election and the refusals.
 The gain is less in size than in where the old cases lie, which is now at a node's start and at one election.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Upgrading: what each release wrote
+
+| Release | Level | Its level added | Listener's store | Backup | Ledgerview's database |
+|---|---|---|---|---|---|
+| 0.1.0 | 1 | | RocksDB | 1 | 1 |
+| 0.2.0 | 2 | Settings, content types and history ids | Runs 1 | 2 | 2 |
+| 0.3.0 | 2 | | Runs 1 | 2 | 3 |
+| 0.4.0 | 3 | Totals, owners, quotas, shared blobs, uploads, complete marks, migrations and routing | Runs 2 | 2 or 3 | 4 |
+| 0.5.0 | 3 | | Runs 2 | 2 or 3 | 5 |
+| 0.6.0 | 4 | Versions, birth tokens, and removals of parts that wait | Runs 2 | 3 | 6 |

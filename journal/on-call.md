@@ -59,3 +59,8 @@ If it is interrupted, run it again. It resumes while the log reaches back far en
 | A client writes or deletes a key after step 2. | The key keeps its newer object, or stays deleted. |
 
 Repeat from step 3, or from step 2 if a node of 0.5.0 led or fed the archive. While one still does, check step 3 yourself, and add `--revive` and `--as-of` with the present time.
+
+### Runbook: restore a backup
+
+If `restore` is interrupted, run it again. To redo it, or if the voters started too early, stop them all, move their data folders away, and delete any start mark that `restore` names.
+That begins another [history](../docs/concepts/histories.md), which refuses the first attempt's listeners, cursors and views.

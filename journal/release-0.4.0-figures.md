@@ -181,3 +181,112 @@ With [an earlier build](s3-path.md), a HeadObject cost 0.41 of what it costs Gar
 | `du` of a million files in partitions | 16.1 s | 0.084 s | 190 | 25; 100 |
 | `du` of a million files in one folder | 13.6 s | 0.087 s | 157 | 25; 100 |
 | A glob over 2,000 partitions | 13.4 s | 0.21 s | 65 | 15; 50 |
+
+## Details that the manual leaves out
+
+Unless they say otherwise, these figures are of 0.4.0, and those for one machine of `9455ea54` on 32-core AMD EPYC virtual machines.
+
+### Performance: data in memory, on one machine
+
+Five voters, three two-core listeners and Ledgerview ran with 50 million keys on an idle machine, without TLS or `train` (`long:600000`).
+**The p99 stayed within 10 ms at 600,000 reads/s, which is the floor,** in one run of ten minutes. None of its 384 million requests failed, and Ledgerview's totals were exact.
+The busiest listener used 1.1 cores, and reads returned 2.5 million entries a second.
+
+| Times in ms | p50 | p99 | p99.9 | Slowest | Limit for the p99 |
+|---|---|---|---|---|---|
+| Stats | 2.3 | 6.2 | 11 | 49 | 10: met |
+| Small lists | 2.3 | 6.2 | 11 | 49 | 10: met |
+| Pages of 1,000 | 2.8 | 6.8 | 12 | 48 | 50: met |
+| Writes | 6.2 | 16 | 24 | 58 | 25: met |
+| Ledgerview's lag on SQLite | 21 | 73 | 126 | 261 | 1,000: met. The floor of 60 is **missed** |
+
+Runs of 30 s with 20 million keys and `--log-retention 512MiB` gave the following (`number:RATE`). The `engines` workload had 10 million keys, and returned 4.9 million entries a second (`engines:30000`).
+An asterisk marks a run in which other tenants took 2 to 3% of the processor time.
+
+| | Reads/s | Read p99 of each run, ms | Within 10 ms |
+|---|---|---|---|
+| The mix | 400,000 | 6.5\*, 5.7\* | Yes |
+| | 600,000 | 19\*, 10.8\*, 6.2 | **Only on the idle host** |
+| | 800,000 | 15 | No, so the goal of 1,000,000 is missed |
+| `engines`, with the generator's five I/O threads | 30,000 | 11.5 | **No** |
+| `engines`, with `bench --threads 14` | 30,000 | 6.0, 5.6 | Yes |
+
+The floors for a surge were [not measured](one-machine-at-the-release.md#what-failed) with this build.
+
+### Performance: processor time
+
+These are medians of three runs with TLS and up to 4 million keys (`costs`). The floors are [ratios to 0.3.0](release-0.4.0-figures.md#processor-time).
+
+| | Measured | Floor |
+|---|---|---|
+| A listener's request loops, for a read of the mix at 100,000 a second | 3.9 µs | **Missed** |
+| The same for `engines`, at 8,000 | 30 µs | Met |
+| The same for `flat`, at 100,000 | 3.9 µs | Met |
+| The same for `long-keys`, at 50,000 | 6.5 µs | Met |
+| Share of a one-core listener that following 20,000 writes/s takes | 16% | **Missed** |
+| The Java client, for a call | 3.1 µs | **Missed** |
+
+### Performance: beside another Raft system
+
+[The comparison](../testing/comparison/README.md) ran quarry-meta alternately with the fastest peer that we found: SOFAJRaft 1.4.1, with batching added and all data in memory. Both hold 200,000 keys.
+The machine was idle, and each step took 3 s (`peer`).
+
+| | quarry-meta | SOFAJRaft | Ratio of medians | Floor; goal |
+|---|---|---|---|---|
+| Reads/s at p99 ≤ 10 ms (the peer: ≤ 12 ms) | 2,193k, 2,484k, 2,284k | 615k, 429k, 583k | 3.9 | 4, **missed**; 6 |
+| Peak reads/s | 2,660k, 2,762k, 2,771k | 1,369k, 1,907k, 1,945k | 1.4 | |
+| Reads per replica CPU-second | 793k, 703k, 725k | 251k, 353k, 356k | 2.05 | 2.5, **missed**; 4 |
+| Peak writes/s | 356k, 420k, 434k | 204k, 188k, 198k | 2.1 | 2, met; 3 |
+| Gap in writes when the leader is killed, ms | 103, 77, 88 | 1,247, 1,380, 1,189 | 0.07 | 0.1, met; 0.05 |
+
+### Performance: loading and large stores
+
+In [single runs of **earlier builds**](release-0.4.0-figures.md#loading-and-large-stores) on four busy cores, `load` stored 0.35 million keys a second, `restore` 1.2 million, and `bench create` 2.5 million. The first two had at most 10 million keys.
+
+With 500 million keys, the voter's store in memory and the listener's on disk, 10,000 reads/s had a p99 of 8.6 ms for 60 s, without TLS. The floor is a billion keys.
+A killed listener was ready after 8.5 s. Ledgerview built its totals in 382 s, and a backup began at 630,000 rows/s.
+
+### Performance: many clients
+
+These are single runs of `testing/bench/Crowd.java` against [the separate machines](../docs/reference/performance.md#separate-machines). The first is of 0.4.0.
+
+| | Measured | Floor |
+|---|---|---|
+| First stats that fail when 8,000 clients start within a second, just after the voters restarted | None. The median took 1.6 s, and the slowest 6.1. The write p99 rose to 76 ms | None: met |
+| Clients that twenty listeners hold, each reading once a second | 35,000, the most that was tried, with no failure and a p99 of 190 ms | 35,000: met |
+
+A new JVM's first stat takes 936 ms on two cores. In [a small run](release-0.4.0-figures.md#many-clients), 500 followers of quiet buckets took 0.55 to 0.9 of the listeners' cores, which **misses** the floor of 0.2.
+
+### Performance: over S3
+
+These are a listener's processor times for signed requests over TLS, as medians of three rounds (`s3-cpu`). **Each misses its floor.**
+
+| Request | Time |
+|---|---|
+| A direct HeadObject, where an empty reply costs nginx 27 µs | 51 µs |
+| A HeadObject through the proxy | 37 µs |
+| A list of 20 through the proxy | 117 µs, where 0.3.0 took 96 |
+| A page of 1,000 through the proxy | 791 µs |
+
+One two-core listener behind the proxy **misses** the floor of 25,000 reads/s within 10 ms. Its p99 was 13.8 ms, in one run of 20 s, and the write p99 was 104 (`s3-number:25000`).
+
+### Performance: analytics jobs
+
+`testing/spark/benchmark` compares [the Hadoop connector](../docs/guides/hadoop.md) with stock S3A through the proxy (`jobs`). These are medians of three turns after a first, with round trips of 1.3 ms. Every floor is met.
+
+| | Stock S3A | The connector | Times faster | Floor; goal |
+|---|---|---|---|---|
+| Spark plans a table of a million files | 22.8 s | 7.1 s | 3.2 | 2.5; 3.2 |
+| `du` of a million files in partitions | 16.1 s | 0.084 s | 190 | 25; 100 |
+| `du` of a million files in one folder | 13.6 s | 0.087 s | 157 | 25; 100 |
+| A glob over 2,000 partitions | 13.4 s | 0.21 s | 65 | 15; 50 |
+
+### Performance: data that does not fit in memory
+
+With 0.4.0, an empty listener copied 20 million keys from another at 499, 389 and 424 MB/s, with TLS and 20,000 reads/s (`fill`). That meets the floor of 250.
+
+### Performance: known slow cases
+
+| Issue | When it happens | What to do |
+|---|---|---|
+| [A small S3 listing costs a listener more than in 0.3.0](../docs/reference/performance.md) | It comes through the proxy. The cause is not known. | [Size the listeners](../docs/operations/sizing.md#s3-callers) for it, or use [the connector](../docs/guides/hadoop.md). |

@@ -181,3 +181,14 @@ Other modules derive their limits from `Limits`, and `Sizing` derives a node's b
 ### Architecture: a node's threads
 
 Slow work has its own threads: `handshake` for TLS, `encode` and `read-for-write` on the leader, `log-writer`, `apply`, `merge` and the readers that may wait for the disk. A listener applies small entries on `core`.
+
+### Architecture: how a request arrives
+
+## A read
+
+A default read waits for a [read check](../docs/internals/listeners.md#read-checks). No clock is involved. On a listener, it starts at `ReadScheduler.submit`:
+
+1. On a `request` thread, the read waits in `ParkedReads` for the next check to start.
+2. On the `core` thread, `ReadChecks` starts that check. `QuorumGatherer` accepts the leader's commit index once a quorum has shown no higher term.
+3. Once that index is applied, the `ReadGate` releases the reads. Credentials take turns (`LoopTurns`), and `LoadShedder` refuses some reads under overload.
+4. `PlainAnswers` answers about 200 reads at a time from one `NamespaceView`, the namespace at one index. Those that lack pages wait in `WaitingBatches`, and hold no thread.

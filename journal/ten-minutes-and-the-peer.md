@@ -1,6 +1,6 @@
 # Ten minutes, and the peer
 
-The number had only been timed for 30 s with 20 million keys, and this release had not run beside a peer. [The manual](../docs/reference/performance.md#data-in-memory-on-one-machine) has the results.
+The number had only been timed for 30 s with 20 million keys, and this release had not run beside a peer. [The manual](../docs/reference/performance.md) has the results.
 All machines were 32-core AMD EPYC virtual machines. "Waited" is the time for which their CPUs waited for the host. No answer was wrong in any run.
 
 ## Ten minutes at 600,000 reads/s
