@@ -77,7 +77,8 @@ def delete_old_versions():
     BUCKET += "-versions"
     PROXIED.create_bucket(Bucket=BUCKET)
     PROXIED.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
-    old, current = (PROXIED.put_object(Bucket=BUCKET, Key="pruned", Body=body)["VersionId"] for body in (b"1", b"22"))
+    old, current = (PROXIED.put_object(Bucket=BUCKET, Key="pruned", Body=body)["VersionId"]
+                    for body in (b"1", b"22"))
     assert PROXIED.head_object(Bucket=BUCKET, Key="pruned", VersionId=old)["ContentLength"] == 1
     print(*(status(PROXIED.delete_object, Key="pruned", VersionId=each) for each in ("old", old)))
     PROXIED.put_object(Bucket=BUCKET, Key="hidden", Body=b"1")

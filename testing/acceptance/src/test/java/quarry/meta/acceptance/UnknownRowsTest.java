@@ -63,7 +63,7 @@ class UnknownRowsTest {
 
       assertThat(backedUp("--dir", dir)).isEqualTo(ROWS);
       Cli.Run export = new Cli(dir).ok("export", temp.resolve("all.jsonl"));
-      assertThat(export.err()).contains("only buckets and objects");
+      assertThat(export.err()).contains("only buckets, objects and versions");
       archive(dir, archive);
     }
 
