@@ -193,6 +193,7 @@ The reviews are model-labelled.
 | [review-of-speed-and-quorum-changes](review-of-speed-and-quorum-changes.md) | A review of the announcement, the entries for the time, and the faster read and write paths | Its fixes are |
 | [review-of-changed-tests](review-of-changed-tests.md) | A review of tests and cases that changed after 0.2.0, and of whether some fixes' tests fail without them | Its fixes are |
 | [eased-tests](eased-tests.md) | What became of the tests that were eased before 0.4.0, or could fail by chance | Its changes are |
+| [shortening-the-manual](shortening-the-manual.md) | What left the manual for this journal, and why the rest stays | Yes |
 | [dropped-promises](dropped-promises.md) | Which promises the manual of 0.4.0 had weakened or dropped, whether they hold, and their tests | As of 0.5.0 |
 | [review-of-the-fixes-for-0.4.0](review-of-the-fixes-for-0.4.0.md) | A review of the changes of protocol in 0.4.0, and of the tests that they changed | Its fixes are |
 | [review-of-the-features-of-0.4.0](review-of-the-features-of-0.4.0.md) | A review of the first election, the archive in a bucket, the Hadoop connector, key ranges, and tests that changed after 0.3.0 | Its stricter tests are |

@@ -51,10 +51,10 @@ These held for 0.6.0.
 
 ### Retries and late requests: writes whose outcome is unknown
 
-The leader refuses a write about 3.5 s after it reached the forwarding node's machine, and that node waits at least 5 s before it gives up.
+A JSON or S3 write that gets 504 may have happened, but **it never takes effect after a write that begins later.** The leader refuses a write about 3.5 s after it reached the forwarding node's machine, and that node waits at least 5 s before it gives up.
 So the 504 may take 10 s at a busy node, or longer at a paused one.
 
 ### Retries and late requests: operators' requests
 
-The leader refuses a delayed administrative request once it has accepted a later one or been replaced, and in any case after 5 s.
+A command whose outcome was unknown cannot undo your next one. The leader refuses a delayed administrative request once it has accepted a later one or been replaced, and in any case after 5 s.
 Commands that run at the same time take turns, and one that dies delays the others by at most 2 s.

@@ -62,7 +62,7 @@ These held for 0.6.0.
 
 ### The archive: in an S3 bucket
 
-Changes go directly to the bucket, so an archiver on an empty disk loses only an unfinished base.
+Changes go directly to the bucket, so an archiver on an empty disk loses only an unfinished base. Nothing can be restored until the first base is complete.
 
 - **Outages.** A running archiver waits, but a starting one exits, and readers fail. It also exits if a request is refused.
 - **A second archiver** on a prefix exits if it sees the first write within 5 s. Otherwise it takes over, and the first exits harmlessly.

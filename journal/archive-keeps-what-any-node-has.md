@@ -49,6 +49,6 @@ These held for 0.6.0.
 
 ### The archive: gaps
 
-It keeps every part of the gap that a node of 0.6.0 or later has, then or on its return, if its hashes lead to a node's present log or to a later part of the archive.
+If no node that answers within 15 s has the next entry, the archiver records a gap and continues from a new base. Moments inside a gap cannot be exported. It keeps every part of the gap that a node of 0.6.0 or later has, then or on its return, if its hashes lead to a node's present log or to a later part of the archive.
 
 The first base, or the first after a gap, starts again if the archiver or its source is away for over ten minutes, or the source restarts. That leaves a gap, unless the archive gets all entries since an earlier base or the log's beginning.

@@ -75,7 +75,7 @@ These held for 0.6.0.
 
 ### The archive: running it
 
-More bases make exports faster, but take more disk. Expired files go two or three intervals later, and age only while an archiver runs, so a wrong clock cannot delete them.
+It remembers `--retention` (62 days by default) and `--base-interval` (one day). More bases make exports faster, but take more disk. Expired files go two or three intervals later, and age only while an archiver runs, so a wrong clock cannot delete them.
 
 - If a node has the cluster's first entry, it also copies the log from there, into up to a quarter of the free disk, so that the first bill can be proved. Exports still begin at the first base.
 
@@ -86,4 +86,12 @@ Each command compares its result with the log's object count and digest, except 
 
 ### The archive: verifying and copying
 
-They can go sooner after a shorter `--retention` or a failed write.
+If that took over one base interval, repeat it at once, since files may have expired. They can go sooner after a shorter `--retention` or a failed write.
+
+### The archive: export and restore
+
+`--time` and `--until` refuse a time that the voters doubt, or that the archiver's clock has not confirmed, [as for bills](../docs/guides/ledgerview.md#wrong-clocks). The error then names indexes: use `--index`, with an `--until` after the reset.
+
+### The archive: running it
+
+The archiver needs a `read` credential for all buckets. Run it under a supervisor, on a machine that is no voter, and on a disk that supports hard links and that no node uses. Its files contain every key and inline body, so only its user can read them.

@@ -32,3 +32,40 @@ The tests stay, most of them as expected failures, so that we learn if a later d
 The zeroed block could be *noticed*, with a second synced record elsewhere before each acknowledgement. That doubles the syncs of every commit, and brings back no data. Three voters do bring it back.
 
 A roll call of voters that are all on old images at first did not ask the listeners, since every recovery from a power cut would then wait 5 s. That was the wrong choice, and [it now does](bugs/voters-ignore-evidence-of-later-writes.md).
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### Guarantees: disks and copies
+
+- **You do not pass `--trust-disk` for an old copy.** The voters [check the flag](../docs/concepts/voters.md#trusting-a-disk) against the voters and listeners that they can reach. If none knows of a later write, every byte that they can see equals that after a power cut, and they believe you.
+
+- **A machine's memory is never restored from a snapshot.** The voter would forget what it had promised, and would still count toward a majority. If running voters are cloned, a kept log that ends before every other log begins has no hash to compare, so nothing tells whose it is. Ledgerview and the archiver refuse it, unless a node of 0.5.0 serves it. Your own reader can ask `ChangeStream.wasDetached`.
+
+- **`bootstrap` is not run for a cluster that has lost every disk.** On a machine with no record of it, every file and answer equals those of a new cluster. Programs that [name their history](../docs/concepts/histories.md) refuse the result.
+
+- **A node with a stretch of the log is up when the archiver needs it.** Away and dead look alike, and waiting would lose later entries. So the archive reports a gap, and fills it if the node returns.
+
+- **A moment needs an earlier base, or the log from its first entry.** A change does not carry what it replaced, so two clusters that differ in one overwritten body leave the same later bases and changes. The archive reports such moments as a gap, even if it has their entries.
+
+- **A disk takes 2 s to count as hung.** Hung and slow look alike until time passes, so `status` counts such a voter as sound until then.
+
+### Guarantees: clocks
+
+Bills and the archive's `--time` are then [refused](../docs/guides/ledgerview.md#wrong-clocks), unless the mirror's or archiver's clock has the same error. An error under 10 s may pass, and so may a drift that begins and ends while that program is down, since it leaves the very log of right clocks. A database that is restored from a copy has lost the mirror's later disputes.
+
+### Guarantees: callers
+
+- **An HTTP caller that retries sends an id, and its attempts are less than 15 minutes apart.** A retry without an id has the bytes of a new call. Bounded memory cannot tell a later one from the retry of an attempt that never arrived.
+Nor can a restored cluster, unless the attempt is numbered as a retry. [A key that begins with a birth token](../docs/concepts/retries.md#retries-over-http) needs neither limit.
+
+- **Programs [name their history](../docs/concepts/histories.md), or their seeds lead to no other.** Seeds that disagree are refused, but another history passes if every seed of the right one is down or silent, or if the right one has no leader and most seeds hold the other. The program then gets the very answers of a sound cluster with those seeds out of service, where it must go on. A DNS name with over ten addresses is asked at only one.
+
+- **Writers tell the truth about [blobs](../docs/guides/blobs.md).** Locations are opaque, so only the writer knows that one is new, or that a put without it has moved its data. The data layer keeps freed blobs for as long as backups.
+
+- **What you state to [`import`](../docs/guides/import.md) is true,** such as `--as-of`. Nothing in a file shows when another store listed its keys. Outside a migration, a row can replace a put that was backdated.
+
+### Guarantees: other software
+
+- **A client or an empty node hears of a revocation,** from its credentials folder or from any valid node. One that reaches only revoked nodes sees what it would have seen before, and believes them, as does any HTTPS client.

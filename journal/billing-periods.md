@@ -97,15 +97,19 @@ These held for 0.6.0.
 
 ### Ledgerview and billing: periods
 
-A bucket that was deleted and created again shares one row.
+A database keeps its length until you restart the mirrors with another. A bucket that was deleted and created again shares one row.
 
 ### Ledgerview and billing: incomplete periods
 
 Every five minutes, the mirror compares its totals with the cluster's. If they differ, the periods since they last agreed become incomplete, and may be too high or too low.
 
 A mirror completes a period by itself once its archive has the entries, or a node has entries whose hashes lead to the gap's end. Nodes cannot fill a gap from before `adopt`, or one with a reset of the time.
-So a bill made with `--allow-incomplete` may later come out higher.
+So a bill made with `--allow-incomplete` may later come out higher. For any other archive, run `ledgerview repair --archive FOLDER`, which needs no cluster.
 
 ### Ledgerview and billing: disputes
 
-Without `--month` or `--period`, it merely counts the periods that the archive does not cover.
+Without `--month` or `--period`, it merely counts the periods that the archive does not cover. Keep archives for as long as bills can be disputed.
+
+### Ledgerview and billing: incomplete periods
+
+A mirror that falls behind [the log's retention](../docs/guides/change-stream.md#rules-for-a-consumer) reads the missing entries from its `--archive`, so give all mirrors the same one. While that cannot be read, the mirror waits, and `status` says why.

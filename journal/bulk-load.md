@@ -82,4 +82,4 @@ These held for 0.6.0.
 
 ### Import, load and export: fill a new cluster
 
-Files that share that time are ordered by their rows alone, so a rename or an undelete needs `placedMs`.
+- Buckets, and rows that have no time, get the time from the manifest or `--as-of`. Files that share that time are ordered by their rows alone, so a rename or an undelete needs `placedMs`.

@@ -153,7 +153,7 @@ This layout does not depend on the cluster's format level.
 
 ### Stored and wire formats: ledgerview's database
 
-It verifies each view and closed period against its earlier checksum before it replaces that, and no amount changes.
+The version is in the table `ledgerview_meta`. It is 6. A mirror raises an older database when it opens it, and earlier releases then refuse it. It verifies each view and closed period against its earlier checksum before it replaces that, and no amount changes.
 
 ### Stored and wire formats: credentials
 
@@ -172,3 +172,14 @@ Nodes send each other a new field at any level if 0.5.0 can safely ignore it, an
 | Item | How its version is known |
 |---|---|
 | An unfinished backup's `checkpoint` | By its first four bytes |
+
+### Stored and wire formats: tokens and other files
+
+| Item | How its version is known |
+|---|---|
+| A cursor's token | By its prefix, which is `v1:`, `v2:` (with a history id and a hash) or `v3:` (with an era too) |
+| A continuation token for objects | By the first byte of its URL-safe Base64, which is 1. `haproxy.cfg` routes a listing by this form. |
+| A continuation token of S3's ListBuckets | By its ending, which is `!` and the name's CRC32C |
+| A snapshot's token | By its first word |
+| `node.json`, and an import's position file | By the field `version` |
+| An [export](../docs/guides/import.md#export) | By its first line, in which `historyId`, the log's `hash` (at `hashIndex`, if given) and `deletesKnownThrough` are optional. The version is 1, or 2 if the file has attributes, parts or other data of level 3, or 3 if it has a versioned bucket. |

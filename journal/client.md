@@ -126,7 +126,7 @@ A resumed snapshot waits ten minutes for a node that is away. `summarize` and `l
 
 ### The Java client: errors
 
-The deadline holds to within a third of a second, even if a callback blocks the I/O thread. Nor can such a callback hang `close()`, which fails the calls in flight.
+The client retries every call until its deadline, and a retried write [takes effect only once](../docs/concepts/retries.md). The deadline holds to within a third of a second, even if a callback blocks the I/O thread. Nor can such a callback hang `close()`, which fails the calls in flight.
 
 The code `WRONG_CLUSTER` has three causes:
 

@@ -65,11 +65,11 @@ It changes a record only if its version and etag still match. It names each obje
 - The object has changed or gone since the inventory. The next pass mends that.
 - The object is locked, has tags while its record has no `attributes`, or has over 2 KiB of headers. Change the object in the old store. Objects' own ACLs are neither read nor kept.
 
-The script then copies everything to new locations, since the earlier ones are being freed.
+If you must begin the migration again, first empty the bucket with `rm -r`. The script then copies everything to new locations, since the earlier ones are being freed.
 
 ### Migrating a bucket: 3. Pause the writers, and cut over
 
-Their ids would change, and nothing compares them.
+- The bucket keeps versions, or has old ones. Their ids would change, and nothing compares them. Suspend versioning, and delete the old versions or copy them to keys of their own.
 
 ### Migrating a bucket: comparing
 

@@ -77,7 +77,7 @@ It ends all pins if a merge would leave less than 1 GiB free, and also less than
 
 ### Deploying: disk space
 
-Reads and other writes still work,
+The cluster **refuses new keys** unless its leader and a majority of the voters have room. A write that creates a key or bucket, or lengthens a record by over 64 bytes, then gets `Unavailable`. Reads and other writes still work,
 but only 100,000 [HTTP writes with an idempotency key](../docs/concepts/retries.md#retries-over-http) in 15 minutes, not counting those that delete data.
 
 The reserve does not cover catching up. A node keeps its old store while it copies a checkpoint, and a listener needs up to 2 GiB more to convert a voter's store.
@@ -85,4 +85,4 @@ A listener without that room deletes its old store first, [if that is safe](../d
 
 ### Deploying: the log's length
 
-The recent log then takes up to 512 MiB or the store's size, whichever is larger.
+`--log-retention SIZE` sets the total instead, with no limit on age. The recent log then takes up to 512 MiB or the store's size, whichever is larger. A day of 20,000 writes/s takes about 180 GB.

@@ -444,3 +444,11 @@ CI does not run two further recorders: `testing/faults/secure.sh`, with TLS and 
 - It damages only copies of the archive. The archiver's and Ledgerview's own disks never fill, stall, rot or lose power.
 - Tenants only read. They and the rotation of secrets meet only the faults of `secure.sh`, and the authority is never replaced.
 - Its nodes keep only seconds of log, so it accepts a gap in the archive unless a node that stayed in service has the gap's first entry. It also accepts a missing base whose pin was lost.
+
+### Testing: real processes
+
+During a single fault that spares a majority, calls must succeed within 20 s, and after healing every process must serve within 90 s. While only listeners are harmed, no write may fail.
+
+### Testing: the simulator
+
+The simulator replaces threads, sockets, files, RocksDB and SQL, and leaves out HTTP, credentials and `RequestDispatcher`.

@@ -56,7 +56,7 @@ These held for 0.6.0.
 
 ### Stored and wire formats: the format level
 
-`protocol.Feature` and `FourthLevelFields` list what needs level 4, and [Upgrading](../docs/operations/upgrading.md#what-each-release-wrote) says how to raise the level, and what each release wrote.
+`protocol.Feature` and `FourthLevelFields` list what needs level 4, and [Upgrading](../docs/operations/upgrading.md) says how to raise the level, and what each release wrote.
 
 - A request that needs a higher level gets `UpgradeRequired`. A node refuses a request with an unknown field, and stops at a log entry of an unknown kind.
 - A node is told the new level before it is sent anything of that level. It stores the level in `identity` as soon as that peer leads or feeds it. From then on it refuses older peers, and an older release refuses its folder.

@@ -78,29 +78,29 @@ These held for 0.6.0.
 
 ### The Hadoop connector
 
-[The tests](../docs/internals/testing.md#ci) run Hadoop 3.5's contract tests, and Parquet, Delta and Iceberg on Spark 3.5.6 and 4.0.1. DistCp and Hive's tables have run once.
+It needs Java 17 or later, and the `hadoop-aws` jar of Hadoop 3.3.4 to 3.5. [The tests](../docs/internals/testing.md#ci) run Hadoop 3.5's contract tests, and Parquet, Delta and Iceberg on Spark 3.5.6 and 4.0.1. DistCp and Hive's tables have run once.
 
 ### The Hadoop connector: what it answers
 
-A glob, or a listing of over 1,000 entries, uses a snapshot. An iterator holds at most about 33,000 entries.
+Every call sees one moment, and every write that finished before it began. A glob, or a listing of over 1,000 entries, uses a snapshot. An iterator holds at most about 33,000 entries.
 A listener adds up a summary, unless the directory has `_$folder$` markers or names that are empty, `.` or `..`, which the connector must list.
 
 ### The Hadoop connector: when it uses plain S3A
 
-Clearing a mark takes effect at once, and a busy job notices a new one within about 3 s.
+- The bucket is not [marked complete](../docs/operations/proxy.md#switching-a-bucket-to-listeners), or the credential does not cover it. Clearing a mark takes effect at once, and a busy job notices a new one within about 3 s.
 
-This takes about 10 s to notice, and lasts until the job restarts.
+- The cluster has been restored, or every seed and voter has another authority's certificate. This takes about 10 s to notice, and lasts until the job restarts.
 
 ### The Hadoop connector: when something fails
 
-A listing starts again in a new snapshot, and continues only if the entries that it has already read are unchanged there.
+If a node dies, the call starts again on another node within about 10 s. A listing starts again in a new snapshot, and continues only if the entries that it has already read are unchanged there.
 Otherwise it throws an `IOException` that says "list it again". The same happens to a job's idlest listings when a node allows it no more snapshots.
 
-Only buckets already known to be incomplete go on with S3A.
+If no node can answer, or the endpoint cannot be asked for its cluster, the call throws an `IOException` after `fs.s3a.quarry.retry.time`. Only buckets already known to be incomplete go on with S3A. To start a job during a long outage, leave out the seeds.
 
 ### Analytics engines: spark
 
-The default committer renames each file, which in S3 is a copy, and makes over four times
-as many metadata requests.
+**Writing.** Use S3A's magic committer for plain Parquet tables. The default committer renames each file, which in S3 is a copy, and makes over four times
+as many metadata requests. These settings need the `spark-hadoop-cloud` jar, and do not support dynamic partition overwrite:
 
 A metastore avoids most of the listing, since Spark then lists only the partitions that a query needs.

@@ -55,3 +55,11 @@ outside the code decided the rate:
 `bench --workload json` shows the same at `606718d`, on one two-core listener that also served 16,000 native reads/s. After 8 s
 of warm-up it answered 18,000 JSON stats/s with a p99 of 26 ms, on both its cores. After a minute it answered 37,000 with a p99 of
 12.5 ms, on 1.55 cores, and a third run 27,000 with 18 ms. The machine was busy, and the generator had only three cores.
+
+## Details that the manual leaves out
+
+These held for 0.6.0.
+
+### JSON API: connections
+
+It then discards what you send for up to 30 s, so that you can still read the responses. If the connection breaks before you have read that 503, each unanswered write may have happened.

@@ -56,10 +56,10 @@ These held for 0.6.0.
 
 ### Import, load and export: which buckets take an import
 
-That holds in two cases, and each write is conditional on it.
+That holds in two cases, and each write is conditional on it. In any other bucket, every row that would change something is unsettled.
 
 In a cluster that was restored, or began below format level 3, a new bucket needs a file from after the restore or upgrade.
 
 The cluster's own export needs no time, since it proves its place in the log. It changes no stored object, and enters a later bucket of the same name only if that has the same properties.
 
-So may a delete marker beside such a row, which may be a rename.
+- `--blobs-kept`. Counted blobs may come from an export or with `--revive`, and a row without data may replace a record that has some. So may a delete marker beside such a row, which may be a rename. The blobs exist, and your collector ignores every `frees` from before the last import's end.

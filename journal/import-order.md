@@ -72,7 +72,7 @@ These held for 0.6.0.
 
 ### Import, load and export: keys that exist
 
-Each write is conditional on the record's version.
+A row replaces or removes an object only if the row is provably newer. Each write is conditional on the record's version.
 
 | The row differs from the record, and is | Outcome |
 |---|---|

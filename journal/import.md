@@ -69,15 +69,15 @@ These held for 0.6.0.
 An inventory's data files must be beside the manifest or in `../data`. Their MD5 sums are checked, as is any `manifest.checksum`, and their keys are URL-decoded.
 An inventory without the StorageClass field needs `--default-class`, since a record always has a class.
 
-That option never applies to an export or an inventory, and is refused if it would change one of several files that is valid UTF-8.
+CSV and JSON Lines files may end in `.gz`, and `--format` overrides the file's name. Text is read as UTF-8, unless it has a byte-order mark or you give `--encoding`. That option never applies to an export or an inventory, and is refused if it would change one of several files that is valid UTF-8.
 
-A local time that daylight saving repeats or skips needs its offset.
+A time without a zone needs `--time-zone`, unless the field's name ends in `UTC`. A local time that daylight saving repeats or skips needs its offset.
 
-The object may be as late as its import, so only a row or a file from after that import changes it.
+A new key without a time gets its file's time, or else the current time. The object may be as late as its import, so only a row or a file from after that import changes it.
 
 ### Import, load and export: export
 
-It first saves its scan in the folder `FILE.scan`, which needs about as much space as a backup.
+Nodes may restart while it runs. It first saves its scan in the folder `FILE.scan`, which needs about as much space as a backup.
 The file appears under its name only when it is complete and has been read back, and its object count and digest match the log's. An existing file is replaced only with `--force`. If an export is killed, delete the `.partial` file that it may leave.
 
 - **Storage classes.** An import with an admin credential adds any class that the cluster lacks. Any other import stops there, and can resume once an admin has added the class.

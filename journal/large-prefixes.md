@@ -71,7 +71,7 @@ These held for 0.6.0.
 
 ### Reading a large prefix: limits
 
-On a full node, a credential's first snapshot displaces a snapshot of the credential that has the most.
+if it is limited to some buckets. On a full node, a credential's first snapshot displaces a snapshot of the credential that has the most.
 When a listener has no free slot, the Java client tries other listeners until its timeout, and does not turn to a voter.
 
 These reads share a node's scan threads, which use at most half of its cores. Credentials take turns at them, a page at a time.

@@ -65,4 +65,4 @@ After a failed sync, the mirror waits until every other program has closed the d
 
 ### Ledgerview and billing: the inventory
 
-We estimate that it stops keeping up at 100 million objects for 64 GiB of memory.
+- In PostgreSQL, allow 620 bytes for each object, and a minute of building for each million. We estimate that it stops keeping up at 100 million objects for 64 GiB of memory.

@@ -53,7 +53,7 @@ Unless you pass `--fresh`, it also ages the listeners' store by writing an eight
 
 ### Benchmarking: what is measured and checked
 
-A record of another run or generator is checked only for being intact and under the right key.
+Every read must reflect each write that was acknowledged before it was sent, and match exactly what the run had written by its index. A record of another run or generator is checked only for being intact and under the right key.
 At the end, Ledgerview's `bucket_usage` must equal the starting totals plus the run's writes. If the keys were reused, those totals come from Ledgerview itself.
 
 ### Benchmarking: other shapes
@@ -83,8 +83,14 @@ These run beside the mix, and are timed separately. The last three need a cluste
 | `greedy` | 8,000 reads in flight at each listener from one client |
 | `json` | 192 blocking JSON callers |
 
-Each has its own threads, so give the generator cores that no node uses.
+`--clients N` shares the reads among N clients, like a job's executors, and `--warm-up 0` times their first connections too. Each has its own threads, so give the generator cores that no node uses.
 
 ### Benchmarking: from many machines
 
-With hundreds of listeners, raise `--max-listeners` until about three generator threads use each.
+With hundreds of listeners, raise `--max-listeners` until about three generator threads use each. [`machines.py`](../testing/bench/README.md#many-machines) does all of this.
+
+### Benchmarking: what is measured and checked
+
+### Benchmarking
+
+`bench create` builds a cluster that already holds up to 20 billion keys, and takes `--config` for separate machines. Otherwise the first run writes them, which takes several times as long.

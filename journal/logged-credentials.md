@@ -65,7 +65,7 @@ These held for 0.6.0.
 
 ### Credentials: revoking
 
-An unconfirmed revocation is sent with the next one, and until then a voter's blocks `replace-authority`.
+You cannot revoke a voter if the other running voters would be no majority. An unconfirmed revocation is sent with the next one, and until then a voter's blocks `replace-authority`.
 A name that you add again gets a new key, so its holder must restart. A client's old folder moves to `authority/replaced/`.
 
 ### Credentials: replacing the root secret

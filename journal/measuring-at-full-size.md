@@ -72,9 +72,9 @@ These held for 0.6.0.
 
 ### Sizing: for each machine
 
-In a scale model of two billion keys, a listener's merges wrote 1,300 bytes for each write, or 2,400 below format level 4. That is **2.2 TB a day**, or 7 times a disk of 300 GB, and ordinary SSDs are rated for one to three.
+- **Check the disk's endurance.** In a scale model of two billion keys, a listener's merges wrote 1,300 bytes for each write, or 2,400 below format level 4. That is **2.2 TB a day**, or 7 times a disk of 300 GB, and ordinary SSDs are rated for one to three.
 
-By calculation, a listener of two billion keys keeps 4,500 open, and twice that under a pin, and [connections](../docs/reference/limits.md#limits-on-callers) may take half the limit.
+- **Allow at least 65,536 open files, or twice that at ten billion keys.** By calculation, a listener of two billion keys keeps 4,500 open, and twice that under a pin, and [connections](../docs/reference/limits.md#limits-on-callers) may take half the limit. The systemd unit sets 262,144.
 
 ### Sizing: how many
 
@@ -93,3 +93,7 @@ The first four p99s are of single 30 s runs, with 100 million keys and no TLS, o
 
 Behind [the proxy](../docs/operations/proxy.md), plan for at most **10,000 reads/s on a two-core listener** that has its store in memory. With 2 million keys, three 12 s runs of `testing/bench/s3.sh` had p99s of 7.4 to 7.9 ms, though their small voter probably took fewer writes than were offered. One run at 15,000 had 20 ms.
 The proxy took 270 µs a read. With room for traffic to double, that is **1,800 reads/s on each of its cores**, besides its data traffic. [Measure your own machines](../docs/operations/benchmarking.md#over-s3), since reads cost more at low rates.
+
+### Sizing: for each machine
+
+- Voters keep [answers to HTTP writes](../docs/concepts/retries.md#retries-over-http) for up to 30 minutes. If AWS SDKs send all the writes, we calculate 1.6 GB of disk and 45 MB of memory for them, and twice that for copies.

@@ -67,12 +67,12 @@ The leader also limits its writes in progress to 1/32 of its heap, and the recor
 
 ### Limits and refusals: requests that are too large
 
-That size includes its keys, its new records, its old records without their bodies, and 256 bytes for each key.
+- **A batch of more than 12 MiB** gets `InvalidArgument`. That size includes its keys, its new records, its old records without their bodies, and 256 bytes for each key.
   Each [counted blob](../docs/guides/blobs.md#when-a-blob-is-free), and each part that a put lists, adds as much as a key. A freed blob adds two, or up to three if it is a tenant's or must wait for a migration. Without counted blobs and parts, a batch of deletes or of at most 300 operations always fits.
 
-With a heap of 64 MiB, 1,000 records of 7 KB as JSON fit.
+- **A JSON batch whose `previous` records exceed an eighth of the heap** takes effect, and its reply has `previousGone` in their place. With a heap of 64 MiB, 1,000 records of 7 KB as JSON fit.
 
-With a heap of 64 MiB, the limit is 3 MiB of records, or 2 MiB of one batch's changes.
+- **A read whose reply exceeds a tenth of the heap** gets `Unavailable`, and the Java client asks a larger node. With a heap of 64 MiB, the limit is 3 MiB of records, or 2 MiB of one batch's changes.
   A heap of 256 MiB can send the changes of any batch, unless JSON escapes more than double their size.
 
 ### Limits and refusals: overload

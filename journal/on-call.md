@@ -33,9 +33,9 @@ The page refreshes every second, and its banner says what is wrong. It shows a l
 
 ### Monitoring: status
 
-The busiest callers are sampled above about 100 requests a second, so one with under 1% may be missed. A batch is one request, and a write counts only at the leader.
+The busiest callers are sampled above about 100 requests a second, so one with under 1% may be missed. A batch is one request, and a write counts only at the leader. A tenant sees neither list, and 0 for `keys`, in metrics too.
 
-A voter that [makes no progress](../docs/concepts/failover.md#voters-that-answer-and-do-not-work) is not `reachable`, and `joining` is also briefly true during a removal.
+Only the leader reliably reports a voter's `reachable`, `verified`, `joining` and `matchIndex`. A voter that [makes no progress](../docs/concepts/failover.md#voters-that-answer-and-do-not-work) is not `reachable`, and `joining` is also briefly true during a removal.
 
 ### Monitoring: metrics
 
@@ -49,7 +49,7 @@ Prometheus finds listeners by asking two voters for `/v1/targets`, and keeps a v
 
 ### Runbook: back up and restore
 
-It never replaces a file or object, and writes none if the copy differs from the log's count and digest, which means that a node's store is damaged.
+A backup runs under traffic, and holds the namespace at the index where its scan ended. It never replaces a file or object, and writes none if the copy differs from the log's count and digest, which means that a node's store is damaged.
 If it is interrupted, run it again. It resumes while the log reaches back far enough, but once it has begun the final file, only within ten minutes.
 
 ### Runbook: undo a mass delete
@@ -58,9 +58,19 @@ If it is interrupted, run it again. It resumes while the log reaches back far en
 |---|---|
 | A client writes or deletes a key after step 2. | The key keeps its newer object, or stays deleted. |
 
-Repeat from step 3, or from step 2 if a node of 0.5.0 led or fed the archive. While one still does, check step 3 yourself, and add `--revive` and `--as-of` with the present time.
+- The export is from before the migration. The import stores nothing. Repeat from step 3, or from step 2 if a node of 0.5.0 led or fed the archive. While one still does, check step 3 yourself, and add `--revive` and `--as-of` with the present time.
 
 ### Runbook: restore a backup
 
 If `restore` is interrupted, run it again. To redo it, or if the voters started too early, stop them all, move their data folders away, and delete any start mark that `restore` names.
-That begins another [history](../docs/concepts/histories.md), which refuses the first attempt's listeners, cursors and views.
+That begins another [history](../docs/concepts/histories.md), which refuses the first attempt's listeners, cursors and views. For a local cluster, run `restore FILE --dir D` and then `up --dir D`.
+
+### Runbook: a clock is wrong
+
+Run `quarry-meta reset-time`, which needs a majority of the clocks to agree. It prints `Confirmed the time ...` or `Set the log's time from ... to ...`. Add `--were-right` if `status` offers it and the clocks were right for as long as it says.
+
+3. If it prints `Billing periods from ... to ... are not exact`, they closed too early, and their time is measured again.
+
+### Runbook: most of the voters are lost
+
+Within the [history](../docs/concepts/histories.md) that you want, choose the highest **term**, and then the highest **index**, since a longer log of a lower term holds discarded entries. On a tie, choose a listener, whose entries are all committed.

@@ -38,7 +38,7 @@ These held for 0.6.0.
 
 ### The change stream: rules for a consumer
 
-The client waits 5 to 15 s for a node that is down, and shorter calls get `UNAVAILABLE` meanwhile.
+Nodes keep logs of different lengths, so the Java client asks every node that it may read from before it reports `CURSOR_COMPACTED`. Over JSON, you must do that yourself. The client waits 5 to 15 s for a node that is down, and shorter calls get `UNAVAILABLE` meanwhile.
 
 ### The change stream: scans that outlast the log
 

@@ -145,7 +145,7 @@ A later page goes to the side that issued its continuation token, [with a rare e
 
 ### One endpoint for jobs: setting it up
 
-It connects to itself through two socket files, whose absolute paths begin with `PROXY_NAME`, so their folder must exist, and it cannot use `chroot`.
+Start the proxy. It connects to itself through two socket files, whose absolute paths begin with `PROXY_NAME`, so their folder must exist, and it cannot use `chroot`.
 
 ### One endpoint for jobs: when something fails
 

@@ -63,8 +63,18 @@ If it reaches no voter, it starts, and refuses each old node that it meets. It n
 
 ### Upgrading: a stopped cluster
 
-A store of long hexadecimal paths can grow.
+- A listener converts its store before it is `ready`. That takes 200 MiB of spare disk, or from 0.1.0 room for a second copy, and about a minute for every 50 million keys on two cores. A store of long hexadecimal paths can grow.
 
 ### Upgrading: older programs
 
-A client of 0.4.0 reports an unknown outcome instead, if an earlier attempt may have taken effect.
+The refusal is `INVALID_ARGUMENT`, and says what to upgrade. It covers such a release's `backup`, `export`, `import`, archiver and mirror. A client of 0.4.0 reports an unknown outcome instead, if an earlier attempt may have taken effect.
+
+### Upgrading: node by node
+
+Until step 5, an audit ends without a verdict if an inline object is removed while it runs.
+
+### Upgrading: a stopped cluster
+
+- The leader counts each bucket while it serves. Until then, the bucket shows no totals, and setting a quota gives `Unavailable`.
+
+- From level 1, the leader also adds up to 4,000 stored storage classes to the known ones, and accepts any class meanwhile. Check `storage-class list` afterwards, and delete old copies of the voters' disks.

@@ -106,7 +106,7 @@ These held for 0.6.0.
 
 ### Architecture: modules
 
-In a real node, `Node` builds a `ReplicaHost`, which connects a `VoterReplica` or a `ListenerReplica` to its
+Their host provides all of that through interfaces, so [the simulator](../docs/internals/testing.md#the-simulator) can run the same code. In a real node, `Node` builds a `ReplicaHost`, which connects a `VoterReplica` or a `ListenerReplica` to its
 `ReplicaStorage` and `PeerNetwork`.
 
 Code that opens an old release's data is in the `upgrade` packages of `consensus`, `namespace`, `listenerstore`, `archive` and `ledgerview`, so that new code need not depend on it. `ArchitectureTest` names the few classes that may use each but the archive's.
@@ -128,7 +128,7 @@ A fresh node skips the check for a staleness bound or a pin. A voter's reads, an
 
 ### Architecture: a write
 
-A new leader must first apply its whole log, and `EarlyWrites` holds writes for up to 0.5 s meanwhile.
+A new leader must first apply its whole log, and `EarlyWrites` holds writes for up to 0.5 s meanwhile. A write starts at `WritePath.write`:
 
 ### Architecture: adding a kind of write
 
@@ -176,7 +176,7 @@ Conversion, the audit, backups and the archive look only at the scope. So a new 
 The [format level](../docs/reference/formats.md#the-format-level) is a field of the logged `Membership`, so every node learns it at the same index. `ClusterLevel.raise` requires the new level of every peer before it logs it.
 Until a node has applied that entry, `FourthLevelFields` refuses requests that an old node would misread, and a `Feature` disables each new format.
 
-Other modules derive their limits from `Limits`, and `Sizing` derives a node's buffers from its heap, cores and `node.json`.
+Other modules derive their limits from `Limits`, and `Sizing` derives a node's buffers from its heap, cores and `node.json`. `Limits.require` keeps a node from starting if two limits disagree.
 
 ### Architecture: a node's threads
 
@@ -192,3 +192,27 @@ A default read waits for a [read check](../docs/internals/listeners.md#read-chec
 2. On the `core` thread, `ReadChecks` starts that check. `QuorumGatherer` accepts the leader's commit index once a quorum has shown no higher term.
 3. Once that index is applied, the `ReadGate` releases the reads. Credentials take turns (`LoopTurns`), and `LoadShedder` refuses some reads under overload.
 4. `PlainAnswers` answers about 200 reads at a time from one `NamespaceView`, the namespace at one index. Those that lack pages wait in `WaitingBatches`, and hold no thread.
+
+### Glossary: the log
+
+- **Position:** an index with its term and hash. Each hash covers the previous entry's hash, so two logs that share a position agree up to it.
+
+- **Era:** a stretch of the log with one term and one set of voters.
+
+### Glossary: storage
+
+- **Run** (SSTable): an immutable sorted file in a listener's store.
+- **Merge** (compaction): rewriting runs into the level below.
+
+### Architecture: a read and a write
+
+1. The request becomes a `WriteOp`, which declares the rows that it reads. On the `decide` thread, the `WritePipeline` fetches them, and waits until earlier writes to its keys are decided.
+2. `Decider` answers a retry with its first outcome, and refuses a write whose [deadline](../docs/concepts/retries.md#writes-whose-outcome-is-unknown) has passed.
+3. The `WriteOp` decides in a `Transaction`, which also sees writes that are decided but not yet applied. The outcome joins the `Draft` of the next entry.
+4. Raft's `Leader` streams the entry to the followers. It commits, and the callers are answered, once the `FileLog`s of a `Quorum` have synced it.
+5. Followers send it to their listeners at once. A listener logs it and passes it on only when it is known to be committed.
+6. Each node's `ApplyThread` writes its rows and log position in one batch, and publishes a new `NamespaceView`.
+
+### Architecture: adding a kind of write
+
+The pipeline handles ordering, retries, deadlines, revocations and size limits. It also keeps buckets' totals (`BucketAccounts`) and blobs' counts (`BlobCounts`).

@@ -165,7 +165,7 @@ These held for 0.6.0.
 
 ### Voters and their disks: verified voters
 
-The winner can then commit in its own term. A roll call also needs any voter that is being removed, and any joining voter that has caught up and has not since been
+an election in which every voter must take part. The winner can then commit in its own term. A roll call also needs any voter that is being removed, and any joining voter that has caught up and has not since been
 silent for 10 s. Each must answer from the same process that granted the pre-vote.
 
 | Situation | Result |

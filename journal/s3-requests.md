@@ -80,7 +80,7 @@ The test suite runs the Java SDK and Hadoop 3.5. We have also tried AWS CLI 2.34
 A host that ends in two of the names is ambiguous, as `logs.s3.example.com` is with the names `s3.example.com` and `example.com`.
 It is refused unless a wildcard, here `*.s3.example.com`, shows where the bucket ends.
 
-With only `*.meta.example.com`, both `meta.example.com` and `logs.meta.example.com` are refused, since the second could mean a node or a bucket.
+A wildcard is not a name. With only `*.meta.example.com`, both `meta.example.com` and `logs.meta.example.com` are refused, since the second could mean a node or a bucket.
 Add `meta.example.com`, and the second means the bucket `logs`. A host that is itself a name always uses path style.
 
 ### S3 endpoint: keys

@@ -190,8 +190,8 @@ These held for 0.6.0.
 
 ### Testing: the simulator
 
-With 2,000 seeds or more, the test goes on until every listed fault and rare path is reached, and fails if 8,000 further seeds do not do that.
+A failure names its seed and checker, and replays exactly at the same commit. With 2,000 seeds or more, the test goes on until every listed fault and rare path is reached, and fails if 8,000 further seeds do not do that. [The journal](simulator.md) lists the long sweeps.
 
 ### Testing: what checks each promise
 
-`QuorumModelTest` tries every schedule of up to five nodes or three terms against the quorum and membership rules, without checkpoints or unsynced writes.
+`UnknownFieldsTest`, `JsonRefusalTest`, `S3ModelTest` and `S3HostTest` cover P8. `QuorumModelTest` tries every schedule of up to five nodes or three terms against the quorum and membership rules, without checkpoints or unsynced writes.

@@ -70,7 +70,7 @@ These held for 0.6.0.
 
 ### Building an object store: writing
 
-The example confirms a repeated put with no condition if the key holds the same bytes, and gives it a new version.
+- **A retry** must not undo a later write. Send step 3 with [the SDK's id](../docs/concepts/retries.md), and only while the caller's connection is open. The example confirms a repeated put with no condition if the key holds the same bytes, and gives it a new version.
 
 ### Building an object store: reading
 
@@ -78,7 +78,7 @@ The example's locations name their bucket, and it answers 403 for a record in an
 
 ### Building an object store: freeing blobs
 
-To start one in the example, stop it and delete `.cursor` in its folder.
+Only a sweep finds the blob of a writer that took over an hour, and then died. To start one in the example, stop it and delete `.cursor` in its folder.
 
 ### Building an object store: the example's folder
 

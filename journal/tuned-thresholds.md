@@ -70,7 +70,7 @@ These held for 0.6.0.
 
 ### Listeners: read checks, the relay tree and catch-up: read checks
 
-A listener that has been further behind, or has just started, serves once it is within 100 ms, or after 5 s within that limit. Mirrors and archivers ask a node that is over 250 ms stale to refuse their waits for changes, and move to a sound one.
+A read with `maxStalenessMs` needs none if the node is that fresh and has applied `minIndex`. No read waits longer than `maxLagMs`. A listener that has been further behind, or has just started, serves once it is within 100 ms, or after 5 s within that limit. Mirrors and archivers ask a node that is over 250 ms stale to refuse their waits for changes, and move to a sound one.
 
 A voter, or a listener whose parent is a voter with few children, asks the leader for its commit index and the other voters for their terms at once. Any other listener asks its parent, which answers with its own next check.
 An idle node checks ten times a second, and as soon as a read arrives. A busy node overlaps checks at short intervals, so the listeners together ask the leader at most about 16,000 times a second.
@@ -79,17 +79,17 @@ To save packets, a busy listener checks at a fixed **tick** of 1 or 2 ms, and as
 
 ### Listeners: read checks, the relay tree and catch-up: the relay tree
 
-The leader feeds a listener only if no other node will. A listener chooses the shallowest parent that has room, preferably in its own [zone](../docs/operations/routing.md#zones),
+Followers feed listeners, and listeners feed other listeners. The leader feeds a listener only if no other node will. A listener chooses the shallowest parent that has room, preferably in its own [zone](../docs/operations/routing.md#zones),
 and may take the place of a listener with a lower `--max-children`. A follower counts a paced listener as half a child, so by default 1,008 paced listeners fit in three levels.
 
 A child moves when its parent closes the connection, falls behind, loses the voters, stops answering checks, becomes the leader or has too many children.
 It also moves if entries take 10 ms more than twice another node's delay and its own machine is not busy, or if a ping is 100 ms late. That timeout doubles with each move, up to 800 ms.
 Two listeners close their links after 5 to 10 s without a message, since each link costs a keepalive every second.
 
-A voter slows its checkpoints and backlogs when its round trips to the other voters lengthen.
+Each child receives the entire write stream, so a node's link needs room for one copy for each child. A voter slows its checkpoints and backlogs when its round trips to the other voters lengthen.
 If replication alone fills the link, a checkpoint gets about 0.5 MiB/s.
 
-No move forms a cycle, because each listener has a **rank** below its parent's.
+No move forms a cycle, because each listener has a **rank** below its parent's. The tree's shape affects only speed, since a listener logs only committed entries that continue its hash chain.
 
 Every node has a **directory** of all nodes, a second or two old, for `status` and clients' discovery. Discovery usually omits the listeners that feed other relays.
 
@@ -153,3 +153,7 @@ Ranges start at prefixes of real keys, so a tenant is shown only the ranges of i
 
 [Routed reads](../docs/operations/routing.md) go to a range's owner, which is its first listener by rendezvous hashing, or to the next if that fails or is slow.
 An owner keeps its ranges in memory, even through merges. If they would take over 85% of its memory, it caches whatever is read most instead.
+
+### Listeners: read checks, the relay tree and catch-up: catch-up
+
+One checkpoint is enough however long the copy takes, and no source has to retain extra log for it. The node refuses reads during the copy, and `status` shows its progress.

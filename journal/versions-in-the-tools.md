@@ -84,4 +84,4 @@ These held for 0.6.0.
 
 - A key is unsettled if its rows fit nowhere among its stored versions, give one of them another location or class, or would hide a client's write. So is one that a client has deleted from during the migration.
 
-Of two with the same time, the one that the file has first is the newer.
+- An export's versions keep their ids. Other rows get new ids in the order of their times, so each needs a time. Of two with the same time, the one that the file has first is the newer.

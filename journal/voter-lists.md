@@ -53,7 +53,7 @@ These held for 0.6.0.
 
 ### Voters and their disks: adding voters
 
-Two rules prevent that.
+Voters are added and removed one at a time. A disk that missed a change still describes the earlier set of voters, and could revive it as a second cluster. Two rules prevent that.
 
 **The leader announces a change first.** With two or four voters, it commits an announcement under the present voters. Until the change is known to have committed, the cluster stops if half of the voters lose their data, although it would normally recover from that.
 The exception is the leader of two voters, which can continue alone. Because of the announcement, going from two voters to one needs both to be up.
