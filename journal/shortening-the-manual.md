@@ -8,11 +8,11 @@
 | Move the guides' rare cases, such as the import's rules of order | 46,300 |
 | The same for operations, limits and S3 | 44,100 |
 | Put this release's figures first, and those of 0.4.0 in one table | 42,700 |
-| Tighten sentences, and remove repeats and the assumptions' proofs | 41,300 |
+| Tighten sentences, and remove repeats and the assumptions' proofs | 41,200 |
 
 Moved text is under "Details that the manual leaves out" in the entry on its subject, and in [byte-layouts](byte-layouts.md).
 
-**The target is missed by about 3,300 words.** We expected repeats to give much of the cut, but an earlier edit had removed most of them: nearly all of the gain is moved text. Tightening the twelve longest pages gave only 1,200 words, and a dozen of the facts that it dropped had to be put back.
+**The target is missed by about 3,200 words.** We expected repeats to give much of the cut, but there were few: nearly all of the gain is moved text. Tightening fourteen long pages gave only 1,200 words, and a dozen of the facts that it dropped had to be put back.
 
 | What could still go | Words | Why it stays |
 |---|---|---|
