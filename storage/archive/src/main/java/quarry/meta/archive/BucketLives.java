@@ -114,7 +114,7 @@ final class BucketLives {
       throw new IllegalArgumentException(
           ("'%s' kept versions at those deletes. Delete their markers by id to bring the objects"
                   + " back. For versions that were removed for good, export the bucket with --index"
-                  + " %d, and import that")
+                  + " %d, and import that in a migration, with --revive")
               .formatted(name, at.index - 1));
     } else if (change.getKind() == Change.Kind.OBJECT && deletions.include(at.index, change)) {
       boolean counts = life.getConfig().getCountBlobs();

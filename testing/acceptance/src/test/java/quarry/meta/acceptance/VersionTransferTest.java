@@ -121,6 +121,26 @@ class VersionTransferTest {
         .isEqualTo(id);
   }
 
+  /** The id would outrank the key's next versions, if the bucket ever kept any. */
+  @Test
+  void noLoadGivesAnIdToAnObjectOfAnUnversionedBucket() throws IOException {
+    Path edited =
+        Files.writeString(
+            temp.resolve("edited.jsonl"),
+            """
+            {"format":"quarry-meta-export","version":3,"index":9}
+            {"bucket":"edited","createdMs":1000}
+            {"bucket":"edited","key":"a","versionId":"7","isLatest":true,"size":1,"etag":"e","modifiedMs":2000}
+            {"end":"quarry-meta-export","rows":2,"objects":1}
+            """);
+
+    assertThat(
+            Cli.PLAIN
+                .run("load", edited, "--dir", temp.resolve("edited"), "--as-of", Instant.now())
+                .err())
+        .contains("has versions, which only 'import' can store");
+  }
+
   /** With an even seed, an earlier inventory has been imported. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})

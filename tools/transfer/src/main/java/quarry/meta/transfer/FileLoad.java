@@ -168,6 +168,9 @@ public final class FileLoad implements BulkSource {
       throw new IllegalArgumentException(
           key.rows().getFirst().place().file()
               + " has objects that are made of parts, which only 'import' can store");
+    } else if (KeyHistory.ownRank(winner.row()) != 0) {
+      throw new IllegalArgumentException(
+          winner.row().place().file() + " has versions, which only 'import' can store");
     } else {
       ObjectRecord record = state.record();
       long timeMs = state.dated() ? record.getModifiedMs() : winner.row().standInMs();
