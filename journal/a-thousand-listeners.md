@@ -122,6 +122,8 @@ The generators checked 227 million answers in all, and none was wrong. Ledgervie
 
 ## What to fix next
 
+This was our first reading. **[A closer study of the logs](starved-listeners.md) corrected two causes above:** the serving listeners fell behind mostly because of the newcomers on their machines, and few moves were from a slow parent. It also has the fixes so far.
+
 1. A listener that serves must never fall behind for the sake of a copy.
 2. A copy must keep its checkpoint for as long as any node holds it, and must not move because all are slow.
 3. A listener that is itself starved must not look for another parent.
