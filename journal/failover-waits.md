@@ -44,14 +44,22 @@ We profiled a follower for two seconds around the pause of its leader, at 12,000
 | Looking for buckets that an old release left uncounted | 210 to 300 | 113 |
 | Sorting and writing out the store's whole buffer, because that search opened 156 cursors | 140 to 300 | None |
 
-**The journal.** An ordinary write only adds to its bucket's totals, so it need not know them. `InheritedTotals` reads the journal meanwhile, and adds the result to the accounts.
-A quota, or a change to a bucket's own rows, needs the totals at once, and then `decide` reads the journal itself as before. So a cluster whose busy buckets have quotas gains nothing.
+**[The journal, read later](inherited-totals-later.patch).** An ordinary write only adds to its bucket's totals, so it need not know them. Another thread reads the journal, and the result is added to the accounts.
+A quota, or a change to a bucket's own rows, needs the totals at once, and then `decide` reads the journal itself.
 Having followers keep the totals current was rejected on paper: it would add about 0.15 µs to every write on every voter, to save this once.
 
-**The search** now walks the rows of totals with a second cursor, in two steps, where it made a lookup for each bucket.
+**[The search, with two cursors](survey-with-two-cursors.patch),** takes two steps, where it makes a lookup for each bucket.
 
-The slowest write on that machine was 1,163 ms before and 1,540 and 1,614 after. Every thread waited for a core two or three times as long as it ran in the later runs, so these say nothing of the gain.
-The compilers took more than all of these jobs together, and a bucket's first write still reads five rows in two rounds.
+**Neither shortened the wait, and both were taken out again.** These are the slowest writes after a pause, in ms, with three voters and the generator on the same cores.
+
+| | Neither | The journal | The search | Both |
+|---|---|---|---|---|
+| Four cores of a very busy machine, in turns; 10,000 writes/s | 913, 922 | | | 1,155, 1,393 |
+| The same, but "neither" is an hour's older build | 971, 950, 1,016 | | | 1,171, 1,221, 1,065 |
+| Eight cores each, side by side; 20,000 writes/s. The host kept about 14% | 1,065, 1,188, 893 | 995, 1,081, 1,171 | 909, 1,098, 1,057 | 946, 1,147, 1,114 |
+
+We do not know why they lost on four cores. Our mistake was to trust a profile's savings before timing the wait itself.
+The compilers took more than all of these jobs together, so the request loop's side of a write should be rehearsed next. A bucket's first write also reads five rows, in two rounds.
 
 ## What remains
 

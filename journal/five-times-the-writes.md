@@ -114,8 +114,30 @@ One voter with three cores and 8 million keys was offered 70,000 writes/s, while
 
 `decodeToApply` still hashes old values of over 128 bytes when no audit runs. The hash did not show in a listener's profile, where all decoding is 7% of the `core` thread, and a large store is being audited most of the time.
 
+### Table F's row, on 32 cores
+
+**All of its floors but the lag are missed by far, and we did not find out why.** This was `full_size.py`'s `writes` cluster with 25 million keys: three four-core voters with little memory, one four-core listener, 50,000 reads/s and 100,000 writes/s.
+A scratch build changed the settings between steps of 18 s, each with a doubled second. The host kept 4 to 10% of the time. 0.5.0 was not run, and no answer was wrong.
+
+| In order | Failed writes, of 1.9 million | The median second's read p99, s | Lag p99, ms | The leader's longest pause, ms |
+|---|---|---|---|---|
+| As it is | 1,169,933 | 3.3 | 303 | 22 |
+| The fixed limit | 1,342,740 | 4.4 | 313 | 19 |
+| As it is | 1,285,478 | 2.7 | 122 | 29 |
+| The smaller pool | 1,190,584 | 6.9 | 469 | 35 |
+| Both, and new keys on the loops | 1,408,912 | 6.5 | 387 | 21 |
+| As it is, but views commit after 250 ms | 1,296,354 | 2.0 | 322 | 27 |
+| As it is | 1,323,100 | 6.4 | 261 | 22 |
+
+So the cluster did 27,000 to 40,000 writes/s, a quarter of the roofline, and no change helped. The lag says little, since Ledgerview saw only that rate.
+
+**The reads seem to have gone to the voters.** The listener used under 0.75 of its four cores, and its request loops under 0.14. The three voters used 10.5 to 11.2 of their twelve, read up to 2.5 pages a write, and even the leader answered lists.
+A last step at 20,000 writes/s failed no write but 172,114 reads, with the voters as busy, and a lag p99 of 106 ms. The script tells the nodes that nineteen more listeners exist, which may make clients [fall back on followers](listener-outage.md).
+Or the listener refused reads, as its urgent merges ran. We recorded neither. So these runs measure neither the write path alone nor the four changes, and the collectors explain only the tail of the runs above.
+
 ## To try next
 
-1. Keep a waiting write as its bytes, and parse it only when its turn comes. The backlog would then cost the collector nothing, at any limit.
-2. Let followers look up old records for the leader. Their cores and disks are idle, and it is the only way that we see to 200,000 a second on four cores.
-3. A voter that answers 16 lists in a minute starts counting rows for `DeletedRanges`. That took 33 to 42% of a core in one run of 0.5.0, at the normal priority, just when the voters had none to spare.
+1. Find out why the voters took the reads above. Count reads and refusals at each node, and run the row without the absent listeners.
+2. Keep a waiting write as its bytes, and parse it only when its turn comes. The backlog would then cost the collector nothing, at any limit.
+3. Let followers look up old records for the leader. Their cores and disks are idle, and it is the only way that we see to 200,000 a second on four cores.
+4. A voter that answers 16 lists in a minute starts counting rows for `DeletedRanges`. That took 33 to 42% of a core in one run of 0.5.0, at the normal priority, just when the voters had none to spare.

@@ -67,4 +67,4 @@ At 30,000 writes/s on a busy machine, the three views of totals and the meter to
 The last cannot tell which row it skipped, so it was not built. PostgreSQL keeps the first.
 
 Sharing parsed pages had been [rejected on paper](ledgerview-speed.md#fewer-fetches-and-fewer-objects), because they would live too long. `ParsedPages` holds them weakly, so a collection drops them and copies nothing. Taking pages fell from 10% of the three views' threads to 4%.
-With both changes the threads took 19.7 µs a change, in one run.
+With both changes the threads took 19.7 µs a change, in one run. **Their effect on the lag was not measured.** Its p99 at 20,000 writes/s was [118 to 260 ms before them](table-b-before-0.6.0.md), and [106 after](five-times-the-writes.md#table-fs-row-on-32-cores), in unlike and disturbed runs. The floor of 75 is missed.
