@@ -81,6 +81,12 @@ That is 7,500 reads for each core of the followers, as 250,000 are on Tessellate
 
 Training now stops its listener early, so that the voter's profile has reads. We credit that with the two read rows, but did not time it alone. No answer was wrong, and the totals were exact.
 
+## The surge is still not measured
+
+`surge.py` needs idle cores, and had none. On a busy machine, a listener that got 0.66 of a core was offered 300,000 reads/s for 30 s, beside 5,000 writes/s. It answered 240,000, none failed afterwards, and its p99 was normal after 1 s.
+The build before these changes answered 200,000 on 0.60, so the compiler's lower priority did no harm there. That offer was near the peak, and not four times it.
+With a sixth of a core, a newly started listener answered under 2,000 of 45,000 reads a second, in both of two runs. We did not trace that, or try it on the earlier build.
+
 ## What to try next
 
 - Followers answer half of their reads in the first second, and need three to catch up. Made-up reads would compile that path beforehand, as made-up writes do the leader's.

@@ -39,6 +39,19 @@ The fill is a tenth slower, since followers must convert first. A listener that 
 **Pacing a copy by its source's lag lost.** [That patch](starved-listeners-pace.patch) halves the rate while a listener that has served is behind. A whole chain then crawls, leaves its source as slow, and loses its checkpoint.
 With 120 listeners and 25 million keys, the last served after 423 s, or 330 with a floor of 4 MiB/s, against 189 with no such pace. Members left a source as slow 212 and 166 times, against 15.
 
+## Leaving slow sources
+
+The real listeners left a source as slow twelve times each, and we expected to delete that rule. [A patch](starved-listeners-chains.patch) has every modelled listener crawl for a third of the time, about 4 s at once. With 120 listeners, 25 million keys and two seeds:
+
+| A source is slow | Departures | The median; the last serves after, s |
+|---|---|---|
+| **Under half of the best rates for 4 s, as now** | 746, 701 | 170, 164; 231, 212 |
+| Under half of the median rate | 707, 545 | 165, 166; 215, 223 |
+| For 12 s | 360, 259 | 172, 168; 264, 214 |
+| Never | 0 | 211, 215; 295, 272 |
+
+So the departures help, and the rule stays. No listener lost its checkpoint in these runs.
+
 ## What remains
 
-A chain still judges its sources against the best rates in the directory, and a member still gives up its checkpoint when the one ahead does. The model shows both only once a head is slow, so it does not yet reproduce the real run's 12,000 departures.
+Lost checkpoints are the cost, and they are not fixed: a member still gives up its own when the one ahead does. The model loses them mostly when a chain's head is slow. Sparing busy listeners should leave a crowd with the followers' two checkpoints, where each serving listener made its own.
