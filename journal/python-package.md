@@ -73,3 +73,27 @@ Building s3fs's dictionaries is over half of `find`. Building them only when ask
 
 Thirty seeds of awkward namespaces, with 200 calls each, gave equal answers. Four faults were put in on purpose: no protection at a fork, no snapshot, no invalidation of a glob's matches, and brackets that cannot match a slash.
 The seeded namespaces missed the last, so each wildcard now also runs on a fixed one. The oldest versions that the package allows (Python 3.11, s3fs 2025.12) were tried once, and showed that `requester_pays` reached listeners there.
+Two more faults were found by an independent test. A glob's cached matches hid other jobs' writes in directories that s3fs does not cache, and a huge `maxdepth` spun on the I/O thread.
+
+## Beside s3fs
+
+`python/tests/benchmark.py` at `08f449615`: a million files in 10,000 folders, through the proxy with TLS and 1 ms round trips, every answer checked.
+The three runs shared one 32-core machine at the same time, each with its own cluster, seed and ten cores, so they did not alternate. In each, stock s3fs's large cases ran side by side, a process each, which may have slowed them a little.
+Its time to stat every file is scaled up from 20,000.
+
+| | The package | s3fs | Times faster | Floor; goal |
+|---|---|---|---|---|
+| `find` | 4.0, 3.7, 3.6 s | 119 s | 30, 32, 33 | 8; 20 |
+| `du` | 0.17, 0.35, 0.14 s | 134 to 136 s | 807, 385, 988 | 50; 150 |
+| A glob of a twentieth | 0.30, 0.30, 0.32 s | 180 to 185 s | 598, 598, 576 | 20; 100 |
+| `sizes` of every file | 3.3, 3.3, 3.2 s | 39 to 43 min | 712, 726, 818 | 50; 400 |
+| A glob of every file | 4.6, 4.9, 5.1 s | 123 to 126 s | 27, 26, 25 | |
+| A glob of 10,000 folders | 0.45, 0.44, 0.49 s | 4.2 to 4.5 s | 10, 9.8, 8.5 | |
+| A glob of 20,000, then `size` of each | 5.7, 5.0, 5.3 s | 12 s | 2.1, 2.4, 2.3 | |
+| `find` of 2,000 | 40, 40, 44 ms | 179 to 183 ms | 4.5, 4.6, 4.1 | |
+| `ls`, `du` or a glob of 100 | 4.8 to 7.6 ms | 15 to 20 ms | 2.1 to 4.1 | |
+| One `info` | 5.0, 5.5, 5.4 ms | 5.1 to 6.2 ms | 1.2, 1.1, **0.9** | |
+| `exists` of a missing path | 12, 10, 11 ms | 11 ms | **0.9**, 1.1, 1.0 | |
+| A glob of 20 folders | 5.2, 5.3, 5.4 ms | 5.6 to 6.3 ms | 1.2, 1.1, 1.0 | |
+
+**A lone call gains nothing,** although it takes half the CPU. It waits for the same round trips as a HEAD that a listener answers, and I did not find where the rest of its 5 ms goes. A missing path takes two calls in turn, which could be sent together.
