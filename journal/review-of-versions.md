@@ -47,7 +47,7 @@ It makes puts, deletes, renames, copies, patches, batches and uploads, with cond
 | Programs of 0.5.0 | Its mirror, archiver and commands on a versioned bucket, and on a new archive, backup and export | They stop or refuse wherever they would miss an old version. Plain reads and writes work. The new mirror and archiver went on exactly |
 | Level 3 | The S3 port on data of 0.5.0, before and after `upgrade` | `null` works. Another id gets `UpgradeRequired`, and changes nothing |
 | The proxy | Six kinds of read after each of 400 random steps, against the store's own answers | All equal. Listeners answered the plain HEADs and listings |
-| Python and Hadoop | Their own tests, with versioning enabled, and for Python with old versions and hidden keys added | 206 and 130 passed. Hadoop skipped 11 |
+| Python, Hadoop and Spark | Their own tests, with versioning enabled, and for Python with old versions and hidden keys added | 206, 130 and 4 passed. Hadoop skipped 11 |
 | Deep histories | 38,400 versions of one key and 200,000 markers, removed in batches | No batch was refused, and the bucket could be deleted |
 
 JSON has the names that were promised. The tests that the authors changed are as strict as before.
@@ -58,4 +58,4 @@ It was only read. All three ways into an archive pass `ProvedChanges`, each link
 
 ## Not tried
 
-Spark's jobs on a versioned bucket, imports of versions by a tenant or with over 1,000 parts, full disks, and PostgreSQL. The example store of 0.5.0 was only read: its sweep makes the pinned listing that is refused.
+Imports of versions by a tenant or with over 1,000 parts, full disks, and PostgreSQL. The example store of 0.5.0 was only read: its sweep makes the pinned listing that is refused.
