@@ -205,6 +205,7 @@ The reviews are model-labelled.
 | [review-of-the-release-candidate](review-of-the-release-candidate.md) | A review of the last fixes of 0.4.0, with clock steps beside processes of 0.3.0 | Its fix is |
 | [review-of-the-read-path](review-of-the-read-path.md) | A review of handshakes, clients' waits, paced reads, pinned lists and the listener store's lookups | Its fixes are |
 | [review-of-the-fixes-to-credentials](review-of-the-fixes-to-credentials.md) | A review of revocations across restores, hand-made secrets and file modes, with clusters of three releases | Its fix is |
+| [review-of-the-core-of-0.6.0](review-of-the-core-of-0.6.0.md) | A review of links, heavy entries, totals and the client, with recorded histories, and why a crowd loads the voters | Its test is |
 | [review-of-versions](review-of-versions.md) | A review of versions, which found an entry that no node could apply | Its fixes are |
 | [review-of-the-python-package](review-of-the-python-package.md) | A review of the Python package and the JSON calls, with recorded jobs while nodes fail | Its fixes are |
 | [last-histories-of-0.4.0](last-histories-of-0.4.0.md) | Every interface under faults on the final code, checked against each promise | Its fixes and recorder are |

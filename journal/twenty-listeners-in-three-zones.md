@@ -75,7 +75,7 @@ The worst second's read p99 was 85 ms, or 3.6 times a calm one, which misses the
 The listeners' machines were 65% busy, with 3,560 connections each, or two for a client. Last time clients opened 3.6 each and filled the machines. The write p99 was 49 ms.
 
 Each voter's thread for handshakes was full while 700 clients arrived a second, so that is near the most that five voters admit. **It stayed at a third of a core after all had arrived,** with only about 55 connections open.
-So these clients seem to keep dialling voters. We did not trace it.
+A later run on one machine points to [their questions about revocations](review-of-the-core-of-0.6.0.md#what-a-crowd-asks-of-the-voters), which are no handshakes.
 
 ## A store larger than memory
 
@@ -87,4 +87,4 @@ Routed reads share few packets, and packets are dear on these machines. The cut 
 
 1. A first-time leader's first second.
 2. The followers' tail in an outage: a median of 35 ms beside a p99 of seconds means that some reads wait far more than their turn.
-3. The handshakes that small clients keep making at voters.
+3. The questions about revocations that small clients keep asking of every seed.

@@ -79,7 +79,7 @@ Each dump of the flood on all three ports was walked from its roots, with the st
 | The same, after a checkpoint | Over 64 entries behind, a listener receives while it applies, or it would fall behind its parent's log | **Not fixed** |
 | The last entry's buffer, 8 MB, beside 17 MB for callers | Nothing holds an entry back while a buffer is flushed | **Not fixed** |
 
-Only the first has a test of its own. The serial collector adds to the problem: an entry that does not fit the old generation stays in eden, which has room for one.
+Only the first has a test of its own. `HeavyEntryTest` checks that the held acknowledgement survives a change of leader. The serial collector adds to the problem: an entry that does not fit the old generation stays in eden, which has room for one.
 
 **The budgets do not add up at 64 MiB.** The worst sum is about 17 MB of classes and scratch space, two entries of 13, a buffer of 13, and three eighths of the heap for callers. That fits from about 96 MiB.
 The test's class path takes 8 MB more than the release's. Given that much more heap, the listener lived through two runs of 130 s, on a busy machine. No such run was made before the fixes.
