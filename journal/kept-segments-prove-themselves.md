@@ -51,3 +51,7 @@ Both gaps are reported, and never give a wrong answer. [Going forwards](archive-
 
 The first sweep of 4,000 seeds after the feed named its membership failed in eight. A voter that is copying a checkpoint [answers a roll call](../docs/concepts/voters.md), and then takes the winner's entries through Raft and not through a feed.
 Those files again named no membership. So a leader's `Append` now names it too, for a follower that is not verified. A verified follower has a state, and its messages are unchanged.
+
+Seed 3382 later showed a remainder. An `Append` for a verified start of a voter can reach its next start, which has an old disk and has begun a spool at that very entry.
+From level 4 the follower drops such entries, as if they were lost, and the leader sends them again with the membership. Below that level it takes them, since a leader of 0.5.0 never names one, and that file cannot prove itself.
+Naming the membership in every `Append` would cover both, but adds its bytes to each message of every follower.

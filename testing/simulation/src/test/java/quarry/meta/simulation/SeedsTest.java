@@ -63,6 +63,7 @@ class SeedsTest {
     "1929, false",
     "2071, false",
     "2174, false",
+    "3382, false",
     "100628, false",
     "113497, false",
     "129200, false",

@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.HashChain;
+import quarry.meta.consensus.Log;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Ack;
 import quarry.meta.consensus.wire.Append;
 import quarry.meta.consensus.wire.Member;
 import quarry.meta.consensus.wire.Position;
 import quarry.meta.consensus.wire.RaftMessage;
+import quarry.meta.protocol.FormatLevel;
 
 /** Takes entries from the term's leader, if there is one, and notices when it has gone. */
 final class Follower implements Role {
@@ -157,9 +159,8 @@ final class Follower implements Role {
       return;
     }
     checkpointNeeded = null;
-    // Every file of a spool must name its membership, since the checkpoint may never arrive.
-    if (append.hasMembership() && log.lacksState() && previous.equals(log.entries().base())) {
-      log.entries().noteMembership(previous.getIndex(), append.getMembership());
+    if (log.lacksState() && previous.equals(log.entries().base()) && !beginSpool(append)) {
+      return;
     }
     long matchedBefore = matchedIndex;
     matchedIndex = Math.max(matchedIndex, log.accept(previous, append.getEntriesList()));
@@ -169,6 +170,22 @@ final class Follower implements Role {
     ackDue |=
         append.getEntriesCount() == 0
             && (matchedIndex > matchedBefore || log.commitIndex() == commitBefore);
+  }
+
+  /**
+   * Every file of a spool must name its membership, since the checkpoint may never arrive. Entries
+   * without one were meant for an earlier, verified start of this voter, and the leader will send
+   * them again. Below level 4 they are taken, since a leader of 0.5.0 never names one.
+   */
+  private boolean beginSpool(Append append) {
+    Log spool = voter.log().entries();
+    long base = append.getPrevious().getIndex();
+    if (append.hasMembership()) {
+      spool.noteMembership(base, append.getMembership());
+    }
+    return append.getEntriesCount() == 0
+        || spool.membershipAt(base) != null
+        || voter.transport().requiredLevel() < FormatLevel.FOURTH;
   }
 
   private void refuse(Append append) {
