@@ -10,23 +10,24 @@ It added one test, and traced a load on the voters. Every run was made once, on 
 | `testing/history/run.py faults`, seed 60, with TLS | `08f449615` | 1,031,572, with 680,224 writes | Leaders and listeners killed, paused, cut off, and given old or empty disks | No violation. All 19 planted lies were caught |
 | `upgrade-faults` from 0.5.0, seed 61, with a client of each release | The same | 2,420,368, with 1,469,146 writes | The same kinds, between the restarts of the upgrade | No violation. All 16 lies were caught |
 | `faults run`, seed 602, five voters and four listeners | The same | 246,956 | 24, which overlapped | Passed |
+| The first run again, after the last fix, with seed 62 | The code of `847237ca3` | 1,017,708, with 663,197 writes | As in the first | No violation. All 21 lies were caught |
 | `faults run`, seed 601, three voters and six listeners | `d546244bb` | Not noted | 11, mostly of listeners | Passed |
 
-The first run asked for 10,000 writes a second, and the cores carried 4,100. Ledgerview's `verify` passed after both histories.
+The first run asked for 10,000 writes a second, and the cores carried 4,100. Ledgerview's `verify` passed after the three histories.
 
 | Promise | Checked by | Checks with seed 602 |
 |---|---|---|
-| An acknowledged write survives, and failed listeners block none | All four | 27,507 |
-| A default read is fresh | All four | 75,943 |
-| A session never goes backwards | All four | 51,658 |
-| A view equals the log up to its index | All four | 112,824 |
+| An acknowledged write survives, and failed listeners block none | All five | 27,507 |
+| A default read is fresh | All five | 75,943 |
+| A session never goes backwards | All five | 51,658 |
+| A view equals the log up to its index | All five | 112,824 |
 | A listener that is cut off refuses reads | `faults run` | 31,589 |
-| A fault never costs a right answer | All four | 98,865 |
-| A retried write takes effect once | All four | 43,609 |
+| A fault never costs a right answer | All five | 98,865 |
+| A retried write takes effect once | All five | 43,609 |
 | A request is carried out as sent, and no caller exhausts a node | **Not tested here** | |
 
-Three Java calls failed in the two histories. Each was a pinned listing whose listener had been killed or stopped.
-Writes paused for 1.9 s in the first and 3.8 s in the second, each just as a slow leader handed over. In the second, both leaders ran 0.5.0.
+Four Java calls failed in those. Each was a pinned listing whose listener had been killed or stopped.
+Writes paused for 1.9 s in the first and 3.8 s in the second, each just as a slow leader handed over. In the second, both leaders ran 0.5.0. The repeat had a pause of 1.8 s, which was not traced.
 The rig's longest gaps in writes were 13.6 and 20.6 s. Both runs had overlapping faults that took out most of the voters.
 
 ## Each change
@@ -38,7 +39,7 @@ The rig's longest gaps in writes were 13.6 and 20.6 s. Both runs had overlapping
 | Unused links are closed | An idle parent, a paused node, or a peer of 0.5.0 | An idle chain of six listeners, two of 0.5.0, with three pauses of 12 s | Connections fell from 47 to 30. No listener moved while idle, and all served afterwards |
 | The same during a slow copy | A silent source | Read only: a receiver repeats its request every 400 ms | Nothing |
 | No callback runs on a shared loop | A reply that is lost between threads | The runs with 4,000 buckets had 28 clients, one of whose callbacks slept for 3 s | Nothing. On a shared loop, a client's callbacks can overlap once one is 50 ms late |
-| The way past Netty's TLS queues | A handler keeps the lent buffer, or bytes overtake | Read. Both histories ran on it | Nothing |
+| The way past Netty's TLS queues | A handler keeps the lent buffer, or bytes overtake | Read. The histories ran on it | Nothing |
 | SQLite's upsert of totals | A row that empties, or has only uploads | Read. `verify` after deletes that emptied buckets | Nothing |
 | Secrets that name no cluster | An older cluster no longer starts | A new cluster and one of 0.5.0, each with a secret made by hand | The new voter refuses it, and says what to copy. New listeners join the old cluster |
 | A hung disk, late serving, paced refusals, spared sources, the client's routing, shared pages | | Read. No disk was made to hang | Nothing |
@@ -46,7 +47,7 @@ The rig's longest gaps in writes were 13.6 and 20.6 s. Both runs had overlapping
 The changed tests of these parts are as strict as before. `ReadSchedulerTest` moved its case without a bound into a test that requires a real answer.
 The test of a stray secret now uses a new cluster's id, which is right, since a restore also makes a new cluster.
 
-`Follower.beginSpool` was only read. A leader learns of the voter's new start from the answer to a heartbeat, and sends the entries again with their membership.
+`Follower.beginSpool` was read, and no run aimed at it. A leader learns of the voter's new start from the answer to a heartbeat, and sends the entries again with their membership.
 If the leader's own log is from 0.4.0 and names no membership there, the roll call may have to wait for the copy.
 
 ## What a crowd asks of the voters
