@@ -116,7 +116,7 @@ One voter with three cores and 8 million keys was offered 70,000 writes/s, while
 
 ### Table F's row, on 32 cores
 
-**All of its floors but the lag are missed by far, and we did not find out why.** This was `full_size.py`'s `writes` cluster with 25 million keys: three four-core voters with little memory, one four-core listener, 50,000 reads/s and 100,000 writes/s.
+**All of its floors but the lag are missed by far.** The likely cause is [the listener's merges](#why-the-voters-took-the-reads). This was `full_size.py`'s `writes` cluster with 25 million keys: three four-core voters with little memory, one four-core listener, 50,000 reads/s and 100,000 writes/s.
 A scratch build changed the settings between steps of 18 s, each with a doubled second. The host kept 4 to 10% of the time. 0.5.0 was not run, and no answer was wrong.
 
 | In order | Failed writes, of 1.9 million | The median second's read p99, s | Lag p99, ms | The leader's longest pause, ms |
@@ -132,12 +132,47 @@ A scratch build changed the settings between steps of 18 s, each with a doubled 
 So the cluster did 27,000 to 40,000 writes/s, a quarter of the roofline, and no change helped. The lag says little, since Ledgerview saw only that rate.
 
 **The reads seem to have gone to the voters.** The listener used under 0.75 of its four cores, and its request loops under 0.14. The three voters used 10.5 to 11.2 of their twelve, read up to 2.5 pages a write, and even the leader answered lists.
-A last step at 20,000 writes/s failed no write but 172,114 reads, with the voters as busy, and a lag p99 of 106 ms. The script tells the nodes that nineteen more listeners exist, which may make clients [fall back on followers](listener-outage.md).
-Or the listener refused reads, as its urgent merges ran. We recorded neither. So these runs measure neither the write path alone nor the four changes, and the collectors explain only the tail of the runs above.
+A last step at 20,000 writes/s failed no write but 172,114 reads, with the voters as busy, and a lag p99 of 106 ms.
+We counted neither reads nor refusals at each node. So these runs measure neither the write path alone nor the four changes, and the collectors explain only the tail of the runs above.
+
+### Why the voters took the reads
+
+**The listener cannot merge that many writes, so it passes `--max-lag` and stops serving.** Clients then turn to the voters, as they should. A store takes one step of merging at a time, and once two buffers wait, `apply` takes turns at that too.
+So a listener that is behind uses under one core, however many it has, and looks idle. We saw this with the row's cluster and 4 million keys, on four cores of a busy machine. The 32-core run was not repeated, so there it is an inference.
+
+| Writes/s; reads/s | The listener's cores | `merge_backlog_ratio` | Its staleness | It answers; refuses, a second | Voters answer | Failed reads |
+|---|---|---|---|---|---|---|
+| 2,000; 5,000 | One of its own | 0 | 0.04 s at most | 5,000; 0 | Up to 3 | 0 |
+| 15,000; 5,000 | The same | 0.5, then 1 | Up to 1.4 s | All, unevenly; up to 12 | Up to 14 | 0 |
+| 12,000; 8,000 | Four, shared with all else. It used 0.4 | 1 | **5 to 16 s** | **0**; up to 100 | 400 to 2,000 | **126,400** |
+
+To find its limit, we paused the listener during 378,000 writes, and let it catch up with no traffic on the four cores. Each ran once, with a cold compiler.
+
+| Build; buffers and runs | Seconds | CPU of `apply` and merges, s | Bytes merged for each write |
+|---|---|---|---|
+| `f4d3b386e`; divided by 50, on a new store | 21.6 | 12.9 | 1,530 |
+| `23131bdba`; the same | 25.6 | 12.8 | 1,630 |
+| `23131bdba`; the same, on a store that had been used | 12.9 | 8.2 | 1,280 |
+| `23131bdba`; not divided, and no memory limit | 4.5 | 2.3 | 87 |
+
+That is 15,000 to 29,000 writes/s on 0.5 to 0.75 of a core, as on the large machine. There, the step at 20,000 writes/s began without waiting for the listener, which probably still had the earlier steps to replay.
+
+The other suspects were wrong:
+
+- **The absent listeners** exist only in `RangeWatch`. They have no address and are in no directory, so no client counts them. All three rows above had them.
+- **Refusals for merges** are at most one for each ten answers, and a client keeps such an overload with the listener. That is the second row.
+- **A regression.** The two builds cost the same, and the code that merges did not change between them. The watch for a hung disk never fired.
+- **The memory limit.** Without it, the listener fell behind too.
+
+**How much of this is the scale model's is open.** Dividing makes a store [sync more often](merging-less.md#falling-behind), but here the merging threads were mostly running, and 1,300 bytes a write is what we expect at two billion keys.
+The undivided store is no fair test, since it hardly merged. So we left the divisor in the row: without it the row would hide a limit that a large listener may well have.
+[A patch](writes-row-counts-reads.patch) makes the row report who answered the reads. With it, the whole row at 0.12 times its rates showed 3,631 reads/s at the voters, and none at the listener. We did not trace why the voters were so busy, or how many writes they take with no reads.
+
+The script also waits for ever if its listener keeps no ranges. That happened once, when we restarted a small store that had grown.
 
 ## To try next
 
-1. Find out why the voters took the reads above. Count reads and refusals at each node, and run the row without the absent listeners.
+1. Merge several key ranges at once, and let `apply` go on meanwhile. First time one listener with real buffers and a deep store, under `iceberg`'s writes.
 2. Keep a waiting write as its bytes, and parse it only when its turn comes. The backlog would then cost the collector nothing, at any limit.
 3. Let followers look up old records for the leader. Their cores and disks are idle, and it is the only way that we see to 200,000 a second on four cores.
 4. A voter that answers 16 lists in a minute starts counting rows for `DeletedRanges`. That took 33 to 42% of a core in one run of 0.5.0, at the normal priority, just when the voters had none to spare.
