@@ -122,7 +122,7 @@ The generators checked 227 million answers in all, and none was wrong. Ledgervie
 
 ## What to fix next
 
-This was our first reading. **[A closer study of the logs](starved-listeners.md) corrected two causes above:** the serving listeners fell behind mostly because of the newcomers on their machines, and few moves were from a slow parent. It also has the fixes so far.
+This was our first reading. **[A closer study of the logs](starved-listeners.md) corrected two causes above:** the serving listeners fell behind mostly because the crowd's traffic filled their machines' tunnels, and few moves were from a slow parent. It also has the fixes so far.
 
 1. A listener that serves must never fall behind for the sake of a copy.
 2. A copy must keep its checkpoint for as long as any node holds it, and must not move because all are slow.

@@ -5,8 +5,9 @@
 [With two listeners to a core](a-thousand-listeners.md), the tree made up to 170 moves a second, and a crowd of newcomers took the serving listeners out of service. We blamed slow parents for the first, and unpaced copies for the second. The run's logs corrected both.
 
 - **Only 7% of the moves were from a slow parent.** 44% were to "a better place", and 46% were of listeners that had been asked to make room.
-- **Copies took at most a fifth of a serving listener's processor time.** Nine of the 24 stopped serving before they had sent a byte, and two never sent any. The newcomers on their machines had left each about a quarter of a core, and following needs a third.
-  No rule for copies would have saved those. But they did head the chains, each with a checkpoint of its own: voters were the source in 94 of 20,569 attachments.
+- **Copies took at most a fifth of a serving listener's processor time.** Nine of the 24 stopped serving before they had sent a byte, and two never sent any. Each was left about a quarter of a core, and following needs a third.
+  We first put that down to newcomers on their machines, but there were none. Those machines sent nine times their usual packets, through tunnels on the same cores, and the hosts kept 15 to 17% of their time.
+  Their own copies did not harm those nine, though their neighbours' probably did. But they did head the chains, each with a checkpoint of its own: voters were the source in 94 of 20,569 attachments.
 
 The model now has a neighbour that stalls a listener for 35 ms at a time, a third of the time or more. Its machine then reports a load of 0.84, as the real ones did. **Every figure below is of that model. None of this has run on real machines.**
 
