@@ -245,6 +245,7 @@ The reviews are model-labelled.
 | [cost-of-the-first-fixes-for-0.5.0](cost-of-the-first-fixes-for-0.5.0.md) | Latency and processor time after those fixes, beside 0.4.0 | Yes |
 | [measuring-at-full-size](measuring-at-full-size.md) | How a listener with little memory is measured | Yes |
 | [full-size-first-figures](full-size-first-figures.md) | 0.5.0 beside the first changes for a store on disk | Yes |
+| [a-billion-keys](a-billion-keys.md) | Ten minutes, a restart and Ledgerview's build on a fresh store of a billion keys | Yes |
 
 ## Terms in the code and the journal
 
