@@ -19,8 +19,14 @@ final class VoterProcesses {
 
   private final Map<String, Admitted> byVoter = new HashMap<>();
 
+  /** For each voter, the last process of another history. Its later links take no place either. */
+  private final Map<String, Long> dismissed = new HashMap<>();
+
   /** Returns why a voter's connection is refused, or null. */
   synchronized @Nullable String admit(Peer voter, long processId, Channel channel) {
+    if (Long.valueOf(processId).equals(dismissed.get(voter.id()))) {
+      return null;
+    }
     Admitted present = byVoter.get(voter.id());
     if (present == null || present.processId() != processId) {
       List<Channel> former = present == null ? List.of() : List.copyOf(present.channels());
@@ -43,6 +49,7 @@ final class VoterProcesses {
     Admitted present = byVoter.get(voter.id());
     if (present != null && present.channels().contains(channel)) {
       byVoter.remove(voter.id());
+      dismissed.put(voter.id(), present.processId());
     }
   }
 
